@@ -50,13 +50,18 @@ final class NumberWeaver {
       Set.of("java/util/concurrent/atomic/AtomicInteger", "java/util/concurrent/atomic/AtomicLong");
   private static final Set<String> ADDITIONS =
       Set.of(
-          "incrementAndGet", "decrementAndGet", "addAndGet",
-          "getAndIncrement", "getAndDecrement", "getAndAdd");
+          "incrementAndGet",
+          "decrementAndGet",
+          "addAndGet",
+          "getAndIncrement",
+          "getAndDecrement",
+          "getAndAdd");
 
   private static final Set<String> VIEWS = Set.of("keySet", "values", "entrySet");
 
   /** What a view may be made for, with no walk that the program sees. */
-  private static final Set<String> REMOVALS = Set.of("remove", "removeIf", "removeAll", "retainAll");
+  private static final Set<String> REMOVALS =
+      Set.of("remove", "removeIf", "removeAll", "retainAll");
 
   /** Their methods only pass a value on, as a box or as a text. */
   private static final Set<String> WRAPPERS =
@@ -143,7 +148,8 @@ final class NumberWeaver {
       return false;
     } else if (use.by() instanceof MethodInsnNode call
         && call.desc.endsWith(")V")
-        && (call.owner.equals("java/io/PrintStream") || Loggers.isLogger(call.owner.replace('/', '.')))) {
+        && (call.owner.equals("java/io/PrintStream")
+            || Loggers.isLogger(call.owner.replace('/', '.')))) {
       return true;
     }
     return passesOn(use.by())
@@ -160,7 +166,8 @@ final class NumberWeaver {
     }
     return (opcode >= IADD && opcode <= DREM)
         || (opcode >= I2L && opcode <= I2S)
-        || opcode == AASTORE || (opcode == DUP && step.getPrevious().getOpcode() == AASTORE);
+        || opcode == AASTORE
+        || (opcode == DUP && step.getPrevious().getOpcode() == AASTORE);
   }
 
   private static @Nullable Test testAt(Use use) {
@@ -205,7 +212,9 @@ final class NumberWeaver {
         .anyMatch(
             index ->
                 !other.get(index)
-                    && isAddition(flow.code[index]) && uses.of(flow.code[index]).stream().noneMatch(use -> isComparison(use.by().getOpcode())));
+                    && isAddition(flow.code[index])
+                    && uses.of(flow.code[index]).stream()
+                        .noneMatch(use -> isComparison(use.by().getOpcode())));
   }
 
   private static boolean isComparison(int opcode) {
@@ -217,20 +226,30 @@ final class NumberWeaver {
     Code.withReceiver(
         method,
         site.call,
-        Code.listOf(Code.hook(UsedNumbers.class, site.hook, Code.OBJECT, Code.OBJECT), token.store()));
+        Code.listOf(
+            Code.hook(UsedNumbers.class, site.hook, Code.OBJECT, Code.OBJECT), token.store()));
     InsnList after = topAsLong(Type.getReturnType(site.call.desc));
     after.add(token.load());
-    after.add(Code.hook(UsedNumbers.class, "answered", Type.VOID_TYPE, Type.LONG_TYPE, Code.OBJECT));
+    after.add(
+        Code.hook(UsedNumbers.class, "answered", Type.VOID_TYPE, Type.LONG_TYPE, Code.OBJECT));
     method.instructions.insert(site.call, after);
     for (Test test : site.tests) {
       int opcode = test.at.getOpcode();
       InsnList before =
-          topAsLong(opcode == LCMP ? Type.LONG_TYPE : opcode >= IF_ICMPEQ ? Type.INT_TYPE : Type.VOID_TYPE);
+          topAsLong(
+              opcode == LCMP
+                  ? Type.LONG_TYPE
+                  : opcode >= IF_ICMPEQ ? Type.INT_TYPE : Type.VOID_TYPE);
       before.add(new LdcInsnNode(test.holds));
       before.add(token.load());
       before.add(
           Code.hook(
-              UsedNumbers.class, "compared", Type.VOID_TYPE, Type.LONG_TYPE, Type.INT_TYPE, Code.OBJECT));
+              UsedNumbers.class,
+              "compared",
+              Type.VOID_TYPE,
+              Type.LONG_TYPE,
+              Type.INT_TYPE,
+              Code.OBJECT));
       method.instructions.insertBefore(test.at, before);
     }
   }

@@ -108,7 +108,9 @@ public final class Uses {
       return Type.getArgumentTypes(call.desc).length;
     } else if (opcode < 0 || (opcode >= ACONST_NULL && opcode <= ALOAD)) {
       return 0;
-    } else if (isStore(step) || (opcode >= I2L && opcode <= I2S) || (opcode >= IFEQ && opcode <= IFLE)) {
+    } else if (isStore(step)
+        || (opcode >= I2L && opcode <= I2S)
+        || (opcode >= IFEQ && opcode <= IFLE)) {
       return 1;
     } else if ((opcode >= IALOAD && opcode <= SALOAD)
         || (opcode >= IADD && opcode <= DREM)

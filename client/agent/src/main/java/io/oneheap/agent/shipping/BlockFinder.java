@@ -6,8 +6,8 @@ import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
 
-import io.oneheap.agent.classfile.Flow;
 import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Flow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

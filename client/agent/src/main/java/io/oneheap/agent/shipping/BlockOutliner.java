@@ -8,9 +8,9 @@ import static org.objectweb.asm.Opcodes.INTEGER;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.POP;
 
-import io.oneheap.agent.classfile.Flow;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.Flow;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.runtime.shipping.Site;
 import java.util.ArrayList;

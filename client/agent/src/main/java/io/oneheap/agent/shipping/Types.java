@@ -7,8 +7,8 @@ import static org.objectweb.asm.Opcodes.INTEGER;
 import static org.objectweb.asm.Opcodes.LONG;
 import static org.objectweb.asm.Opcodes.UNINITIALIZED_THIS;
 
-import io.oneheap.agent.classfile.Flow;
 import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Flow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -75,11 +75,6 @@ public final class LocalLockCheck {
   public @Nullable Supplier<HeapException> check(
       Strand strand, Handle handle, Slots present, int slot) {
     EarlyReads early = strand.reads.early;
-    for (var read : early.values.times().entrySet()) {
-      if (read.getKey() != handle.id() && recent.isOutdatedSince(read.getKey(), read.getValue())) {
-        return () -> missed("other data");
-      }
-    }
     Overwrite overwrite = early.values.overwrite;
     if (overwrite != null && overwrite.id() == handle.id()) {
       return check(strand, handle, Edit.ANY_SLOT, overwrite.place(), overwrite.digest());

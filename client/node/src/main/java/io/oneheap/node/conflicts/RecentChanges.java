@@ -249,11 +249,6 @@ public final class RecentChanges {
     }
   }
 
-  boolean isOutdatedSince(long id, long time) {
-    Entry entry = entries.get(id);
-    return entry != null && entry.outdating != null && entry.outdating.time() > time;
-  }
-
   boolean hasAny(Handle handle) {
     return entries.containsKey(handle.id());
   }

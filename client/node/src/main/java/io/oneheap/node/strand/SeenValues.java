@@ -1,7 +1,5 @@
 package io.oneheap.node.strand;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
@@ -109,14 +107,6 @@ public final class SeenValues {
   public synchronized @Nullable Seen get(long id, long place) {
     Long2ObjectMap<Seen> places = objects.get(id);
     return places == null ? null : places.get(place);
-  }
-
-  /** Returns when each object was first seen, among the places that are still noted. */
-  public synchronized Map<Long, Long> times() {
-    Map<Long, Long> times = new HashMap<>();
-    objects.forEach(
-        (id, places) -> places.values().forEach(seen -> times.merge(id, seen.time(), Math::min)));
-    return times;
   }
 
   public synchronized boolean hasDropped(long id) {

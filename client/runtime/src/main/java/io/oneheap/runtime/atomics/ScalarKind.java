@@ -2,12 +2,12 @@ package io.oneheap.runtime.atomics;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.fields.Guard;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.ConstantTwins;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
@@ -103,8 +103,10 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
       case "addAndGet" -> plus(getAndAdd(handle, lock, longOf(first)), longOf(first));
       case "getAndUpdate" -> update(handle, lock, first, old -> apply(first, old), false);
       case "updateAndGet" -> update(handle, lock, first, old -> apply(first, old), true);
-      case "getAndAccumulate" -> update(handle, lock, second, old -> apply(second, old, first), false);
-      case "accumulateAndGet" -> update(handle, lock, second, old -> apply(second, old, first), true);
+      case "getAndAccumulate" ->
+          update(handle, lock, second, old -> apply(second, old, first), false);
+      case "accumulateAndGet" ->
+          update(handle, lock, second, old -> apply(second, old, first), true);
       default -> throw unknown(method);
     };
   }
@@ -128,7 +130,11 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
 
   /** The function runs outside the guard, as it may use other locks, but within a turn. */
   private @Nullable Object update(
-      Handle handle, Handle lock, @Nullable Object given, UnaryOperator<@Nullable Object> function, boolean returnsNew) {
+      Handle handle,
+      Handle lock,
+      @Nullable Object given,
+      UnaryOperator<@Nullable Object> function,
+      boolean returnsNew) {
     boolean isLikeSet = BlindFunctions.ignores(given, BlindFunctions.FIRST);
     UnaryOperator<Slots> noting = version -> isLikeSet ? version : seen(handle, version);
     UpdateTurn[] turn = new UpdateTurn[1];

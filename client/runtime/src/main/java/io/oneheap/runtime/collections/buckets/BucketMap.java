@@ -5,7 +5,6 @@ import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -16,6 +15,7 @@ import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.SharedMap;
+import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Locals;
@@ -242,7 +242,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
             ? Operations.offer(bucket, shell(), "merge", key, value, function)
             : null;
     boolean isBlind = BlindFunctions.ignores(function, BlindFunctions.FIRST);
-    return after(shipped, bucket, key, old -> old == null ? value : function.apply(old, value), isBlind);
+    return after(
+        shipped, bucket, key, old -> old == null ? value : function.apply(old, value), isBlind);
   }
 
   private Object shell() {
@@ -252,7 +253,11 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   /** Returns a key's value after a change, which is made here unless it has been shipped. */
   @SuppressWarnings("unchecked")
   private @Nullable V after(
-      @Nullable Locals shipped, Handle bucket, K key, UnaryOperator<@Nullable V> change, boolean isBlind) {
+      @Nullable Locals shipped,
+      Handle bucket,
+      K key,
+      UnaryOperator<@Nullable V> change,
+      boolean isBlind) {
     return shipped != null
         ? (V) shipped.nextObject()
         : update(bucket, key, old -> true, change, isBlind).after;

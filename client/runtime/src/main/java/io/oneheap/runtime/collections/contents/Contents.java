@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections.contents;
 
-import io.oneheap.runtime.sharing.Places;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -13,6 +12,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.function.Supplier;

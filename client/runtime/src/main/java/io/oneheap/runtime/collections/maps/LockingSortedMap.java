@@ -2,12 +2,11 @@ package io.oneheap.runtime.collections.maps;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BiFunction;
-import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
+import io.oneheap.runtime.sharing.BlindFunctions;
 import java.io.Serializable;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
@@ -22,6 +21,7 @@ import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -121,20 +121,32 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   @Override
   public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
     return BlindFunctions.<@Nullable V>call(
-        contents().handle(), key, function, BlindFunctions.SECOND, () -> ConcurrentNavigableMap.super.compute(key, function));
+        contents().handle(),
+        key,
+        function,
+        BlindFunctions.SECOND,
+        () -> ConcurrentNavigableMap.super.compute(key, function));
   }
 
   @Override
   public @Nullable V computeIfPresent(
       K key, BiFunction<? super K, ? super V, ? extends V> function) {
     return BlindFunctions.<@Nullable V>call(
-        contents().handle(), key, function, BlindFunctions.SECOND, () -> ConcurrentNavigableMap.super.computeIfPresent(key, function));
+        contents().handle(),
+        key,
+        function,
+        BlindFunctions.SECOND,
+        () -> ConcurrentNavigableMap.super.computeIfPresent(key, function));
   }
 
   @Override
   public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
     return BlindFunctions.<@Nullable V>call(
-        contents().handle(), key, function, BlindFunctions.FIRST, () -> ConcurrentNavigableMap.super.merge(key, value, function));
+        contents().handle(),
+        key,
+        function,
+        BlindFunctions.FIRST,
+        () -> ConcurrentNavigableMap.super.merge(key, value, function));
   }
 
   @Override

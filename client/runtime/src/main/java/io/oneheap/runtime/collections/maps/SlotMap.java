@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections.maps;
 
-import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Premises.Scope;
@@ -10,6 +9,7 @@ import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Replacements;
 import io.oneheap.runtime.collections.contents.Walk;
+import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.Places;
 import java.util.ConcurrentModificationException;
 import java.util.Map;
@@ -306,20 +306,32 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
   @Override
   public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
     return BlindFunctions.<@Nullable V>call(
-        contents.handle(), key, function, BlindFunctions.SECOND, () -> super.compute(key, function));
+        contents.handle(),
+        key,
+        function,
+        BlindFunctions.SECOND,
+        () -> super.compute(key, function));
   }
 
   @Override
   public @Nullable V computeIfPresent(
       K key, BiFunction<? super K, ? super V, ? extends V> function) {
     return BlindFunctions.<@Nullable V>call(
-        contents.handle(), key, function, BlindFunctions.SECOND, () -> super.computeIfPresent(key, function));
+        contents.handle(),
+        key,
+        function,
+        BlindFunctions.SECOND,
+        () -> super.computeIfPresent(key, function));
   }
 
   @Override
   public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
     return BlindFunctions.<@Nullable V>call(
-        contents.handle(), key, function, BlindFunctions.FIRST, () -> super.merge(key, value, function));
+        contents.handle(),
+        key,
+        function,
+        BlindFunctions.FIRST,
+        () -> super.merge(key, value, function));
   }
 
   @Override
