@@ -47,4 +47,4 @@ Refusing both would fail a correct request whenever a setting changes. The same 
 **Cost.** Under an unshared lock, each read of a field takes the node's mutex, and nothing ships. A write that ignores what the thread read may now be refused, if another node raced it.
 A `size()` that is compared or logged gains two or three static calls, which do nothing on an unshared collection. More library methods are woven, and each call on a JDK lock costs a thread-local look-up.
 
-**Test.** `LocalLockIT`.
+**Tests.** `LocalLockIT`, `UsedNumbersIT`.

@@ -1,109 +1,32 @@
 package io.oneheap.systemtests.atomicity;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Monitor;
 import com.google.common.util.concurrent.Striped;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
-import io.oneheap.junit.TestNode;
-import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.Gate;
-import java.io.Serializable;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service reads thread-safe state under its own monitor, and a rival acts before its write. */
-class LocalLockIT {
-  private static final String SAVED = "saved";
-  private static final String REFUSED = "An unshared lock";
-  private static final Logger LOG = Logger.getLogger("sales");
-  private static final Object SERVICE = new Object();
-  private static final Semaphore HAS_READ = new Semaphore(0);
-  private static final Semaphore RIVAL_IS_DONE = new Semaphore(0);
-
-  @RegisterExtension static final TestCluster cluster = new TestCluster();
-  private static TestNode one;
-  private static TestNode other;
-  private static int shows;
-
-  static final class Seat {
-    int sold;
-  }
-
-  static final class Show {
-    int sold;
-    int held;
-    volatile int visits;
-    final Object session = new Object();
-    final Seat seat = new Seat();
-    final int[] rows = new int[2];
-    final Integer[] boxes = {0};
-    final AtomicInteger atomic = new AtomicInteger();
-    final Map<String, Integer> concurrent = new ConcurrentHashMap<>();
-    final Map<String, Integer> sorted = new ConcurrentSkipListMap<>();
-    final NavigableMap<String, Integer> counts = new ConcurrentSkipListMap<>(Map.of("a", 0));
-    final Map<String, Integer> scanned = new ConcurrentHashMap<>(Map.of("a", 0));
-    final Map<String, Integer> map = Collections.synchronizedMap(new HashMap<>());
-    final Set<String> set = Collections.synchronizedSet(new HashSet<>());
-    final Set<String> keys = ConcurrentHashMap.newKeySet();
-    final List<Integer> list = Collections.synchronizedList(new ArrayList<>(List.of(0, 0)));
-    final List<Integer> copying = new CopyOnWriteArrayList<>(List.of(0));
-    final Set<String> tree = new TreeSet<>();
-    final Queue<String> priorities = new PriorityQueue<>();
-    final AtomicLong left = new AtomicLong(2);
-    final Queue<Integer> queue = new LinkedBlockingQueue<>();
-
-    synchronized int getSold() {
-      return sold;
-    }
-
-    synchronized void setSold(int sold) {
-      this.sold = sold;
-    }
-
-    synchronized void locked(Runnable work) {
-      work.run();
-    }
-  }
-
+class LocalLockIT extends RivalSales {
   @SuppressWarnings("ImmutableEnumChecker")
   enum Counter {
     GETTER(Show::getSold, Show::setSold),
@@ -160,16 +83,6 @@ class LocalLockIT {
       between.run();
       write.accept(show, seen + 1);
     }
-  }
-
-  interface Sale extends BiConsumer<Show, Runnable>, Serializable {}
-
-  interface Rival extends Consumer<Show>, Serializable {}
-
-  @BeforeAll
-  static void startNodes() {
-    one = cluster.node();
-    other = cluster.node();
   }
 
   @ParameterizedTest
@@ -279,10 +192,6 @@ class LocalLockIT {
       between.run();
       add.accept(show, answer);
     }
-
-    private static String unique() {
-      return UUID.randomUUID().toString();
-    }
   }
 
   @ParameterizedTest
@@ -307,161 +216,6 @@ class LocalLockIT {
     assertThat(stage(other, neverAsks, rival)).isEqualTo(SAVED);
   }
 
-  @SuppressWarnings("ImmutableEnumChecker")
-  enum Filled {
-    LIST(show -> show.list),
-    COPYING(show -> show.copying),
-    SET(show -> show.set),
-    KEYS(show -> show.keys),
-    QUEUE(show -> show.queue),
-    TREE(show -> show.tree),
-    PRIORITIES(show -> show.priorities);
-
-    private final Function<Show, Collection<?>> field;
-
-    Filled(Function<Show, Collection<?>> field) {
-      this.field = field;
-    }
-
-    @SuppressWarnings("unchecked")
-    Collection<Object> in(Show show) {
-      return (Collection<Object>) field.apply(show);
-    }
-
-    void add(Show show, int count) {
-      for (int i = 0; i < count; i++) {
-        show.locked(() -> in(show).add(Addition.unique()));
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aSizeThatIsOnlyComparedRefusesOnlyIfTheOutcomeHasChanged(Filled filled) {
-    int limit = filled.in(new Show()).size() + 3;
-    Sale direct =
-        (show, between) -> {
-          if (filled.in(show).size() < limit) {
-            between.run();
-            filled.add(show, 1);
-          }
-        };
-    Sale byVariable =
-        (show, between) -> {
-          int size = filled.in(show).size();
-          between.run();
-          if (size < 0 || size == limit) {
-            throw new IllegalStateException("full");
-          }
-          LOG.log(Level.FINE, "There were " + size);
-          filled.add(show, 1);
-        };
-    for (Sale sale : List.of(direct, byVariable)) {
-      assertThat(stage(other, sale, show -> filled.add(show, 2))).isEqualTo(SAVED);
-      assertThat(stage(other, sale, show -> filled.add(show, 3))).contains(REFUSED);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aSizeThatIsOnlyLoggedRefusesNothing_andExcusesNoOtherUse(Filled filled) {
-    Sale logs =
-        (show, between) -> {
-          LOG.log(Level.FINE, "{0} of {1}", new Object[] {filled.in(show).size() + 1, filled});
-          between.run();
-          filled.add(show, 1);
-        };
-    assertThat(stage(other, logs, show -> filled.add(show, 1))).isEqualTo(SAVED);
-    Sale alsoNumbers =
-        (show, between) -> {
-          int number = filled.in(show).size();
-          logs.accept(show, between);
-          show.setSold(number);
-        };
-    assertThat(stage(other, alsoNumbers, show -> filled.add(show, 1))).contains(REFUSED);
-  }
-
-  @Test
-  void aSweepOfAViewRefusesNoNewKey() {
-    Sale sale =
-        (show, between) -> {
-          show.map.values().removeIf(value -> value < 0);
-          between.run();
-          show.map.put(Addition.unique(), 1);
-        };
-    assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).isEqualTo(SAVED);
-  }
-
-  @Test
-  void twoNodesThatStayUnderTheirLimitAreNeverRefused() {
-    Stream.of(one, other)
-        .map(node -> node.start(heap -> addUnderLimit(heap.root("roomy", Show::new))))
-        .toList()
-        .forEach(adding -> adding.get());
-    assertThat(one.<Integer>call(heap -> heap.root("roomy", Show::new).set.size())).isEqualTo(100);
-  }
-
-  private static void addUnderLimit(Show show) {
-    for (int i = 0; i < 50; i++) {
-      for (Collection<String> each : List.of(show.set, show.keys)) {
-        synchronized (SERVICE) {
-          if (each.size() < 100) {
-            each.add(Addition.unique());
-          }
-        }
-      }
-    }
-  }
-
-  @Test
-  void anAdditionToAnAtomicIsRefusedIfTheTestThatLedToItNoLongerHolds() {
-    Sale sells =
-        (show, between) -> {
-          if (show.atomic.get() < 2) {
-            between.run();
-            show.atomic.incrementAndGet();
-          }
-        };
-    Sale takes =
-        (show, between) -> {
-          long left = show.left.get();
-          between.run();
-          if (left <= 0) {
-            throw new IllegalStateException("sold out");
-          }
-          show.setSold((int) show.left.decrementAndGet());
-        };
-    for (Sale sale : List.of(sells, takes)) {
-      Rival once = show -> sale.accept(show, () -> {});
-      assertThat(stage(other, sale, once)).isEqualTo(SAVED);
-      assertThat(stage(other, sale, show -> once.andThen(once).accept(show))).contains(REFUSED);
-    }
-  }
-
-  @Test
-  void anAdditionToAnAtomicThatIsTestedAgainOrMadeEitherWayIsNotRefused() {
-    Sale testsAgain =
-        (show, between) -> {
-          if (show.atomic.get() < 1) {
-            between.run();
-            if (show.atomic.incrementAndGet() > 1) {
-              show.atomic.decrementAndGet();
-            }
-          }
-        };
-    Sale eitherWay =
-        (show, between) -> {
-          if (show.atomic.get() < 1) {
-            LOG.fine("The first");
-          }
-          between.run();
-          show.atomic.incrementAndGet();
-        };
-    for (Sale sale : List.of(testsAgain, eitherWay)) {
-      assertThat(stage(other, sale, show -> show.atomic.set(1))).isEqualTo(SAVED);
-    }
-  }
-
   @Test
   void twoNodesNeverFillAConcurrentMapPastTheirLimit() {
     Stream.of(one, other)
@@ -476,7 +230,7 @@ class LocalLockIT {
     for (boolean hasRoom = true; hasRoom; ) {
       try {
         synchronized (SERVICE) {
-          hasRoom = keys.size() < 100 && keys.add(Addition.unique());
+          hasRoom = keys.size() < 100 && keys.add(unique());
         }
       } catch (BatchRefusedException e) {
         assertThat(e).hasMessageContaining(REFUSED);
@@ -715,40 +469,5 @@ class LocalLockIT {
           };
       assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).contains(REFUSED);
     }
-  }
-
-  private static String stage(TestNode rivalNode, Sale sale, Rival rival) {
-    Sale inService =
-        (show, between) -> {
-          synchronized (SERVICE) {
-            sale.accept(show, between);
-          }
-        };
-    return stageUnlocked(rivalNode, inService, rival);
-  }
-
-  /** Returns {@link #SAVED}, or the message that refused the sale. */
-  private static String stageUnlocked(TestNode rivalNode, Sale sale, Rival rival) {
-    String name = "show " + ++shows;
-    other.run(heap -> heap.root(name, Show::new));
-    var outcome = one.submit(heap -> outcomeOf(sale, heap.root(name, Show::new)));
-    one.run(heap -> HAS_READ.acquire());
-    rivalNode.run(heap -> rival.accept(heap.root(name, Show::new)));
-    one.run(heap -> RIVAL_IS_DONE.release());
-    return outcome.get();
-  }
-
-  private static String outcomeOf(Sale sale, Show show) {
-    try {
-      sale.accept(show, LocalLockIT::awaitRival);
-      return SAVED;
-    } catch (BatchRefusedException e) {
-      return requireNonNull(e.getMessage());
-    }
-  }
-
-  private static void awaitRival() {
-    HAS_READ.release();
-    RIVAL_IS_DONE.acquireUninterruptibly();
   }
 }

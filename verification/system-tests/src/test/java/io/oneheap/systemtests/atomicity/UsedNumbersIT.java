@@ -1,0 +1,173 @@
+package io.oneheap.systemtests.atomicity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Under an unshared lock, an addition is judged by what the program did with a number. */
+class UsedNumbersIT extends RivalSales {
+  private static final Logger LOG = Logger.getLogger("sales");
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Filled {
+    LIST(show -> show.list),
+    COPYING(show -> show.copying),
+    SET(show -> show.set),
+    KEYS(show -> show.keys),
+    QUEUE(show -> show.queue),
+    TREE(show -> show.tree),
+    PRIORITIES(show -> show.priorities);
+
+    private final Function<Show, Collection<?>> field;
+
+    Filled(Function<Show, Collection<?>> field) {
+      this.field = field;
+    }
+
+    @SuppressWarnings("unchecked")
+    Collection<Object> in(Show show) {
+      return (Collection<Object>) field.apply(show);
+    }
+
+    void add(Show show, int count) {
+      for (int i = 0; i < count; i++) {
+        show.locked(() -> in(show).add(unique()));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSizeThatIsOnlyComparedRefusesOnlyIfTheOutcomeHasChanged(Filled filled) {
+    int limit = filled.in(new Show()).size() + 3;
+    Sale direct =
+        (show, between) -> {
+          if (filled.in(show).size() < limit) {
+            between.run();
+            filled.add(show, 1);
+          }
+        };
+    Sale byVariable =
+        (show, between) -> {
+          int size = filled.in(show).size();
+          between.run();
+          if (size < 0 || size == limit) {
+            throw new IllegalStateException("full");
+          }
+          LOG.log(Level.FINE, "There were " + size);
+          filled.add(show, 1);
+        };
+    for (Sale sale : List.of(direct, byVariable)) {
+      assertThat(stage(other, sale, show -> filled.add(show, 2))).isEqualTo(SAVED);
+      assertThat(stage(other, sale, show -> filled.add(show, 3))).contains(REFUSED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSizeThatIsOnlyLoggedRefusesNothing_andExcusesNoOtherUse(Filled filled) {
+    Sale logs =
+        (show, between) -> {
+          LOG.log(Level.FINE, "{0} of {1}", new Object[] {filled.in(show).size() + 1, filled});
+          between.run();
+          filled.add(show, 1);
+        };
+    assertThat(stage(other, logs, show -> filled.add(show, 1))).isEqualTo(SAVED);
+    Sale alsoNumbers =
+        (show, between) -> {
+          int number = filled.in(show).size();
+          logs.accept(show, between);
+          show.setSold(number);
+        };
+    assertThat(stage(other, alsoNumbers, show -> filled.add(show, 1))).contains(REFUSED);
+  }
+
+  @Test
+  void aSweepOfAViewRefusesNoNewKey() {
+    Sale sale =
+        (show, between) -> {
+          show.map.values().removeIf(value -> value < 0);
+          between.run();
+          show.map.put(unique(), 1);
+        };
+    assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void twoNodesThatStayUnderTheirLimitAreNeverRefused() {
+    Stream.of(one, other)
+        .map(node -> node.start(heap -> addUnderLimit(heap.root("roomy", Show::new))))
+        .toList()
+        .forEach(adding -> adding.get());
+    assertThat(one.<Integer>call(heap -> heap.root("roomy", Show::new).set.size())).isEqualTo(100);
+  }
+
+  private static void addUnderLimit(Show show) {
+    for (int i = 0; i < 50; i++) {
+      for (Collection<String> each : List.of(show.set, show.keys)) {
+        synchronized (SERVICE) {
+          if (each.size() < 100) {
+            each.add(unique());
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void anAdditionToAnAtomicIsRefusedIfTheTestThatLedToItNoLongerHolds() {
+    Sale sells =
+        (show, between) -> {
+          if (show.atomic.get() < 2) {
+            between.run();
+            show.atomic.incrementAndGet();
+          }
+        };
+    Sale takes =
+        (show, between) -> {
+          long left = show.left.get();
+          between.run();
+          if (left <= 0) {
+            throw new IllegalStateException("sold out");
+          }
+          show.setSold((int) show.left.decrementAndGet());
+        };
+    for (Sale sale : List.of(sells, takes)) {
+      Rival once = show -> sale.accept(show, () -> {});
+      assertThat(stage(other, sale, once)).isEqualTo(SAVED);
+      assertThat(stage(other, sale, show -> once.andThen(once).accept(show))).contains(REFUSED);
+    }
+  }
+
+  @Test
+  void anAdditionToAnAtomicThatIsTestedAgainOrMadeEitherWayIsNotRefused() {
+    Sale testsAgain =
+        (show, between) -> {
+          if (show.atomic.get() < 1) {
+            between.run();
+            if (show.atomic.incrementAndGet() > 1) {
+              show.atomic.decrementAndGet();
+            }
+          }
+        };
+    Sale eitherWay =
+        (show, between) -> {
+          if (show.atomic.get() < 1) {
+            LOG.fine("The first");
+          }
+          between.run();
+          show.atomic.incrementAndGet();
+        };
+    for (Sale sale : List.of(testsAgain, eitherWay)) {
+      assertThat(stage(other, sale, show -> show.atomic.set(1))).isEqualTo(SAVED);
+    }
+  }
+}
