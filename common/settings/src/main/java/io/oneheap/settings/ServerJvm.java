@@ -3,6 +3,7 @@ package io.oneheap.settings;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.VMOption;
+import io.oneheap.protocol.Units;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,12 @@ public final class ServerJvm {
   private static final String HEAP_OPTIONS =
       "-Xm[xsn].*|-XX:(\\w+RAM\\w*|\\w+HeapSize|\\w*NewSize|NewRatio|VMOptionsFile)=.*|@.*";
 
+  /** Options that choose a collector, or that name a file of options, which may. */
+  private static final String COLLECTOR_OPTIONS = "-XX:[+-]Use\\w+GC|-XX:VMOptionsFile=.*|@.*";
+
+  /** In a heap under this size, one batch can take more than a sixteenth. */
+  private static final long SMALL_HEAP_BYTES = 1024 * MIB;
+
   private ServerJvm() {}
 
   /**
@@ -50,10 +57,11 @@ public final class ServerJvm {
       int stripesHere, Optional<Long> capacityBytes, List<String> given) {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    List<String> all = new ArrayList<>(given);
-    for (String variable : List.of("JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS")) {
-      all.addAll(List.of(System.getenv().getOrDefault(variable, "").split("[\\s\"']+")));
-    }
+    List<String> all = new ArrayList<>(); // In the order in which the JVM reads them.
+    all.addAll(variable("JAVA_TOOL_OPTIONS"));
+    all.addAll(variable("JDK_JAVA_OPTIONS"));
+    all.addAll(given);
+    all.addAll(variable("_JAVA_OPTIONS"));
     return options(capacityBytes, all, machineBytes / stripesHere);
   }
 
@@ -66,6 +74,11 @@ public final class ServerJvm {
     boolean sizesHeap = given.stream().noneMatch(option -> option.matches(HEAP_OPTIONS));
     if (sizesHeap) {
       options.addAll(heap(capacityBytes, machineBytes));
+    }
+    if (heapBytes(sizesHeap ? options : given) < SMALL_HEAP_BYTES
+        && given.stream().noneMatch(option -> option.matches(COLLECTOR_OPTIONS))) {
+      // G1 does not move large arrays, so a few batches can leave no gap that fits the next.
+      options.add("-XX:+UseSerialGC");
     }
     if (capacityBytes.isPresent()) {
       long directBytes = Math.max(2 * capacityBytes.get(), LEAST_DIRECT_BYTES);
@@ -93,6 +106,19 @@ public final class ServerJvm {
         "-Xmx" + (old + young) / MIB + "m",
         "-Xms" + (young + young / 2) / MIB + "m",
         "-Xmn" + young / MIB + "m");
+  }
+
+  /** With no -Xmx, the environment's options have sized this JVM as they will the server. */
+  private static long heapBytes(List<String> options) {
+    return options.stream()
+        .filter(option -> option.matches("-Xmx[1-9]\\d*[kmgtKMGT]?"))
+        .map(option -> Units.parseBytes(option.substring("-Xmx".length()) + "b"))
+        .reduce((earlier, later) -> later)
+        .orElseGet(ServerJvm::ownHeapBytes);
+  }
+
+  private static List<String> variable(String name) {
+    return List.of(System.getenv().getOrDefault(name, "").split("[\\s\"']+"));
   }
 
   private static String name(String option) {
@@ -142,7 +168,12 @@ public final class ServerJvm {
     VMOption young = option("NewSize");
     boolean isFixed = young.getOrigin() == VMOption.Origin.VM_CREATION;
     long youngBytes = isFixed ? Long.parseLong(young.getValue()) : 0;
-    return Runtime.getRuntime().maxMemory() - youngBytes;
+    return ownHeapBytes() - youngBytes;
+  }
+
+  /** Unlike {@link Runtime#maxMemory}, this is the same for every collector. */
+  private static long ownHeapBytes() {
+    return Long.parseLong(option("MaxHeapSize").getValue());
   }
 
   private static VMOption option(String name) {

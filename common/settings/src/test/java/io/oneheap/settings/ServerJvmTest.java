@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerJvmTest {
@@ -30,6 +31,31 @@ class ServerJvmTest {
     assertThat(ServerJvm.options(Optional.of(GIB), List.of(own), 64 * GIB))
         .contains("-XX:MaxDirectMemorySize=" + 2 * GIB)
         .noneMatch(option -> option.startsWith("-Xm"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-Xmx96m, true",
+    "-Xmx1023M, true",
+    "-Xmx268435456, true",
+    "-Xmx8g -Xmx256m, true",
+    "-Xmx1g, false",
+    "-Xmx256m -Xmx8G, false",
+    "-Xmx96m -XX:+UseG1GC, false",
+    "-Xmx96m @options, false"
+  })
+  void aSmallHeapGetsACollectorThatMovesLargeArrays(String own, boolean isSerial) {
+    List<String> options = ServerJvm.options(Optional.empty(), List.of(own.split(" ")), 64 * GIB);
+
+    assertThat(options.contains("-XX:+UseSerialGC")).isEqualTo(isSerial);
+  }
+
+  @Test
+  void soDoesTheHeapOfASmallMachine() {
+    assertThat(ServerJvm.options(Optional.empty(), List.of(), 2 * GIB))
+        .contains("-XX:+UseSerialGC");
+    assertThat(ServerJvm.options(Optional.empty(), List.of(), 8 * GIB))
+        .doesNotContain("-XX:+UseSerialGC");
   }
 
   @Test
