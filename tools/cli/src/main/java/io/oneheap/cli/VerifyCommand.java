@@ -3,6 +3,7 @@ package io.oneheap.cli;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.BackupFile;
+import io.oneheap.stripe.backup.Restriping;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -33,7 +34,11 @@ final class VerifyCommand extends Subcommand {
 
   static Backup verify(Subcommand command, Path file) {
     try (ProgressBar bar = command.progressBar("Verifying")) {
-      return read(file, bar, (stripe, chunk) -> true);
+      Backup backup = read(file, bar, (stripe, chunk) -> true);
+      Restriping.requireEveryStripe(file);
+      return backup;
+    } catch (IOException e) {
+      throw new ClusterException(String.valueOf(e.getMessage()));
     }
   }
 

@@ -59,12 +59,40 @@ public final class Restriping {
     try {
       new Restriping(stripes).read(file, gauge, now);
     } catch (MalformedException | IllegalStateException e) {
-      throw new IOException(file + " cannot be read: " + e.getMessage(), e);
+      throw unreadable(file, e);
     }
   }
 
-  private void read(Path file, BackupFile.Gauge gauge, Instant now) throws IOException {
+  /** Throws as {@link #restore} would if a stripe is missing its data. It reads no objects. */
+  public static void requireEveryStripe(Path file) throws IOException {
+    try {
+      new Restriping(List.of()).readStates(file);
+    } catch (MalformedException | IllegalStateException e) {
+      throw unreadable(file, e);
+    }
+  }
+
+  private static IOException unreadable(Path file, RuntimeException why) {
+    return new IOException(file + " cannot be read: " + why.getMessage(), why);
+  }
+
+  private Backup readStates(Path file) throws IOException {
     Backup head = BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
+    long inUse = sources.stream().mapToLong(SavedState::stripesInUse).reduce(0, (a, b) -> a | b);
+    for (int stripe = 0; stripe < sources.size(); stripe++) {
+      if ((inUse >>> stripe & 1) != 0 && sources.get(stripe).roster().isEmpty()) {
+        throw new IOException(
+            "This backup lacks the data of stripe "
+                + stripe
+                + ", which was empty though another had seen it in use. Start that stripe on its"
+                + " own directories and back up again, or restore an earlier backup.");
+      }
+    }
+    return head;
+  }
+
+  private void read(Path file, BackupFile.Gauge gauge, Instant now) throws IOException {
+    Backup head = readStates(file);
     long lastStamp = sources.stream().mapToLong(SavedState::stampBound).max().orElse(0);
     long savedEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
     long tokenEra = LostNumbers.eraAfter(savedEra, Tokens.eraAt(head.begun()), Tokens.eraAt(now));

@@ -1,14 +1,20 @@
 package io.oneheap.stripe.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.message.Role;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.stripe.backup.Restriping;
 import io.oneheap.stripe.memory.MemoryDirectory;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +33,24 @@ class KeptDirectoryTest {
     assertThat(serves(heap.stripe(1))).isFalse();
     assertThat(heap.stripe(1).status().warnings())
         .anyMatch(line -> line.contains("seen it in use"));
+  }
+
+  @Test
+  void aBackupOfItIsRefused(@TempDir Path folder) throws IOException {
+    TestHeap heap = newHeap(1 << 30);
+    heap.stripe(1).node().frozen = true;
+    heap.stripe(1).pass(2_000);
+    Restriping.requireEveryStripe(TestBackup.write(heap, folder));
+
+    startOnTheCopy(heap.stripe(1));
+    heap.stripe(1).awaitServing();
+    Path file = TestBackup.write(heap, folder);
+
+    assertThatThrownBy(() -> Restriping.requireEveryStripe(file))
+        .hasMessageContaining("lacks the data of stripe 1");
+    assertThatThrownBy(
+            () -> Restriping.restore(file, (done, all) -> {}, Instant.EPOCH, List.of(chunk -> {})))
+        .hasMessageContaining("lacks the data of stripe 1");
   }
 
   @Test

@@ -6,11 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.net.Topology;
-import io.oneheap.replication.backup.Backup;
-import io.oneheap.replication.backup.Export.Piece;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.backup.Restriping;
@@ -19,10 +16,8 @@ import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -84,19 +79,7 @@ class RestripingTest {
   }
 
   private void restore(int stripes) throws IOException {
-    List<Backup.Part> parts = new ArrayList<>();
-    Output blocks = new Output();
-    for (TestStripe stripe : heap.stripes) {
-      TestOperator operator = new TestOperator(stripe, stripe.active());
-      Piece piece = operator.snapshot();
-      parts.add(piece.part());
-      int end = blocks.size() + (int) piece.part().bytes();
-      while (blocks.writeBytes(piece.blocks()).size() < end) {
-        piece = operator.piece(piece.part().position());
-      }
-    }
-    Output bytes = new Output().writeBytes(new Input(new Backup(1, Instant.EPOCH, parts).head()));
-    Path file = Files.write(folder.resolve("backup"), bytes.writeBytes(blocks.toInput()).toArray());
+    Path file = TestBackup.write(heap, folder);
     restored =
         Stream.generate(
                 () ->
