@@ -33,7 +33,8 @@ public interface Heap {
 
   /**
    * Removes the root of this name, and returns whether there was one. Its objects stay shared for
-   * as long as another root reaches them or a node holds them.
+   * as long as another root reaches them or a node holds them. It is a write like one to a
+   * concurrent map: it saves the thread's earlier writes too, or is part of an atomic body.
    */
   boolean removeRoot(String name);
 

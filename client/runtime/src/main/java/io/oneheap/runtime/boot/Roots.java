@@ -98,8 +98,11 @@ final class Roots {
       if (outer != null) {
         makeWay(name);
       }
-      // A strand of its own, so that naming a root does not publish what the caller has written.
-      Object value = node.apart(strand -> table.get(strand, name));
+      Object value = asTheCallerSeesIt(name, initial);
+      if (value == null) {
+        // A strand of its own, so that naming a root does not publish what the caller has written.
+        value = node.apart(strand -> table.get(strand, name));
+      }
       if (value == null) {
         value = DroppedFrames.watch(() -> node.apart(strand -> make(strand, name, initial)));
       }
@@ -111,8 +114,22 @@ final class Roots {
     }
   }
 
+  /** Writes as a concurrent map does, so it is never saved without the thread's earlier writes. */
   boolean remove(String name) {
-    return node.apart(strand -> table.remove(strand, name));
+    Strand strand = node.strand();
+    return table.remove(strand.isInSnapshot() ? Shared.writer(describe(name)) : strand, name);
+  }
+
+  /** Returns the root of the caller's snapshot, or replaces one that its atomic body removed. */
+  private @Nullable Object asTheCallerSeesIt(String name, Supplier<?> initial) {
+    Strand strand = node.strand();
+    boolean hasRemoved = strand.isAtomic() && strand.holds(table.bucket(name));
+    Object seen = hasRemoved || strand.isInSnapshot() ? table.get(strand, name) : null;
+    return seen == null && hasRemoved ? store(strand, name, supply(name, initial)) : seen;
+  }
+
+  private static Object supply(String name, Supplier<?> initial) {
+    return requireNonNull(initial.get(), () -> "The supplier of " + describe(name) + " gave null");
   }
 
   /** Lets a call from inside a root's own supplier go first. */
@@ -141,10 +158,7 @@ final class Roots {
       try {
         makings.add(making);
         making.watchLater();
-        made =
-            requireNonNull(
-                LooseHolders.run(List.of(bucket), initial::get),
-                () -> "The supplier of " + describe(name) + " gave null");
+        made = LooseHolders.run(List.of(bucket), () -> supply(name, initial));
       } finally {
         hasLock = making.hasLock.getAndSet(false);
         makings.remove(making);
