@@ -25,6 +25,9 @@ public final class Section {
   /** Whether any of the section's work is saved. See {@link Failures#in}. */
   public boolean hasSaved;
 
+  /** What must leave the section in place of its cause, which says that nothing is saved. */
+  public @Nullable HeapException correction;
+
   /** Adds up the declines of the section that the strand is offering. */
   public int declines;
 

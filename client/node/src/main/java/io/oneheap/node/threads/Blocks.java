@@ -3,6 +3,7 @@ package io.oneheap.node.threads;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
@@ -97,11 +98,13 @@ public final class Blocks {
         return result;
       }
     }
-    throw new HeapUnavailableException(
-        "A snapshot had to start again "
-            + SNAPSHOT_ATTEMPTS
-            + " times, because more changed meanwhile than the servers keep."
-            + " Read less in one snapshot.");
+    throw Failures.in(
+        strand.section,
+        new HeapUnavailableException(
+            "A snapshot had to start again "
+                + SNAPSHOT_ATTEMPTS
+                + " times, because more changed meanwhile than the servers keep."
+                + " Read less in one snapshot."));
   }
 
   private boolean endSnapshot(Strand strand) {

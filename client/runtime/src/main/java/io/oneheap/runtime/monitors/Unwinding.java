@@ -2,6 +2,7 @@ package io.oneheap.runtime.monitors;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.Node;
@@ -32,14 +33,31 @@ public final class Unwinding {
       if (strand.hasDrafts()) {
         strand.writes().refusal(refusal);
       }
+      HeapException told = Failures.in(strand.section, refusal);
+      if (!told.equals(refusal)) {
+        strand.section.correction = told;
+      }
     }
   }
 
-  /** Ends that clause. Outer code may yet catch the exception, and go on with its writes. */
+  /**
+   * Ends that clause. Outer code may yet catch the exception, and go on with its writes.
+   *
+   * <p>A task's exception knows nothing of what the block that rethrows it has saved. If the clause
+   * has left that block's last lock, this throws one that does.
+   */
   public static void endCleanup(Throwable thrown) {
     HeapException refusal = refusalIn(thrown);
     if (refusal != null) {
-      Shared.node().strand().writes().endRefusal(refusal);
+      Strand strand = Shared.node().strand();
+      strand.writes().endRefusal(refusal);
+      HeapException told = strand.section.correction;
+      if (told != null && refusal.equals(told.getCause())) {
+        strand.section.correction = null;
+        if (!strand.section.hasSaved) {
+          throw told;
+        }
+      }
     }
   }
 
