@@ -1,6 +1,10 @@
 # A rendering can read two moments (open; no fix is possible)
 
-- **Shows:** a rendering reads `free`, waits for input while one batch changes `free` and `sold`, and then calls a synchronized getter for `sold`. It prints the old `free` and the new `sold`.
-- **Cause:** the fix for [rendering-misses-saved-change](bug-rendering-misses-saved-change.md). Before it, the getter gave the old `sold`, though the change had been saved before its lock was taken.
-- **Why it stays:** `fresh` demands the new value there, and `moment` the old one. The first is the stronger promise, and gives what one JVM gives. Throwing would fail correct renderings beside any busy writer.
+- **Found** while fixing [rendering-misses-saved-change](bug-rendering-misses-saved-change.md), which causes it.
+- **Shows:** a rendering reads `free`, one batch changes `free` and `sold`, and the rendering calls a synchronized getter for `sold`. It prints the old `free` and the new `sold`.
+  That takes a rendering that is not [sealed](../docs/calls.md#renderings), or for volatile state one that has paused.
+- **Proof:** let the rendering send `free` down a socket and wait for an answer. The other end sells a seat under the lock, and answers once its release has returned. `fresh` then allows only the new `sold`, and `moment` only the old.
+  The old `free` has left the JVM, so the rendering cannot be run again. Holding the sale back until the rendering ends would deadlock, and nothing tells the node in advance which locks it will take.
+- **What is left** is to throw. That would keep both promises to the letter, but fail a third of such renderings beside a busy writer, all of which run in one JVM and print the same there. So `fresh` wins.
+- **Not proved:** that each rendering which tears has been told of the change. The node only knows that it may have been.
 - **Test:** `OneMomentIT.suchARenderingShowsOneMoment` is expected to fail.

@@ -98,7 +98,7 @@ class RenderingScenariosTest extends StripesStory {
     }
 
     Getter render() {
-      run(() -> strand.viewpoint().enterRendering());
+      run(() -> strand.viewpoint().enterRendering(true));
       read(strand, two.detail().object, version -> {});
       return this;
     }

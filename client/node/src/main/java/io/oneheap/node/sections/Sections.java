@@ -12,6 +12,7 @@ import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Freshness;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
@@ -54,8 +55,8 @@ public final class Sections {
 
   /**
    * Takes a lock or queues for it. The caller has checked {@link SectionChecks#mayGoOn}. That
-   * starts a new moment, unless the strand is rendering and need not be about to write. Then a lock
-   * of the program's own does so only if its earlier holders may have gone past that moment.
+   * starts a new moment, unless the strand is rendering and need not be about to write. Then see
+   * {@link Freshness#givesWayTo}.
    */
   public boolean enter(Strand strand, Handle handle, Mode mode) {
     cache.use(handle);
@@ -70,7 +71,7 @@ public final class Sections {
       view.shownBatches = strand.dependencies;
     }
     boolean entered = locks.enter(strand, handle, mode);
-    if (entered && keepsMoment && strand.mayOnlyRead && isPast(strand.holds.require(handle), view)) {
+    if (entered && keepsMoment && strand.mayOnlyRead && view.freshness.givesWayTo(handle)) {
       strand.restartMoment();
     } else if (entered && keepsMoment) {
       strand.holds.keepMoment(handle);
@@ -79,12 +80,6 @@ public final class Sections {
       view.freshness.synchronizes();
     }
     return entered;
-  }
-
-  private static boolean isPast(Hold hold, Viewpoint view) {
-    Dependencies batches = hold.lock.dependencies();
-    return Math.max(hold.lock.stampFor(Mode.READ), batches.stamp()) > view.stamp
-        || batches.newestUnsettled() != null;
   }
 
   /** Leaves a lock, even if it throws. Returns false if the call must be repeated. */

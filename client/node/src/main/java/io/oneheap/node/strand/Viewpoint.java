@@ -87,7 +87,7 @@ public final class Viewpoint {
     this.shown = new ShownStripes(memberships.count());
     this.holds = holds;
     this.section = section;
-    freshness = new Freshness(this, holds);
+    freshness = new Freshness(this, holds, reads.noted);
   }
 
   /** Returns the floor for whoever is ordered after this thread. */
@@ -154,8 +154,10 @@ public final class Viewpoint {
   /**
    * Like {@link #enterCall}, but neither a wait nor a lock ends a rendering's moment, unless {@link
    * Freshness} demands it.
+   *
+   * @param sealed see {@link NotedReads#isSealed}
    */
-  public boolean @Nullable [] enterRendering() {
+  public boolean @Nullable [] enterRendering(boolean sealed) {
     if (inRendering[0] || inSnapshot) {
       return null;
     }
@@ -163,6 +165,7 @@ public final class Viewpoint {
       beginOutermost();
     }
     freshness.reset();
+    reads.noted.seal(sealed);
     inRendering[0] = true;
     return inRendering;
   }

@@ -1,7 +1,6 @@
 package io.oneheap.systemtests.tasks;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -49,6 +48,7 @@ class OrderingsIT {
 
   static final class Order {
     final Payment payment = new Payment();
+    final AtomicInteger visits = new AtomicInteger();
     int paid;
     int shipped;
 
@@ -378,9 +378,6 @@ class OrderingsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rendering-misses-saved-change: a library's monitor does not count as telling",
-      withExceptions = AssertionError.class)
   void soDoesARenderingThatIsToldThroughALibrarysMonitor() {
     node.run(
         heap -> {
@@ -397,35 +394,21 @@ class OrderingsIT {
   }
 
   @Test
-  void aRenderingThatNothingTellsKeepsItsMomentUnderTheLock() {
+  @ExpectedToFail(
+      value = "rendering-misses-saved-change: only a known signal renews volatile state",
+      withExceptions = AssertionError.class)
+  void andSeesItInAnAtomic() {
     node.run(
         heap -> {
-          Order order = heap.root("untold", Order::new);
+          Order order = heap.root("rendered atomic", Order::new);
+          List<Boolean> told = new Vector<>();
           Supplier<Object> text =
               () -> {
-                int paid = order.paid;
-                behindItsBack(order::pay, () -> {});
-                return paid + " " + order.centsNow();
+                int visits = order.visits.get();
+                behindItsBack(order.visits::incrementAndGet, () -> told.add(true));
+                return visits + " " + !told.isEmpty() + " " + order.visits.get();
               };
-          assertThat(render(text)).isEqualTo("[0 0]");
-        });
-  }
-
-  @Test
-  void itIsRefusedIfItWouldWriteOverAChangeThere() {
-    node.run(
-        heap -> {
-          Order order = heap.root("refused", Order::new);
-          Supplier<Object> text =
-              () -> {
-                int paid = order.paid;
-                behindItsBack(order::pay, () -> {});
-                order.pay();
-                return paid;
-              };
-          assertThatThrownBy(() -> render(text))
-              .hasMessageContaining("Hold that lock around the whole rendering");
-          assertThat(List.of(order.paid, order.centsNow())).containsOnly(1);
+          assertThat(render(text)).isEqualTo("[0 true 1]");
         });
   }
 

@@ -98,7 +98,7 @@ public final class MapViews {
 
     @Override
     public String toString() {
-      return CallMoments.call(() -> super.toString());
+      return CallMoments.render(() -> super.toString());
     }
 
     @Override

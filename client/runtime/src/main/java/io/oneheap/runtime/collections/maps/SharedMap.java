@@ -194,7 +194,7 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
 
   @Override
   public String toString() {
-    return CallMoments.call(() -> super.toString());
+    return CallMoments.render(() -> super.toString());
   }
 
   @Override
