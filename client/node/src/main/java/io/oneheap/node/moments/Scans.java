@@ -1,5 +1,12 @@
 package io.oneheap.node.moments;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import io.oneheap.protocol.BucketLayout;
+import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.Ids;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.state.Batch;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
@@ -84,7 +91,9 @@ public final class Scans {
     Viewpoint view = strand.viewpoint();
     long all = memberships.everyStripe();
     if (scan == null) {
-      if (view.isInMoment()) {
+      if (awaitsBatch(strand)) {
+        return null;
+      } else if (view.isInMoment()) {
         moments.prepare(strand, all);
       } else {
         Moments.takeFloorOnce(strand);
@@ -119,6 +128,18 @@ public final class Scans {
       }
     }
     return scan.page;
+  }
+
+  /** The stripes list only what is saved, and a strand reads the batches that it depends on. */
+  private static boolean awaitsBatch(Strand strand) {
+    Batch unsaved = strand.shownBatches().newestUnsettled();
+    for (Strand parent : strand.parents.strands()) {
+      unsaved = unsaved != null ? unsaved : parent.shownBatches().newestUnsettled();
+    }
+    if (unsaved != null) {
+      unsaved.wakeWhenSettled(strand.waiter);
+    }
+    return unsaved != null;
   }
 
   private Moment pin(Strand strand) {
@@ -188,7 +209,32 @@ public final class Scans {
     }
   }
 
+  /** Those batches lie over the strand's moment even if they were saved after it. */
+  private static void addInherited(Scan scan, Moment moment) {
+    LongSet listed = new LongOpenHashSet(scan.buckets);
+    scan.strand.inherited.forEachAfter(
+        moment.stamp,
+        (edit, id) -> {
+          int entries = Ids.isBucket(id) ? entriesOf(scan.map, edit.result()) : 0;
+          scan.entries += Ids.isBucket(id) ? entries - entriesOf(scan.map, edit.beneath()) : 0;
+          if (entries > 0 && id > scan.afterBucket && listed.add(id)) {
+            scan.buckets.add(id);
+          }
+        });
+  }
+
+  private static int entriesOf(long map, Slots bucket) {
+    int entries = 0;
+    for (int entry = 0; entry < bucket.length(); entry += BucketLayout.ENTRY_SLOTS) {
+      entries += bucket.get(entry + BucketLayout.OWNER) instanceof Ref owner && owner.id() == map ? 1 : 0;
+    }
+    return entries;
+  }
+
   private Page merge(Scan scan) {
+    if (scan.moment != null && !scan.strand.inherited.isEmpty()) {
+      addInherited(scan, scan.moment);
+    }
     scan.buckets.unstableSort(null);
     List<Handle> complete =
         scan.buckets

@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import java.util.function.ObjLongConsumer;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
@@ -83,6 +84,19 @@ public final class Inheritance implements Timeline.Inherited {
       }
     }
     return version;
+  }
+
+  /** Visits the edits that came after a moment, with their objects' ids. */
+  public void forEachAfter(long moment, ObjLongConsumer<Edit> action) {
+    if (changes != null) {
+      for (long id : changes.keySet()) {
+        for (Saved change : of(id)) {
+          if (change.stamp > moment && change.edit != null) {
+            action.accept(change.edit, id);
+          }
+        }
+      }
+    }
   }
 
   private void add(Handle handle, Saved change) {

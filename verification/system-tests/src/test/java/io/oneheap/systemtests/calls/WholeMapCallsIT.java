@@ -2,6 +2,8 @@ package io.oneheap.systemtests.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
@@ -65,6 +67,51 @@ class WholeMapCallsIT {
           }
         });
     moving.get();
+  }
+
+  static class Orders {
+    final Map<Integer, String> byNumber = new ConcurrentHashMap<>();
+    final int[] visits = new int[1];
+    int count;
+
+    /** Visits go on changing what it has read, which fixes its moment before the last order. */
+    synchronized void add() {
+      String order = "after visit " + visits[0];
+      assertThat(byNumber.size()).isEqualTo(count);
+      assertThat(byNumber.keySet().toArray()).hasSize(count);
+      byNumber.put(count++, order);
+    }
+  }
+
+  @Test
+  void aCountAndAWalkShowWhatTheLocksLastHolderAdded() {
+    TestNode node = CLUSTER.node();
+    var visiting =
+        node.start(
+            heap -> {
+              Orders orders = heap.root("orders", Orders::new);
+              while (!heap.root("closed", AtomicBoolean::new).get()) {
+                synchronized (orders.visits) {
+                  orders.visits[0]++;
+                }
+              }
+            });
+    try {
+      IntStream.range(0, 3)
+          .mapToObj(thread -> node.start(WholeMapCallsIT::order))
+          .toList()
+          .forEach(Pending::get);
+    } finally {
+      node.run(heap -> heap.root("closed", AtomicBoolean::new).set(true));
+      visiting.get();
+    }
+  }
+
+  private static void order(Heap heap) {
+    Orders orders = heap.root("orders", Orders::new);
+    for (int i = 0; i < 40; i++) {
+      heap.atomically(List.of(orders), orders::add);
+    }
   }
 
   record Seat(int number) {}

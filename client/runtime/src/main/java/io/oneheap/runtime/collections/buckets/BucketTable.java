@@ -128,7 +128,7 @@ public final class BucketTable {
   /** Returns the buckets of one saved page, and those in its range that only the strand has. */
   Page scan(Strand strand, long afterBucket, int limit) {
     Page saved = node.lookUps.scan(map, afterBucket, limit);
-    List<Handle> drafted = drafted(strand);
+    List<Handle> drafted = node.lookUps.draftedBuckets(strand);
     if (drafted.isEmpty()) {
       return saved;
     }
@@ -146,16 +146,11 @@ public final class BucketTable {
   /** Returns how many entries are saved, corrected for what the strand has yet to publish. */
   long count(Strand strand) {
     long count = node.lookUps.scan(map, 0, 0).entries();
-    for (Handle bucket : drafted(strand)) {
+    for (Handle bucket : node.lookUps.draftedBuckets(strand)) {
       count += entries(node.read(strand, bucket)).length;
       count -= entries(node.read(node.newStrand(), bucket)).length;
     }
     return count;
-  }
-
-  /** Outside an atomic body, each change is published as its lock is left. */
-  private List<Handle> drafted(Strand strand) {
-    return strand.isAtomic() || strand.isTask() ? node.lookUps.draftedBuckets(strand) : List.of();
   }
 
   Slots read(Strand strand, long keyHash) {
