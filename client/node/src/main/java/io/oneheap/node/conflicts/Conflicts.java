@@ -196,23 +196,38 @@ public final class Conflicts {
    * has outdated this node's copy by now, so the other objects are not named.
    */
   public Supplier<HeapException> explain(Batch batch, List<Handle> edited) {
-    List<String> slots = new ArrayList<>();
-    List<String> others = new ArrayList<>();
+    List<List<String>> suspects = new ArrayList<>();
+    List<List<String>> others = new ArrayList<>();
     for (Handle handle : edited) {
       if (handle.hasOverlays && !Ids.isBucket(handle.id())) {
         Edit edit = copies.overlays(handle).of(batch);
         boolean suspect =
             !handle.followed
                 || recent.unseen(handle, Edit.ANY_SLOT, change -> change.batch() != null) != null;
-        Arrays.stream(edit.isResizing() ? new int[] {Edit.ANY_SLOT} : edit.slots())
-            .limit(MAX_NAMED)
-            .forEach(slot -> (suspect ? slots : others).add(names.ofSlot(handle, slot)));
+        (suspect ? suspects : others)
+            .add(
+                Arrays.stream(edit.isResizing() ? new int[] {Edit.ANY_SLOT} : edit.slots())
+                    .limit(MAX_NAMED + 1)
+                    .mapToObj(slot -> names.ofSlot(handle, slot))
+                    .toList());
       }
     }
-    String where =
-        (slots.isEmpty() ? others : slots)
-            .stream().distinct().limit(MAX_NAMED).collect(Collectors.joining(" or "));
+    String where = anyOf(suspects.isEmpty() ? others : suspects);
     return Failures.conflict(where, nameLocks(batch.locks), null);
+  }
+
+  /** Names one slot of each object before a second of any. */
+  static String anyOf(List<List<String>> slotsByObject) {
+    List<String> all =
+        IntStream.rangeClosed(0, MAX_NAMED)
+            .boxed()
+            .flatMap(
+                rank -> slotsByObject.stream().flatMap(slots -> slots.stream().skip(rank).limit(1)))
+            .distinct()
+            .toList();
+    return all.size() <= MAX_NAMED
+        ? String.join(" or ", all)
+        : String.join(" or ", all.subList(0, MAX_NAMED)) + " or another slot that it wrote";
   }
 
   private String nameLocks(long[] ids) {

@@ -1,22 +1,22 @@
 package io.oneheap.node.moments;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import io.oneheap.protocol.BucketLayout;
-import io.oneheap.protocol.Ref;
-import io.oneheap.protocol.Ids;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.state.Batch;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Viewpoint;
+import io.oneheap.protocol.BucketLayout;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Ref;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -226,7 +226,8 @@ public final class Scans {
   private static int entriesOf(long map, Slots bucket) {
     int entries = 0;
     for (int entry = 0; entry < bucket.length(); entry += BucketLayout.ENTRY_SLOTS) {
-      entries += bucket.get(entry + BucketLayout.OWNER) instanceof Ref owner && owner.id() == map ? 1 : 0;
+      entries +=
+          bucket.get(entry + BucketLayout.OWNER) instanceof Ref owner && owner.id() == map ? 1 : 0;
     }
     return entries;
   }

@@ -1,6 +1,5 @@
 package io.oneheap.node.strand;
 
-import java.util.function.ObjLongConsumer;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
@@ -8,6 +7,7 @@ import io.oneheap.node.state.Slots;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
