@@ -6,6 +6,7 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
+import java.util.Set;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.sharing.Sentinels;
@@ -21,10 +22,11 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Shows {@link StaticConstants} or {@link Sentinels} each object that an initializer puts in a
- * static final field.
+ * static final field, and each string that it puts in another.
  */
 final class ConstantWeaver {
   private static final Type STRING = Type.getType(String.class);
+  private static final Set<String> COPYING = Set.of("()V", "(Ljava/lang/String;)V", "([C)V");
 
   private ConstantWeaver() {}
 
@@ -41,7 +43,7 @@ final class ConstantWeaver {
                 new LdcInsnNode(declarer),
                 new LdcInsnNode(put.name),
                 Code.hook(
-                    isSentinel(put) ? Sentinels.class : StaticConstants.class,
+                    isSentinel(put, outline) ? Sentinels.class : StaticConstants.class,
                     "note",
                     Type.VOID_TYPE,
                     OBJECT,
@@ -51,21 +53,30 @@ final class ConstantWeaver {
     }
   }
 
-  /** Tells whether a field gets a box, or a copy of a string, straight from its constructor. */
-  private static boolean isSentinel(FieldInsnNode put) {
-    return put.getPrevious() instanceof MethodInsnNode call
+  /** Tells whether a final field gets a box, or a copy of a string, that was made to differ. */
+  private static boolean isSentinel(FieldInsnNode put, Outline outline) {
+    return isFinal(put, outline)
+        && put.getPrevious() instanceof MethodInsnNode call
         && (ComparisonWeaver.constructsBox(call)
-            || (call.owner.equals(STRING.getInternalName())
-                && call.name.equals("<init>")
-                && (call.desc.equals("()V") || call.desc.equals("(Ljava/lang/String;)V"))));
+            || isCopying(call, STRING.getInternalName())
+            || (call.name.equals("toString")
+                && isCopying(call.getPrevious(), "java/lang/StringBuilder")));
+  }
+
+  private static boolean isCopying(AbstractInsnNode step, String type) {
+    return step instanceof MethodInsnNode call
+        && call.owner.equals(type)
+        && call.name.equals("<init>")
+        && COPYING.contains(call.desc);
   }
 
   private static boolean isConstant(FieldInsnNode put, Outline outline) {
     Type type = Type.getType(put.desc);
+    return type.equals(STRING) || (Code.isReference(type) && isFinal(put, outline));
+  }
+
+  private static boolean isFinal(FieldInsnNode put, Outline outline) {
     FieldNode field = put.owner.equals(outline.name()) ? outline.field(put.name, put.desc) : null;
-    return field != null
-        && (field.access & (ACC_FINAL | ACC_SYNTHETIC)) == ACC_FINAL
-        && Code.isReference(type)
-        && !(outline.isEnum() && type.getInternalName().equals(outline.name()));
+    return field != null && (field.access & (ACC_FINAL | ACC_SYNTHETIC)) == ACC_FINAL;
   }
 }

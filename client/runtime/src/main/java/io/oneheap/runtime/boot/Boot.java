@@ -1,5 +1,6 @@
 package io.oneheap.runtime.boot;
 
+import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.Heap;
 import io.oneheap.node.core.NodeSettings;
 import io.oneheap.node.threads.Node;
@@ -60,6 +61,7 @@ public final class Boot {
         Constants.KIND,
         StaticConstants.KIND,
         Sentinels.KIND,
+        ConstantValues.KIND,
         ValueInstances.KIND,
         new KotlinValues(),
         new Loggers(),

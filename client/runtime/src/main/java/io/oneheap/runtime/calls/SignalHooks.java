@@ -76,7 +76,7 @@ public final class SignalHooks {
   public static void writingEntry(Object collection, @Nullable Object key) {
     Signals signals = joined;
     if (signals != null) {
-      signals.tellEntry(placeOf(collection, key == null ? WRITE_OF_ALL : key.hashCode()));
+      signals.tellEntry(placeOf(collection, hashOf(key, WRITE_OF_ALL)));
       signals.tellEntry(placeOf(collection, ANY_WRITE));
     }
   }
@@ -90,7 +90,7 @@ public final class SignalHooks {
     NotedReads noted = ThreadReads.current();
     boolean mayBeInMoment = noted == null || noted.isInCall() || noted.isInRendering();
     if (mayBeInMoment || !signals.isQuiet()) {
-      readEntry(signals, placeOf(collection, key == null ? ANY_WRITE : key.hashCode()));
+      readEntry(signals, placeOf(collection, hashOf(key, ANY_WRITE)));
       readEntry(signals, placeOf(collection, WRITE_OF_ALL));
     }
   }
@@ -112,5 +112,14 @@ public final class SignalHooks {
 
   private static int placeOf(Object collection, int key) {
     return System.identityHashCode(collection) + key;
+  }
+
+  /** The map hashes a key only once. A function that it then runs may leave the key unusable. */
+  private static int hashOf(@Nullable Object key, int anyKey) {
+    try {
+      return key == null ? anyKey : key.hashCode();
+    } catch (RuntimeException e) {
+      return anyKey;
+    }
   }
 }

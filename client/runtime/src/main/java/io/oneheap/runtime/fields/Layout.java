@@ -296,6 +296,12 @@ public final class Layout implements KindWithFields {
   }
 
   @Override
+  public boolean isOlderThanField(Object instance, int number) {
+    Handle handle = Shared.handleOf(instance);
+    return handle != null && slots[number] >= Shared.read(handle).length();
+  }
+
+  @Override
   public Object copyOfUnshared(Object instance) {
     Object copy = newInstance();
     Arrays.stream(fields).forEach(field -> JdkInternals.set(copy, field, get(field, instance)));

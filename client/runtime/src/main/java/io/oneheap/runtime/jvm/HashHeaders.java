@@ -20,6 +20,10 @@ public final class HashHeaders {
 
   private HashHeaders() {}
 
+  public static boolean canBeWritten() {
+    return SHIFT != UNKNOWN;
+  }
+
   /** Tells whether {@link #offer} would succeed now. */
   public static boolean isUnhashed(Object object) {
     return SHIFT != UNKNOWN && shows(JdkInternals.headerOf(object), SHIFT, 0);

@@ -1,54 +1,200 @@
 package io.oneheap.runtime.sharing;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.oneheap.node.state.Boxes;
 import io.oneheap.runtime.jvm.HashHeaders;
-import io.oneheap.runtime.types.JoinedHeap;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.net.URI;
-import java.util.UUID;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.OwnCode;
+import io.oneheap.runtime.jvm.Renames;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
+import io.oneheap.runtime.jvm.WeakValueMap;
+import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.types.JdkConstants;
+import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.StableHash;
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A number or a time from the heap is {@code ==} to an equal static constant of the program's, as
- * it is to one of the JDK's. A read cannot return that constant, since its class may not be
- * initialised yet. So it marks the value by its identity hash, which takes no memory. Not for
- * programs.
+ * The values in static final fields of the named packages, such as a box, a time or a {@code
+ * List.of}. Each is stored with a hash of its field's name, which tells it from an equal value.
+ *
+ * <p>A node reads its own constant if that has the same data, and holds no shared object. A read runs no
+ * initializer, so the node may not have the constant yet. It then reads a copy that has the same
+ * name, by which {@code ==} knows the two for one. Not for programs.
  */
-public final class ConstantValues {
-  private ConstantValues() {}
+public final class ConstantValues implements ValueKind, Catalog {
+  public static final ConstantValues KIND = new ConstantValues();
 
-  /** Follows the making of a value from the heap. */
-  static void mark(Object made) {
-    if (isCovered(made)) {
-      HashHeaders.offer(made, markOf(made));
+  /** The parts are the name, the value's own type and its parts. A box has this for a type. */
+  private static final int BOX = -1;
+
+  private static final int FIRST_PART = 2;
+
+  /** Every JVM makes these only once, so they need no name. */
+  private static final Object[] EMPTIES = {
+    List.of(),
+    Set.of(),
+    Map.of(),
+    Collections.emptyList(),
+    Collections.emptySet(),
+    Collections.emptyMap(),
+    Optional.empty()
+  };
+
+  /** Those of this node's constants, and of copies. */
+  private static final WeakIdentityMap<Long> NAMES = new WeakIdentityMap<>(gone -> {});
+
+  private static final WeakValueMap OWN = new WeakValueMap();
+
+  /** A name rests on the list of renames, which is read only once a name is needed. */
+  private static final Queue<Noted> UNNAMED = new ConcurrentLinkedQueue<>();
+
+  private static volatile boolean anyCopies;
+
+  private static final class Noted extends WeakReference<Object> {
+    final WeakReference<Class<?>> declarer;
+    final String field;
+
+    Noted(Object value, Class<?> declarer, String field) {
+      super(value);
+      this.declarer = new WeakReference<>(declarer);
+      this.field = field;
     }
   }
 
-  /** Tells whether one is a constant, and the other an equal value from the heap. */
+  private ConstantValues() {}
+
+  /** Precedes a static initializer's store of a final field, and the hashing of its value. */
+  static void note(Object value, Class<?> declarer, String field) {
+    if (mayBeNamed(value)
+        && !HeapBoxes.hasBeenInHeap(value)
+        && Arrays.stream(EMPTIES).noneMatch(empty -> empty == value)) {
+      UNNAMED.add(new Noted(value, declarer, field));
+    }
+  }
+
+  /** Tells whether a value is stored with a name. */
+  public static boolean contain(Object value) {
+    return nameOf(value) != null
+        && (Shared.isSlotValue(value)
+            || (Kinds.of(value.getClass()) instanceof ValueKind
+                && !OwnCode.comparesByIdentity(value.getClass())
+                && JdkConstants.nameOf(value) == null));
+  }
+
+  /** Tells whether two values are one constant, as two JVMs made it. */
   public static boolean areOne(@Nullable Object one, @Nullable Object other) {
-    return one != null
-        && other != null
-        && one.getClass() == other.getClass()
-        && isCovered(one)
-        && JoinedHeap.exists()
-        && one.equals(other)
-        && (standsFor(one, other) || standsFor(other, one));
+    if (one == null || other == null || !anyCopies) {
+      return false;
+    }
+    Long name = nameOf(one);
+    return name != null && name.equals(nameOf(other)) && one.equals(other);
   }
 
-  private static boolean standsFor(Object read, Object constant) {
-    return System.identityHashCode(read) == markOf(read) && StaticConstants.isNoted(constant);
+  /** A constant has been hashed, as few other values have. So those need no look-up. */
+  private static @Nullable Long nameOf(Object value) {
+    if (!mayBeNamed(value) || HashHeaders.isUnhashed(value)) {
+      return null;
+    }
+    nameAll();
+    return NAMES.get(value);
   }
 
-  private static int markOf(Object value) {
-    return Shared.identityHashFor(value.hashCode());
+  private static boolean mayBeNamed(Object value) {
+    if (value instanceof Shareable || value instanceof Enum || value instanceof Class) {
+      return false;
+    }
+    return Shared.isSlotValue(value)
+        ? HeapBoxes.isUncached(value)
+        : value.getClass() != Object.class && !value.getClass().isArray();
   }
 
-  private static boolean isCovered(Object value) {
-    Class<?> type = value.getClass();
-    return type == BigDecimal.class
-        || type == BigInteger.class
-        || type == UUID.class
-        || type == URI.class
-        || (!(value instanceof Enum) && type.getPackageName().equals("java.time"));
+  /** Threads that race here do the same, in the same order. */
+  private static void nameAll() {
+    if (UNNAMED.isEmpty()) {
+      return;
+    }
+    Renames renames = Installation.get().renames();
+    for (Noted noted = UNNAMED.peek(); noted != null; noted = UNNAMED.peek()) {
+      Object value = noted.get();
+      Class<?> declarer = noted.declarer.get();
+      if (value != null && declarer != null) {
+        String field = requireNonNullElse(renames.ofMember(declarer, noted.field), noted.field);
+        long name = StableHash.ofText(renames.ofType(declarer.getName()) + "#" + field);
+        OWN.offer(name, value);
+        NAMES.putIfAbsent(value, name);
+      }
+      UNNAMED.remove(noted);
+    }
+  }
+
+  @Override
+  public String name() {
+    return "constant value";
+  }
+
+  @Override
+  public @Nullable ValueKind valueKindNamed(String name) {
+    return name.equals(name()) ? this : null;
+  }
+
+  @Override
+  public @Nullable Object[] parts(Object value) {
+    Long name = requireNonNull(NAMES.get(value));
+    if (Shared.isSlotValue(value)) {
+      return new Object[] {name, BOX, copyOfBox(value)};
+    }
+    ValueKind kind = ((ValueKind) Kinds.of(value.getClass())).forInstance(value);
+    @Nullable Object[] own = kind.parts(value);
+    @Nullable Object[] parts = new Object[FIRST_PART + own.length];
+    parts[0] = name;
+    parts[1] = Kinds.typeOf(kind);
+    System.arraycopy(own, 0, parts, FIRST_PART, own.length);
+    return parts;
+  }
+
+  @Override
+  public Object make(@Nullable Object[] parts) {
+    Long name = (Long) requireNonNull(parts[0]);
+    int type = (Integer) requireNonNull(parts[1]);
+    @Nullable Object[] rest = Arrays.copyOfRange(parts, FIRST_PART, parts.length);
+    Object copy =
+        type == BOX ? copyOfBox(requireNonNull(rest[0])) : Kinds.valueKindOf(type).make(rest);
+    nameAll();
+    Object own = OWN.get(name);
+    if (own != null && !holdsShared(rest) && SameData.isIn(own, copy)) {
+      return own;
+    }
+    anyCopies = true;
+    NAMES.putIfAbsent(copy, name);
+    return copy;
+  }
+
+  private static Object copyOfBox(Object box) {
+    return Boxes.like(box, Boxes.bitsOf(box));
+  }
+
+  /** This node's constant would have its own object in that place, whose changes nobody sees. */
+  private static boolean holdsShared(@Nullable Object @Nullable [] parts) {
+    return parts != null && Arrays.stream(parts).anyMatch(ConstantValues::isOrHoldsShared);
+  }
+
+  private static boolean isOrHoldsShared(@Nullable Object part) {
+    return part != null
+        && !Shared.isSlotValue(part)
+        && (Shared.handleOf(part) != null || holdsShared(Shared.partsOfValue(part)));
   }
 }

@@ -212,6 +212,8 @@ final class Graph {
   private static Object kindOf(Object value) {
     if (Sentinels.contain(value)) {
       return Sentinels.KIND;
+    } else if (ConstantValues.contain(value)) {
+      return ConstantValues.KIND;
     } else if (Constants.contain(value)) {
       return Constants.KIND;
     }

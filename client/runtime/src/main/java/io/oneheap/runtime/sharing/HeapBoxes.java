@@ -1,16 +1,29 @@
 package io.oneheap.runtime.sharing;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.oneheap.runtime.types.StableHash;
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.node.state.Boxes;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Java lets boxing give one instance for each number, however large. So for {@code ==} and for
- * monitors, equal boxes count as one, which hides that the heap copies them. Only a box that was
- * made with {@code new} is sure to differ from all others, and it still does. Not for programs.
+ * Java lets boxing give one instance for each number, however large. So two equal boxes that have
+ * both been in the heap are {@code ==}, and all equal boxes have one monitor, which hides that the
+ * heap copies them. A box that was made with {@code new} still differs from all others. Not for
+ * programs.
+ *
+ * <p>A box shows that it has been in the heap by its identity hash, which takes no memory. The low
+ * bits are random, so that equal boxes spread over an identity table, and the rest follow from them.
  */
 public final class HeapBoxes {
+  private static final int RANDOM_BITS = 16;
+  private static final int RANDOM_MASK = (1 << RANDOM_BITS) - 1;
+
+  /** Those that have been in the heap, but were hashed or locked before. */
+  private static final WeakIdentityMap<Boolean> UNMARKED = new WeakIdentityMap<>(gone -> {});
+
   private static final WeakIdentityMap<Boolean> MADE_WITH_NEW = new WeakIdentityMap<>(gone -> {});
   private static final WeakValueMap MONITORS = new WeakValueMap();
 
@@ -42,13 +55,44 @@ public final class HeapBoxes {
         && !isCached(value);
   }
 
+  /** Follows the read of a value from the heap, or precedes its store. */
+  static void meet(@Nullable Object value) {
+    if (value != null
+        && isUncached(value)
+        && HashHeaders.canBeWritten()
+        && !HashHeaders.offer(value, markOf(value, ThreadLocalRandom.current().nextInt()))
+        && !hasBeenInHeap(value)) {
+      UNMARKED.putIfAbsent(value, true);
+    }
+  }
+
+  static boolean hasBeenInHeap(Object value) {
+    if (!isUncached(value) || !HashHeaders.canBeWritten() || HashHeaders.isUnhashed(value)) {
+      return false;
+    }
+    int hash = System.identityHashCode(value);
+    return hash == markOf(value, hash) || UNMARKED.get(value) != null;
+  }
+
+  private static int markOf(Object box, int random) {
+    int low = random & RANDOM_MASK;
+    return (Shared.identityHashFor(StableHash.combine(box.hashCode(), low)) & ~RANDOM_MASK) | low;
+  }
+
   /** Tells whether two objects are boxes that count as one. */
   public static boolean areInterchangeable(Object one, @Nullable Object other) {
     return other != null
         && isUncached(one)
         && one.equals(other)
-        && MADE_WITH_NEW.get(one) == null
-        && MADE_WITH_NEW.get(other) == null;
+        && mayBeCopied(one)
+        && mayBeCopied(other);
+  }
+
+  /** On a JVM where no box can be marked, any may have been in the heap. */
+  private static boolean mayBeCopied(Object box) {
+    return (hasBeenInHeap(box) || !HashHeaders.canBeWritten())
+        && !ConstantValues.contain(box)
+        && MADE_WITH_NEW.get(box) == null;
   }
 
   /** Returns the object that has the monitor of another: itself, unless it is such a box. */

@@ -1,7 +1,6 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.protocol.DecodedStrings;
-import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import java.lang.invoke.VarHandle;
@@ -36,37 +35,21 @@ public final class HeapStrings {
 
   /** Returns the instance that a program gets for a slot's string. */
   public static String read(String text) {
-    if (!isMarked(text)) {
-      return text;
-    }
-    HashHeaders.offer(text, signOf(text));
-    return unmark(text.intern());
+    return isMarked(text) ? unmark(text.intern()) : text;
   }
 
-  /**
-   * Has a static final string that was worked out stand for its text in the heap, as a literal
-   * does. One that copies a literal is left to differ from it.
-   */
+  /** Has a static string that was worked out stand for its text in the heap, as a literal does. */
   @SuppressWarnings("ReferenceEquality")
   static void noteConstant(String text) {
     String interned = text.intern();
-    if (interned != text && System.identityHashCode(interned) == signOf(interned)) {
-      INTERNED.putIfAbsent(text, interned); // The node has read it before this initializer ran.
-    }
-  }
-
-  /** The identity hash by which an interned string shows that it came from the heap. */
-  private static int signOf(String text) {
-    return Shared.identityHashFor(text.hashCode());
-  }
-
-  /** Precedes the store of a string. If no equal one is interned, later reads all give this one. */
-  @SuppressWarnings("ReferenceEquality")
-  public static void storing(String text) {
-    String interned = unmark(text).intern();
     if (interned != text) {
       INTERNED.putIfAbsent(text, interned);
     }
+  }
+
+  /** Precedes the store of a string. If no equal one is interned, later reads all give this one. */
+  public static void storing(String text) {
+    noteConstant(unmark(text));
   }
 
   /** Tells whether a slot that held one of two strings could now give the other. */

@@ -44,12 +44,8 @@ final class HeapValues {
     if (hasOwnIdentity(made)) {
       return made;
     }
-    Object constant = JdkConstants.equalTo(made);
-    if (constant != null) {
-      return constant;
-    }
-    ConstantValues.mark(made);
-    return INSTANCES.offer(new Encoding(stored), made);
+    Object constant = ConstantValues.contain(made) ? null : JdkConstants.equalTo(made);
+    return constant != null ? constant : INSTANCES.offer(new Encoding(stored), made);
   }
 
   /** Precedes the store of a value. If the node has no equal one, later reads all give this one. */

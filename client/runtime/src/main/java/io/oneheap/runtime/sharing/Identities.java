@@ -1,5 +1,6 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.InstanceEntry;
 import io.oneheap.node.state.Slots;
@@ -200,6 +201,9 @@ public final class Identities {
   }
 
   public static @Nullable Entry lookUp(Object object) {
+    if (HashHeaders.isUnhashed(object)) {
+      return null; // Each entry's instance is hashed. This one may yet be given a chosen hash.
+    }
     AtomicReferenceArray<@Nullable Entry> entries = table;
     int mask = entries.length() - 1;
     for (int place = System.identityHashCode(object); ; place++) {

@@ -1,5 +1,7 @@
 package io.oneheap.runtime.sharing;
 
+import java.util.EnumSet;
+import java.util.BitSet;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.OwnCode;
@@ -47,7 +49,9 @@ final class NewIds {
   }
 
   private static boolean goesById(Object instance) {
-    return instance instanceof Shareable
+    return (instance instanceof Shareable
+            || instance instanceof BitSet
+            || instance instanceof EnumSet)
         && Kinds.of(instance.getClass()) instanceof Kind kind
         && !(kind instanceof KindWithFields);
   }

@@ -84,8 +84,11 @@ public final class Shared {
       return instanceOf(handle);
     } else if (value instanceof String text) {
       return HeapStrings.read(text);
+    } else if (value instanceof Composite composite) {
+      return instanceOf(composite);
     }
-    return value instanceof Composite composite ? instanceOf(composite) : value;
+    HeapBoxes.meet(value);
+    return value;
   }
 
   /** Asks in one go for the objects that {@link #get} would fetch one by one from these slots. */
@@ -131,7 +134,13 @@ public final class Shared {
 
   /** Tells whether a value that is about to be stored is its own slot value. */
   public static boolean storesAsItIs(@Nullable Object value) {
-    if (!isSlotValue(value) || (value != null && Sentinels.contain(value))) {
+    if (value == null || !isSlotValue(value)) {
+      return value == null;
+    } else if (ConstantValues.contain(value)) {
+      return false;
+    }
+    HeapBoxes.meet(value); // Before the look-up below gives it a hash.
+    if (Sentinels.contain(value)) {
       return false;
     } else if (value instanceof String text) {
       HeapStrings.storing(text);
@@ -140,7 +149,7 @@ public final class Shared {
   }
 
   /** Returns the slot value for a shared object. A tool can give its handle to another instance. */
-  static Handle referenceTo(@Nullable Object object, Handle handle) {
+  static Object referenceTo(@Nullable Object object, Handle handle) {
     Object instance = handle.instance();
     if (instance != object
         && object != null
@@ -152,7 +161,7 @@ public final class Shared {
               .formatted(object.getClass().getName()));
     }
     KeptInstances.storing(handle);
-    return PendingMapEntries.saveFor(handle);
+    return StaticConstants.withName(object, PendingMapEntries.saveFor(handle));
   }
 
   /** Does {@link #encode} for all the values, or for none. */

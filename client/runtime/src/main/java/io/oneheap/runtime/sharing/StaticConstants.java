@@ -2,6 +2,8 @@ package io.oneheap.runtime.sharing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.protocol.Composite;
+import io.oneheap.node.state.Handle;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OwnCode;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * as a null object or Kotlin's {@code object}. Each node has its own, so an immutable one travels
  * as the name of its field, and any other is refused.
  *
- * <p>A shared copy goes with the name. A node whose constant holds other data, such as its own id,
+ * <p>A shared copy goes with the name. A node whose constant has another class or other data,
  * reads the copy instead. Not for programs.
  */
 public final class StaticConstants implements ValueKind, Catalog {
@@ -42,6 +44,13 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   /** This node's constants, by their names in the heap. */
   private static final Map<List<String>, Object> FOUND = new ConcurrentHashMap<>();
+
+  /** The name of each copy that was read in place of this node's constant. */
+  private static final WeakIdentityMap<List<String>> COPIES = new WeakIdentityMap<>(gone -> {});
+
+  /** The copies that this thread is comparing, since one may lead back to its own constant. */
+  private static final ThreadLocal<Set<Object>> COMPARING =
+      ThreadLocal.withInitial(() -> Collections.newSetFromMap(new IdentityHashMap<>(2)));
 
   private static final class Constant {
     /** Weak, since the class holds the instance. */
@@ -62,20 +71,17 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   private StaticConstants() {}
 
-  /** Precedes a static initializer's store of a final field. */
+  /** Precedes a static initializer's store of a final field, or of a string. */
   public static void note(@Nullable Object value, Class<?> declarer, String field) {
-    if (value instanceof String text) {
-      if (!Sentinels.contain(text)) {
-        HeapStrings.noteConstant(text);
-      }
-    } else if (value != null && !(value instanceof Enum)) {
+    if (value == null) {
+      return;
+    }
+    StaticTables.note(value, declarer);
+    if (!(value instanceof String || value instanceof Enum)) {
       ConstantTwins.note(value, declarer, field);
+      ConstantValues.note(value, declarer, field);
       KNOWN.putIfAbsent(value, new Constant(declarer, field));
     }
-  }
-
-  static boolean isNoted(Object value) {
-    return KNOWN.get(value) != null;
   }
 
   /** A root's own value is shared as any other object, whatever else holds it. */
@@ -105,6 +111,20 @@ public final class StaticConstants implements ValueKind, Catalog {
   /** Returns a constant's name, which is the same on every node, or null for any other object. */
   public static @Nullable String nameOf(Object value) {
     return travelsByName(value) ? Arrays.toString(Arrays.copyOf(KIND.parts(value), 2)) : null;
+  }
+
+  /** Does {@link #nameOf} for a shared object, which has one only if it is a constant's copy. */
+  public static @Nullable String nameOfCopy(Object shared) {
+    List<String> name = COPIES.get(shared);
+    return name == null ? null : name.toString();
+  }
+
+  /** Returns the slot value for a shared object. A constant's copy goes on with its name. */
+  static Object withName(@Nullable Object shared, Handle handle) {
+    List<String> name = shared == null ? null : COPIES.get(shared);
+    return name == null
+        ? handle
+        : new Composite(Kinds.typeOf(KIND), name.get(0), name.get(1), handle);
   }
 
   private static boolean isEmptyArray(Object value) {
@@ -149,15 +169,18 @@ public final class StaticConstants implements ValueKind, Catalog {
                     + " it from heap.root, or make it an enum constant, or make all in it final.")
                 .formatted(declarer.getName(), constant.field));
       }
-      if (Kinds.of(value.getClass()) instanceof KindWithFields kind
-          && requireNonNull(kind.finalContents(value)).length > 0) {
-        constant.copy = kind.copyOfUnshared(value);
-      } else if (value.getClass().isArray()) {
-        constant.copy = Array.newInstance(value.getClass().getComponentType(), 0);
-      }
+      constant.copy = copyOf(value);
       constant.heapName = heapNameOf(declarer, constant.field, Installation.get().renames());
     }
     return new @Nullable Object[] {Kinds.heapNameOf(declarer), constant.heapName, constant.copy};
+  }
+
+  private static Object copyOf(Object value) {
+    if (Kinds.of(value.getClass()) instanceof KindWithFields kind) {
+      return kind.copyOfUnshared(value);
+    }
+    Class<?> element = value.getClass().getComponentType();
+    return element == null ? new Object() : Array.newInstance(element, 0);
   }
 
   private static String heapNameOf(Class<?> declarer, String field, Renames renames) {
@@ -166,25 +189,47 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   @Override
   public Object make(@Nullable Object[] parts) {
+    List<String> name =
+        List.of((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
     Object copy = parts[2];
-    boolean isArray = copy != null && copy.getClass().isArray();
+    if (copy == null) {
+      return find(name); // An earlier agent stored no copy of a constant with no fields.
+    }
+    Object own = ownFor(name, copy);
+    if (own != null) {
+      return own;
+    }
+    COPIES.putIfAbsent(copy, name);
+    return copy;
+  }
+
+  /** Returns this node's constant, if it may stand for the stored one. */
+  private static @Nullable Object ownFor(List<String> name, Object copy) {
+    Object own;
     try {
-      Object own = find((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
-      return copy == null || hasSameData(own, copy) ? own : copy;
+      own = find(name);
     } catch (UnshareableException gone) {
-      if (!isArray) {
+      if (!copy.getClass().isArray()) {
         throw gone;
       }
-      return requireNonNull(copy); // A library's next version may keep its empty array elsewhere.
+      return null; // A library's next version may keep its empty array elsewhere.
+    }
+    Set<Object> comparing = COMPARING.get();
+    if (!comparing.add(copy)) {
+      return null;
+    }
+    try {
+      return SameData.isIn(own, copy) ? own : null;
+    } finally {
+      comparing.remove(copy);
     }
   }
 
-  private static Object find(String className, String heapName) {
-    List<String> name = List.of(className, heapName);
+  private static Object find(List<String> name) {
     Object own = FOUND.get(name);
     if (own == null) {
       // Not computeIfAbsent: reading the field may run an initializer that reads constants.
-      own = read(Installation.get().load(className), heapName);
+      own = read(Installation.get().load(name.get(0)), name.get(1));
       FOUND.put(name, own);
     }
     return own;
@@ -207,33 +252,5 @@ public final class StaticConstants implements ValueKind, Catalog {
         ("The heap holds the constant %s.%s, which this node lacks. Deploy a new constant to every"
                 + " node before any stores it, and list a renamed one in %s.")
             .formatted(declarer.getName(), heapName, Renames.FILE));
-  }
-
-  /**
-   * A field that either version lacks, or that holds an object with an identity, does not count.
-   */
-  private static boolean hasSameData(Object own, Object copy) {
-    if (own.getClass() != copy.getClass()) {
-      return false;
-    }
-    if (!(Kinds.of(own.getClass()) instanceof KindWithFields kind)) {
-      return isEmptyArray(own);
-    }
-    @Nullable Object[] ours = kind.finalContents(own);
-    @Nullable Object[] theirs = kind.finalContents(copy);
-    for (int i = 0; ours != null && theirs != null && i < ours.length; i++) {
-      if (isData(theirs[i]) && !Objects.equals(ours[i], theirs[i])) {
-        return false;
-      }
-    }
-    return ours != null;
-  }
-
-  private static boolean isData(@Nullable Object value) {
-    return value != null
-        && !Shared.isDefault(value)
-        && !(value instanceof Iterable || value instanceof Map)
-        && (Shared.isSlotValue(value) || Kinds.of(value.getClass()) instanceof ValueKind)
-        && !OwnCode.comparesByIdentity(value.getClass());
   }
 }

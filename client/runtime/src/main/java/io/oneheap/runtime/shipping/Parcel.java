@@ -2,6 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -154,6 +155,9 @@ final class Parcel {
     }
     Handle handle = Shared.handleOf(value);
     if (handle != null) {
+      if (StaticConstants.nameOfCopy(value) != null) {
+        throw new CannotSend("another node's static constant");
+      }
       return PendingMapEntries.saveFor(handle);
     }
     Object packed = constantsRead == null ? null : packByName(value, constantsRead);
@@ -200,6 +204,8 @@ final class Parcel {
     Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
     if (Sentinels.contain(value)) {
       kind = Sentinels.KIND;
+    } else if (ConstantValues.contain(value)) {
+      kind = ConstantValues.KIND;
     }
     if (kind != Constants.KIND && StaticConstants.travelsByName(value)) {
       kind = StaticConstants.KIND;
@@ -278,7 +284,7 @@ final class Parcel {
 
   @Nullable Object unpack(@Nullable Object packed) {
     if (packed != null && Shared.isSlotValue(packed) && !HeapBoxes.isCached(packed)) {
-      Object copy = packed instanceof String text ? unpackText(text) : packed;
+      Object copy = packed instanceof String text ? unpackText(text) : Shared.load(packed);
       copies.add(copy);
       return copy;
     }

@@ -19,6 +19,9 @@ public interface KindWithFields extends Kind {
   /** Returns what an instance's shared fields hold, or null unless they are all final. */
   @Nullable Object @Nullable [] finalContents(Object instance);
 
+  /** Tells whether a shared instance was stored before its class had one of those fields. */
+  boolean isOlderThanField(Object instance, int number);
+
   /** Returns a new instance with the same values in its shared fields. No constructor runs. */
   Object copyOfUnshared(Object instance);
 }

@@ -3,6 +3,10 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import java.time.DayOfWeek;
+import java.util.EnumSet;
+import java.util.BitSet;
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
@@ -116,6 +120,8 @@ class IdentityIT extends TwoNodes {
                     new ArrayDeque<>(),
                     new ConcurrentHashMap<>(),
                     new ReentrantLock(),
+                    BitSet.valueOf(new long[] {5}),
+                    EnumSet.of(DayOfWeek.MONDAY),
                     new LinkedBlockingQueue<>()));
     String name = root.name();
     List<Integer> hashes = alice.call(heap -> hashesOf(heap.root(name, List::of)));
@@ -134,6 +140,33 @@ class IdentityIT extends TwoNodes {
               return first;
             });
     bob.run(heap -> assertThat(heap.root("deque", Object::new).hashCode()).isEqualTo(hash));
+  }
+
+  static final class Connection {
+    boolean isClosed;
+
+    @Override
+    public boolean equals(Object other) {
+      return other == this;
+    }
+
+    @Override
+    public int hashCode() {
+      if (isClosed) {
+        throw new IllegalStateException("closed");
+      }
+      return 1;
+    }
+  }
+
+  @Test
+  void aLocalMapsFunctionMayLeaveItsKeyUnfitToHash() {
+    alice.run(
+        heap -> {
+          Map<Connection, Boolean> open = new ConcurrentHashMap<>();
+          open.compute(new Connection(), (key, none) -> key.isClosed = true);
+          assertThat(open.values()).containsExactly(true);
+        });
   }
 
   static class Page implements Cloneable {

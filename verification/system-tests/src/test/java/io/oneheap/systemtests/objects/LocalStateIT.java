@@ -3,6 +3,11 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Collections;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import java.math.BigDecimal;
@@ -148,12 +153,181 @@ class LocalStateIT extends TwoNodes {
         });
   }
 
+  static class Unset {
+    static final Double PRICE = 0.0;
+    static final BigDecimal FEE = new BigDecimal(0);
+    static final BigDecimal TAX = new BigDecimal(0);
+    static final Instant TIME = Instant.ofEpochSecond(7);
+    static final Optional<String> NAME = Optional.of("none");
+    static final List<String> TAGS = List.of("a", "b");
+    static final Map<String, Integer> RATES = Map.of("a", 1, "b", 2);
+
+    static List<Object> all() {
+      return List.of(PRICE, FEE, TAX, TIME, NAME, TAGS, RATES);
+    }
+  }
+
+  @Test
+  void aStoredValueIsAConstantOnlyIfItWasThatOne() {
+    Root<List<Object>> constants = share(Unset::all);
+    Root<List<Object>> alike =
+        share(() -> List.of(0.0, new BigDecimal(0), Instant.ofEpochSecond(7), List.of("a", "b")));
+    constants.on(
+        bob,
+        readBeforeTheClassRan -> {
+          for (int i = 0; i < readBeforeTheClassRan.size(); i++) {
+            Object stored = readBeforeTheClassRan.get(i);
+            assertThat(Unset.all().stream().filter(own -> own == stored))
+                .usingElementComparator((one, other) -> one == other ? 0 : 1)
+                .containsExactly(Unset.all().get(i));
+          }
+        });
+    alike.on(
+        bob, stored -> stored.forEach(each -> assertThat(Unset.all()).noneMatch(own -> own == each)));
+  }
+
+  static class Defaults {
+    static final Long ADMIN = 9000L;
+    static final Optional<String> SEAT = Optional.of("any");
+    static final List<String> ZONES = List.of("north", "south");
+    static final List<Fee> FEES = List.of(new Fee());
+    static final List<String> VIEW = Collections.unmodifiableList(new ArrayList<>(ZONES));
+    static final List<String> ROWS = Arrays.asList("a", "b");
+  }
+
+  @Test
+  void aLibrarySeesAStoredValueAsTheConstant() {
+    share(() -> new Box(List.of(Defaults.SEAT, Defaults.ZONES)))
+        .on(
+            bob,
+            box -> {
+              assertThat(Defaults.SEAT).isSameAs(box.<List<?>>get().get(0));
+              assertThat(Defaults.ZONES).isSameAs(box.<List<?>>get().get(1));
+            });
+  }
+
+  @Test
+  void whatAConstantValueHoldsIsStillShared() {
+    Root<Box> root = share(() -> new Box(List.of(Defaults.FEES, Defaults.VIEW, Defaults.ROWS)));
+    root.locked(
+        bob,
+        box -> {
+          assertThat(Defaults.VIEW == box.<List<?>>get().get(1)).isTrue();
+          assertThat(Defaults.ROWS == box.<List<?>>get().get(2)).isTrue();
+          box.<List<List<Fee>>>get().get(0).get(0).cents = 5;
+        });
+    root.locked(alice, box -> assertThat(Defaults.FEES.get(0).cents).isEqualTo(5));
+  }
+
+  private static List<Set<Object>> sets(Object... elements) {
+    List<Set<Object>> sets =
+        List.of(
+            new HashSet<>(),
+            new LinkedHashSet<>(),
+            new CopyOnWriteArraySet<>(),
+            ConcurrentHashMap.newKeySet());
+    sets.forEach(set -> Collections.addAll(set, elements));
+    return sets;
+  }
+
+  @Test
+  void aConstantValueAndAnEqualOneAreOneKey() {
+    Root<List<Set<Object>>> named = share(() -> sets(Defaults.ADMIN, Defaults.ZONES));
+    Root<List<Set<Object>>> plain = share(() -> sets(9000L, List.of("north", "south")));
+    for (Root<List<Set<Object>>> root : List.of(named, plain)) {
+      root.on(
+          bob,
+          sets -> {
+            for (Set<Object> set : sets) {
+              synchronized (set) {
+                assertThat(set.add(9000L) || set.add(List.of("north", "south"))).isFalse();
+                assertThat(set.add(Defaults.ADMIN) || set.add(Defaults.ZONES)).isFalse();
+              }
+            }
+          });
+    }
+    share(() -> new AtomicReference<>(Defaults.ADMIN))
+        .on(bob, atomic -> assertThat(atomic.compareAndSet(Defaults.ADMIN, null)).isTrue());
+  }
+
   @Test
   void aConstantThatDiffersBetweenNodesKeepsItsData() {
     Root<Box> root = share(() -> new Box(Customer.THIS_NODE));
     String alicesName = alice.call(heap -> Customer.THIS_NODE.name);
     root.on(alice, box -> assertThat(box.value).isSameAs(Customer.THIS_NODE));
     root.on(bob, box -> assertThat(box.<Customer>get().name).isEqualTo(alicesName));
+  }
+
+  record Address(int port) {}
+
+  /** Has no {@code equals}. */
+  static final class Holder {
+    final Object held;
+
+    Holder(Object held) {
+      this.held = held;
+    }
+  }
+
+  /** Alice sets the property before this class runs, and Bob does not. */
+  static class ThisNode {
+    static final boolean IS_BOB = System.getProperty("alice") == null;
+    static final int ID = IS_BOB ? 2 : 0;
+    static final Holder NUMBER = new Holder(ID);
+    static final Holder NOTHING = new Holder(IS_BOB ? "bob" : null);
+    static final Holder RECORD = new Holder(new Address(ID));
+    static final Holder NESTED = new Holder(new Holder(ID + 1));
+    static final Holder LIST = new Holder(List.of(ID + 1));
+    static final Holder MAP = new Holder(Map.of("id", ID + 1));
+    static final Holder CHOICE = new Holder(IS_BOB ? UNSET : State.FREE);
+    static final State CODEC = IS_BOB ? new State() {} : new State() {};
+
+    static List<Object> all() {
+      return List.of(NUMBER, NOTHING, RECORD, NESTED, LIST, MAP, CHOICE, CODEC);
+    }
+  }
+
+  @Test
+  void soDoesOneThatDiffersByAZeroOrFurtherDownOrInItsClass() {
+    Root<Map<Object, Object>> root =
+        share(
+            () -> {
+              System.setProperty("alice", "");
+              Map<Object, Object> map = new ConcurrentHashMap<>();
+              ThisNode.all().forEach(each -> map.put(each, "stored"));
+              return map;
+            });
+    root.on(
+        bob,
+        map -> {
+          assertThat(map.keySet()).hasSize(8).doesNotContainAnyElementsOf(ThisNode.all());
+          for (Object key : List.copyOf(map.keySet())) {
+            assertThat(map.put(key, key)).isEqualTo("stored");
+          }
+        });
+    root.on(
+        alice, map -> ThisNode.all().forEach(own -> assertThat(map.get(own)).isSameAs(own)));
+  }
+
+  static final class Ring {
+    static final Ring END = new Ring();
+    static final Holder RICH =
+        new Holder(
+            List.of(
+                END,
+                new Holder(new Object()),
+                Set.of("a", "b", "c", new Address(1)),
+                Map.of("a", new Holder(null), "b", BigDecimal.TEN),
+                discount(1),
+                new int[0]));
+
+    final Ring next = this;
+  }
+
+  @Test
+  void aConstantWithTheSameDataIsTheReadersOwnWhateverItsShape() {
+    share(() -> new Box(List.of(Ring.RICH, Ring.END)))
+        .on(bob, box -> assertThat(box.value).isEqualTo(List.of(Ring.RICH, Ring.END)));
   }
 
   @Test

@@ -126,6 +126,42 @@ class ValueIdentityIT extends TwoNodes {
             });
   }
 
+  enum Stage {
+    HELD;
+
+    final String label = name().toLowerCase(Locale.ROOT) + " seat";
+    final Integer limit = 1000 + ordinal();
+  }
+
+  static final class Texts {
+    static final String LITERAL = "TWIN".toString();
+    static final String TWIN = "twin".toUpperCase(Locale.ROOT);
+    static final String[] TABLE = "aisle,window seat".split(",", -1);
+    static final List<String> LIST = List.of("first class,second".split(",", -1));
+    static String changeable = "coach " + TABLE.length;
+
+    static List<Object> all() {
+      return List.of(Stage.HELD.label, Stage.HELD.limit, TWIN, TABLE[1], LIST.get(0), changeable);
+    }
+  }
+
+  @Test
+  void soDoesWhatAnEnumConstantOrAStaticTableHolds() {
+    share(Texts::all).on(bob, stored -> assertSameHere(stored, Texts.all()));
+  }
+
+  @Test
+  void aBoxThatWasNeverStoredDiffersFromAnEqualOne() {
+    share(Booking::new)
+        .on(
+            bob,
+            booking -> {
+              Long first = 4711L;
+              Long second = 4711L;
+              assertThat(first == second || first == booking.id).isFalse();
+            });
+  }
+
   @Test
   void reflectionIsToldThatEqualBoxesShareAMonitor() {
     alice.run(

@@ -4,6 +4,7 @@ import static io.oneheap.runtime.types.StableHash.combine;
 import static io.oneheap.runtime.types.StableHash.ofBits;
 import static io.oneheap.runtime.types.StableHash.ofText;
 
+import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.collections.maps.SharedMap;
@@ -61,11 +62,11 @@ final class KeyHash {
     }
     if (Equality.of(key.getClass()).isIdentity()) {
       Handle handle = Shared.handleOf(key);
-      if (handle != null) {
-        return ofBits(handle.id());
+      String constant = handle == null ? Constants.nameOf(key) : StaticConstants.nameOfCopy(key);
+      if (constant != null) {
+        return ofText(constant);
       }
-      String constant = Constants.nameOf(key);
-      return constant == null ? NONE : ofText(constant);
+      return handle == null ? NONE : ofBits(handle.id());
     } else if (byHashCodes && Kinds.of(key.getClass()) instanceof RegisteredValue) {
       return ofBits(key.hashCode());
     }
