@@ -6,11 +6,11 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
-import java.util.Set;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.StaticConstants;
+import java.util.Set;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;

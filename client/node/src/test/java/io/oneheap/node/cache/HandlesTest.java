@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.node.garbage.JvmCollector;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.InstanceEntry;
+import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -93,7 +95,7 @@ class HandlesTest {
     evictMany();
     assertThat(unused.handle).isNull();
 
-    System.gc();
+    runCollector();
     assertThat(heldIds()).containsExactly(1L, 2L);
     assertThat(handles.find(1)).isSameAs(usedAtOnce.handle);
     collect();
@@ -119,8 +121,20 @@ class HandlesTest {
     IntStream.range(0, EVICTED).forEach(i -> evict(100 + i, null));
   }
 
+  /**
+   * The JVM may skip a request. These tests count runs, so it is repeated only until one is seen.
+   */
+  private static void runCollector() {
+    WeakReference<Object> witness = new WeakReference<>(new Object());
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+    do {
+      System.gc();
+    } while (!witness.refersTo(null) && System.nanoTime() - endNanos < 0);
+    assertThat(witness.refersTo(null)).isTrue();
+  }
+
   private void collect() {
-    System.gc();
+    runCollector();
     handles.tick();
     IntStream.range(0, EVICTED).forEach(i -> handles.tidy());
   }

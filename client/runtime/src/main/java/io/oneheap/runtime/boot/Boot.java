@@ -1,6 +1,5 @@
 package io.oneheap.runtime.boot;
 
-import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.Heap;
 import io.oneheap.node.core.NodeSettings;
 import io.oneheap.node.threads.Node;
@@ -14,6 +13,7 @@ import io.oneheap.runtime.fields.LayoutCatalog;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.HeapStrings;

@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * The values in static final fields of the named packages, such as a box, a time or a {@code
  * List.of}. Each is stored with a hash of its field's name, which tells it from an equal value.
  *
- * <p>A node reads its own constant if that has the same data, and holds no shared object. A read runs no
- * initializer, so the node may not have the constant yet. It then reads a copy that has the same
- * name, by which {@code ==} knows the two for one. Not for programs.
+ * <p>A node reads its own constant if that has the same data, and holds no shared object. A read
+ * runs no initializer, so the node may not have the constant yet. It then reads a copy that has the
+ * same name, by which {@code ==} knows the two for one. Not for programs.
  */
 public final class ConstantValues implements ValueKind, Catalog {
   public static final ConstantValues KIND = new ConstantValues();

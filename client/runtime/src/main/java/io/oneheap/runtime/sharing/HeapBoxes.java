@@ -1,11 +1,11 @@
 package io.oneheap.runtime.sharing;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.oneheap.runtime.types.StableHash;
-import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.node.state.Boxes;
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;
+import io.oneheap.runtime.types.StableHash;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * programs.
  *
  * <p>A box shows that it has been in the heap by its identity hash, which takes no memory. The low
- * bits are random, so that equal boxes spread over an identity table, and the rest follow from them.
+ * bits are random, so that equal boxes spread over an identity table, and the rest follow from
+ * them.
  */
 public final class HeapBoxes {
   private static final int RANDOM_BITS = 16;

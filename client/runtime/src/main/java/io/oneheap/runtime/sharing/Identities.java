@@ -1,10 +1,10 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.InstanceEntry;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.threads.Node;
+import io.oneheap.runtime.jvm.HashHeaders;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;

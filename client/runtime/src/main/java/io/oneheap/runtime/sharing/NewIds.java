@@ -1,7 +1,5 @@
 package io.oneheap.runtime.sharing;
 
-import java.util.EnumSet;
-import java.util.BitSet;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.OwnCode;
@@ -9,6 +7,8 @@ import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

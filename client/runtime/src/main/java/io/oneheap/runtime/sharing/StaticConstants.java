@@ -2,9 +2,9 @@ package io.oneheap.runtime.sharing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.protocol.Composite;
-import io.oneheap.node.state.Handle;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Composite;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.Renames;
@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * as a null object or Kotlin's {@code object}. Each node has its own, so an immutable one travels
  * as the name of its field, and any other is refused.
  *
- * <p>A shared copy goes with the name. A node whose constant has another class or other data,
- * reads the copy instead. Not for programs.
+ * <p>A shared copy goes with the name. A node whose constant has another class or other data, reads
+ * the copy instead. Not for programs.
  */
 public final class StaticConstants implements ValueKind, Catalog {
   public static final StaticConstants KIND = new StaticConstants();

@@ -2,7 +2,6 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -11,6 +10,7 @@ import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Limits;
 import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeapStrings;

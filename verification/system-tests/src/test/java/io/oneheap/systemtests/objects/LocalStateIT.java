@@ -3,25 +3,25 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Arrays;
-import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.LinkedHashSet;
-import java.util.Optional;
-import java.util.Collections;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
@@ -183,7 +183,8 @@ class LocalStateIT extends TwoNodes {
           }
         });
     alike.on(
-        bob, stored -> stored.forEach(each -> assertThat(Unset.all()).noneMatch(own -> own == each)));
+        bob,
+        stored -> stored.forEach(each -> assertThat(Unset.all()).noneMatch(own -> own == each)));
   }
 
   static class Defaults {
@@ -305,8 +306,7 @@ class LocalStateIT extends TwoNodes {
             assertThat(map.put(key, key)).isEqualTo("stored");
           }
         });
-    root.on(
-        alice, map -> ThisNode.all().forEach(own -> assertThat(map.get(own)).isSameAs(own)));
+    root.on(alice, map -> ThisNode.all().forEach(own -> assertThat(map.get(own)).isSameAs(own)));
   }
 
   static final class Ring {

@@ -4,7 +4,6 @@ import static io.oneheap.runtime.types.StableHash.combine;
 import static io.oneheap.runtime.types.StableHash.ofBits;
 import static io.oneheap.runtime.types.StableHash.ofText;
 
-import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.collections.maps.SharedMap;
@@ -12,6 +11,7 @@ import io.oneheap.runtime.collections.values.Immutable;
 import io.oneheap.runtime.fields.Hashes;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.RegisteredValue;
