@@ -10,7 +10,7 @@ Found by a model that ran one program of 25 comparisons and calls on a plain JVM
 | A stored string was not `==` to the enum's label, the table's element or the static that it came from, if those were worked out | Only a static final string with no equal literal stood for its text | `StaticTables` lets them all do so, as the last release did |
 | `compute` on an unshared `ConcurrentHashMap` threw if its function left the key unfit to hash | `SignalHooks` hashed the key again afterwards | A key that throws counts as any key |
 
-- **Test:** `ValueIdentityIT`, `LocalStateIT` and `IdentityIT`.
+- **Test:** `ValueIdentityIT`, `StaticConstantsIT` and `IdentityIT`.
 - **Cost:** About 12 bytes for each stored constant value. A compare-and-set for each box that is stored or first read. An `intern` for each static string.
 
 Strings are not stored with a name, since those that the last release stored have none, and were `==` to their constants. So a static string that was worked out is also `==` to an equal literal.
