@@ -50,6 +50,16 @@ public final class Edit {
       base = edit.base;
       result = edit.result;
     }
+
+    /** Copies all but the writes. */
+    Undo(Undo other) {
+      steps = other.steps;
+      firstSinceSplice = other.firstSinceSplice;
+      resizeBasis = other.resizeBasis;
+      base = other.base;
+      result = other.result;
+      resized = other.resized;
+    }
   }
 
   private @Nullable Undo undo;
@@ -161,12 +171,19 @@ public final class Edit {
     return result.length();
   }
 
+  /** Returns a copy, in which the same steps can be undone. */
   public Edit copy() {
     Edit copy = new Edit(base, scope);
+    copy.undo = undo == null ? null : new Undo(undo);
     copy.resizeBasis = resizeBasis;
     for (Step step : steps) {
       if (step instanceof Write write) {
-        copy.add(new Write(write.slot, write.basis)).value = write.value;
+        Write same = copy.add(new Write(write.slot, write.basis));
+        if (write.isUndoable) {
+          same.value = write.valueBefore;
+          copy.remember(same);
+        }
+        same.value = write.value;
       } else if (step instanceof Splice splice) {
         copy.add(splice);
       }
@@ -181,6 +198,10 @@ public final class Edit {
     boolean begins = undo == null;
     undo = begins ? new Undo(this) : undo;
     return begins;
+  }
+
+  public boolean isUndoable() {
+    return undo != null;
   }
 
   /** Returns the slots that those steps set, or just {@link #ANY_SLOT} if they resize. */
@@ -229,13 +250,18 @@ public final class Edit {
     if (scope != Scope.FIELDS && slot >= result.length()) {
       resize();
     }
+    remember(write);
+    write.value = value;
+    result = write.applyTo(result);
+  }
+
+  /** Keeps a write's present value for an undo. */
+  private void remember(Write write) {
     if (undo != null && !write.isUndoable) {
       write.isUndoable = true;
       write.valueBefore = write.value;
       undo.writes.add(write);
     }
-    write.value = value;
-    result = write.applyTo(result);
   }
 
   public void splice(int index, int removed, int inserted) {

@@ -138,7 +138,10 @@ public final class Drafts {
     Map<Handle, Edit> mark = marks.remove(marks.size() - 1);
     forgetLast();
     for (Handle handle : List.copyOf(edits.keySet())) {
-      if (edits.compute(handle, (same, edit) -> mark.get(handle)) == null) {
+      Edit marked = edits.compute(handle, (same, edit) -> mark.get(handle));
+      undoable.compute(
+          handle, (same, edit) -> marked != null && marked.isUndoable() ? marked : null);
+      if (marked == null) {
         undrafted.accept(handle);
       }
     }

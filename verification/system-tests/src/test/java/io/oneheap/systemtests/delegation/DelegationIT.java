@@ -92,6 +92,26 @@ class DelegationIT {
   }
 
   @Test
+  void anAtomicBodyThatThrowsInsideACallLeavesNothingBehind() {
+    fromAfar(
+        (kiosk, holderPid) -> {
+          assertThat(kiosk.sellAndTakeBack(false)).isEqualTo(holderPid);
+          // This call is undone on the holder, and run again here.
+          assertThatThrownBy(() -> kiosk.sellAndTakeBack(true)).isInstanceOf(Kiosk.Tangled.class);
+          assertThat(kiosk.count()).isEqualTo(2);
+        });
+    on(
+        holder,
+        (kiosk, holderPid) -> {
+          synchronized (kiosk) {
+            kiosk.blank.text += "a";
+            kiosk.blank.text += "b";
+            assertThat(kiosk.blank.text).isEqualTo("ab");
+          }
+        });
+  }
+
+  @Test
   void sharedObjectsKeepTheirIdentityAndTheBodySeesTheCallersWrites() {
     fromAfar(
         (kiosk, holderPid) -> {

@@ -95,6 +95,26 @@ class Kiosk implements UnaryOperator<String> {
     throw REFUSAL;
   }
 
+  /** Sells one, and then two that are taken back. Returns where it ran. */
+  @Delegated
+  synchronized long sellAndTakeBack(boolean thenTangles) {
+    sell();
+    Runnable failing =
+        () -> {
+          sales += 2;
+          blank.text = "taken back";
+          throw new IllegalStateException();
+        };
+    try {
+      Heap.connect().atomically(List.of(this), failing);
+    } catch (IllegalStateException expected) {
+      if (thenTangles) {
+        throw new Tangled();
+      }
+    }
+    return where();
+  }
+
   @Delegated
   synchronized long where() {
     return ProcessHandle.current().pid();
