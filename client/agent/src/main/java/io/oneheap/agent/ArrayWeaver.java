@@ -201,8 +201,10 @@ final class ArrayWeaver {
   private void lookAgainAfter(MethodInsnNode call) {
     Type[] parameters = Type.getArgumentTypes(call.desc);
     InsnList before = new InsnList();
-    Temporary list = Temporary.in(method, OBJECT);
-    before.add(Code.listOf(new InsnNode(DUP), list.store()));
+    Temporary array = Temporary.in(method, OBJECT);
+    before.add(new InsnNode(DUP));
+    before.add(Code.hook(ArrayAsList.class, "unsharedArrayOf", OBJECT, OBJECT));
+    before.add(array.store());
     for (int i = call.getOpcode() == INVOKESTATIC ? 1 : 0; i < parameters.length; i++) {
       Temporary argument = Temporary.in(method, parameters[i]);
       before.insert(argument.store());
@@ -210,7 +212,7 @@ final class ArrayWeaver {
     }
     method.instructions.insertBefore(call, before);
     method.instructions.insert(
-        call, Code.listOf(list.load(), Code.hook(ArrayAsList.class, "written", VOID_TYPE, OBJECT)));
+        call, Code.listOf(array.load(), Code.hook(ArrayCalls.class, "written", VOID_TYPE, OBJECT)));
   }
 
   private void weaveNativeCall(MethodInsnNode call) {

@@ -124,6 +124,25 @@ public class PastTheWeavingIT extends TwoNodes {
             });
   }
 
+  @Test
+  void aListOfAnArrayThatWasSharedAndReadCanBeSorted() {
+    share(Desk::new)
+        .on(
+            bob,
+            desk -> {
+              List<Integer> list = Arrays.asList(3, 1);
+              synchronized (desk) {
+                desk.list = list;
+              }
+              assertThat(list.toString()).isEqualTo("[3, 1]");
+              synchronized (desk) {
+                list.sort(null);
+                list.replaceAll(each -> each * 2);
+              }
+              assertThat(list).containsExactly(2, 6);
+            });
+  }
+
   /** Shares the array that it is in as soon as it has been read. */
   static class Seat implements Serializable {
     private static final long serialVersionUID = 1;

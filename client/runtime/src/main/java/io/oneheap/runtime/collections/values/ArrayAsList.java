@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.spi.ArrayView;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -18,11 +19,10 @@ public final class ArrayAsList implements CollectionValue {
 
   private ArrayAsList() {}
 
-  /** Follows a call that may have written to a list's array while another thread shared it. */
-  public static void written(Object list) {
-    if (list.getClass() == JDK_CLASS) {
-      ArrayCalls.written((Object) ARRAY.get(list));
-    }
+  /** Returns the array whose real elements a call on this list would write, or null if none. */
+  public static @Nullable Object unsharedArrayOf(@Nullable Object list) {
+    Object array = list != null && list.getClass() == JDK_CLASS ? (Object) ARRAY.get(list) : null;
+    return Identities.findArray(array) == null ? array : null;
   }
 
   @Override
