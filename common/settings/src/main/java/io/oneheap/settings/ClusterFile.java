@@ -1,8 +1,5 @@
 package io.oneheap.settings;
 
-import static java.nio.charset.StandardCharsets.UTF_16;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,7 +18,7 @@ final class ClusterFile {
   private static final int MAX_BYTES = 64 << 10;
   private static final Pattern LINE =
       Pattern.compile(
-          "(?:export\\s+)?([\\w.\\- ]{1,80}?)\\s*[=:]\\s*(\"[^\"]*\"|'[^']*'|.*?)(?:\\s+#.*)?");
+          "(?:export\\s+)?([\\w.\\- ]{1,80}?)\\s*[=:](?:\\s*(?![\\s#]))?(\"[^\"]*\"|'[^']*'|.*?)(?:\\s+#.*)?");
 
   /** {@code where} names the file and the line. */
   record Line(String where, String name, String value) {}
@@ -33,7 +30,7 @@ final class ClusterFile {
     int number = 0;
     for (String written : text(file).lines().toList()) {
       String where = file + ", line " + ++number;
-      String line = written.replaceAll("[\\h\\uFEFF]", " ").strip();
+      String line = written.strip();
       Matcher parts = LINE.matcher(line);
       if (parts.matches()) {
         lines.add(new Line(where, parts.group(1), parts.group(2)));
@@ -51,8 +48,7 @@ final class ClusterFile {
       if (bytes.length > MAX_BYTES) {
         throw new SettingsException(file + " is over 64 KB, so it is not a cluster's file.");
       }
-      boolean hasWideMark = bytes.length > 0 && (bytes[0] & 0xFE) == 0xFE;
-      return new String(bytes, hasWideMark ? UTF_16 : UTF_8);
+      return SavedText.decode(bytes);
     } catch (NoSuchFileException e) {
       throw new SettingsException(
           "The cluster's file %s does not exist. Correct its name, or make it with `oneheap init`."

@@ -51,6 +51,13 @@ class ConfigurationTest {
   }
 
   @Test
+  void aCommentIsNoValue() {
+    assertThatThrownBy(() -> load("data.dir =   # set this on each machine"))
+        .isInstanceOf(SettingsException.class)
+        .hasMessageContaining("data.dir");
+  }
+
+  @Test
   void aFileFromPowerShellIsRead() throws IOException {
     Path file =
         Files.writeString(home.resolve("wide"), "\uFEFFstripe.0.servers = a:1\r\n", UTF_16LE);
