@@ -1,19 +1,16 @@
 package io.oneheap.agent.classfile;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 
+import io.oneheap.runtime.jvm.MemberLines;
 import io.oneheap.runtime.spi.Woven;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.WeakHashMap;
 
 /**
@@ -24,7 +21,7 @@ final class ListedFields {
   private static final Map<ClassLoader, ListedFields> BY_LOADER =
       Collections.synchronizedMap(new WeakHashMap<>());
 
-  /** Whether a field is shared, by its class's internal name and then by its own. */
+  /** Whether a field is shared, by its class's {@link #dotted} name and then by its own. */
   private final Map<String, Map<String, Boolean>> known = new HashMap<>();
 
   private final Map<String, Map<String, Boolean>> listed = new HashMap<>();
@@ -48,7 +45,7 @@ final class ListedFields {
       all = new ListedFields(loader);
       BY_LOADER.put(loader, all);
     }
-    Map<String, Boolean> listed = all.listed.getOrDefault(outline.name(), Map.of());
+    Map<String, Boolean> listed = all.listed.getOrDefault(dotted(outline.name()), Map.of());
     for (String name : listed.keySet()) {
       if ("java/lang/Record".equals(outline.superName())
           || outline.fields().stream()
@@ -56,25 +53,28 @@ final class ListedFields {
         throw flaw(outline.name().replace('/', '.') + "#" + name + " is no class's instance field");
       }
     }
-    Map<String, Boolean> fields = new HashMap<>(all.known.getOrDefault(outline.name(), Map.of()));
+    Map<String, Boolean> fields =
+        new HashMap<>(all.known.getOrDefault(dotted(outline.name()), Map.of()));
     fields.putAll(listed);
     return fields;
   }
 
   private static void read(URL file, Map<String, Map<String, Boolean>> into) throws IOException {
-    Properties lines = new Properties();
-    try (Reader in = new InputStreamReader(file.openStream(), UTF_8)) {
-      lines.load(in);
-    }
-    for (String key : lines.stringPropertyNames()) {
-      String value = lines.getProperty(key).strip();
+    for (Map.Entry<String, String> line : MemberLines.read(file)) {
+      String key = line.getKey();
+      String value = line.getValue();
       int mark = key.indexOf('#');
       if (mark < 0 || !(value.equals("local") || value.equals("shared"))) {
         throw flaw("the line for " + key + " must read Class#field = local, or = shared");
       }
-      into.computeIfAbsent(key.substring(0, mark).replace('.', '/'), any -> new HashMap<>())
+      into.computeIfAbsent(dotted(key.substring(0, mark)), any -> new HashMap<>())
           .put(key.substring(mark + 1), value.equals("shared"));
     }
+  }
+
+  /** People write a nested class with a dot or with a dollar sign. */
+  private static String dotted(String className) {
+    return className.replace('/', '.').replace('$', '.');
   }
 
   private static IllegalArgumentException flaw(String flaw) {

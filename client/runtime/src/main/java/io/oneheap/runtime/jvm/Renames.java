@@ -1,11 +1,7 @@
 package io.oneheap.runtime.jvm;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.oneheap.HeapSetupException;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.Reader;
 import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.util.ArrayList;
@@ -15,7 +11,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.ClassNode;
@@ -44,12 +39,9 @@ public final class Renames {
   }
 
   private void read(URL file) throws IOException {
-    Properties lines = new Properties();
-    try (Reader in = new InputStreamReader(file.openStream(), UTF_8)) {
-      lines.load(in);
-    }
-    for (String name : lines.stringPropertyNames()) {
-      String heapName = lines.getProperty(name).strip();
+    for (Map.Entry<String, String> line : MemberLines.read(file)) {
+      String name = line.getKey();
+      String heapName = line.getValue();
       String other = heapNames.put(name, heapName);
       if (heapName.isEmpty() || (other != null && !other.equals(heapName))) {
         throw flaw(name + " needs exactly one old name");
@@ -90,6 +82,10 @@ public final class Renames {
           && namesEarlierClass(key, type)) {
         // Obeying it would hide what a version that ignored it has written since.
         throw flaw(key + " has the class's old name. Write it as " + prefix + member);
+      } else if (type.isEnum()
+          && !heapNames.containsKey(prefix + member)
+          && key.replace('$', '.').equals((prefix + member).replace('$', '.'))) {
+        throw flaw(key + " needs a $ before a nested class. Write it as " + prefix + member);
       }
     }
     Map<String, String> translated = new HashMap<>();
