@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,16 +35,29 @@ final class SignalWeaver {
   private static final Methods FUTURE =
       new Methods(List.of("complete", "obtrude", "cancel"), List.of("get", "join", "isDone"));
 
+  // These also guard resources, where threads meet by chance. So they make no task.
+  private static final Methods SEMAPHORE =
+      new Methods(List.of("release"), List.of("acquire", "tryAcquire"));
+  private static final Methods CONDITION = new Methods(List.of("signal"), List.of("await"));
+
   private static final Map<String, Methods> SYNCHRONIZERS =
       Map.of(
-          "CountDownLatch", new Methods(List.of("countDown"), List.of("await", "getCount")),
-          "Semaphore", new Methods(List.of("release"), List.of("acquire", "tryAcquire")),
-          "CyclicBarrier", new Methods(List.of("await"), List.of("await")),
-          "Phaser", new Methods(List.of("arrive"), List.of("arriveAndAwait", "await")),
-          "Exchanger", new Methods(List.of("exchange"), List.of("exchange")),
-          "locks/Condition", new Methods(List.of("signal"), List.of("await")),
-          "CompletableFuture", FUTURE,
-          "Future", FUTURE);
+          "CountDownLatch",
+          new Methods(List.of("countDown"), List.of("await", "getCount")),
+          "Semaphore",
+          SEMAPHORE,
+          "CyclicBarrier",
+          new Methods(List.of("await"), List.of("await")),
+          "Phaser",
+          new Methods(List.of("arrive"), List.of("arriveAndAwait", "await")),
+          "Exchanger",
+          new Methods(List.of("exchange"), List.of("exchange")),
+          "locks/Condition",
+          CONDITION,
+          "CompletableFuture",
+          FUTURE,
+          "Future",
+          FUTURE);
 
   private static final Set<String> NOTIFYING = Set.of("notify", "notifyAll");
 
@@ -60,13 +74,17 @@ final class SignalWeaver {
 
   private static void weave(MethodNode method, MethodInsnNode call, Hierarchy hierarchy) {
     if (NOTIFYING.contains(call.name) && call.desc.equals("()V")) {
-      method.instructions.insertBefore(call, Code.listOf(new InsnNode(DUP), hook("signal")));
+      method.instructions.insertBefore(
+          call, Code.listOf(new InsnNode(DUP), hook(TaskHooks.class, "signal")));
       return;
     }
     Methods methods = methodsOf(call, hierarchy);
     boolean tells = methods.telling.stream().anyMatch(call.name::startsWith);
     boolean hears = methods.hearing.stream().anyMatch(call.name::startsWith);
-    hookAround(method, call, 0, tells ? hook("tell") : null, hears ? hook("hear") : null);
+    boolean makesTask = !methods.equals(SEMAPHORE) && !methods.equals(CONDITION);
+    Class<?> hooks = makesTask ? TaskHooks.class : SignalHooks.class;
+    MethodInsnNode tell = hook(hooks, makesTask ? "tell" : "writing");
+    hookAround(method, call, 0, tells ? tell : null, hears ? hook(hooks, "hear") : null);
   }
 
   /** Passes one of a call's operands, of which the receiver is the first, to hooks around it. */
@@ -111,7 +129,7 @@ final class SignalWeaver {
         : none;
   }
 
-  private static MethodInsnNode hook(String name) {
-    return Code.hook(TaskHooks.class, name, Type.VOID_TYPE, Code.OBJECT);
+  private static MethodInsnNode hook(Class<?> hooks, String name) {
+    return Code.hook(hooks, name, Type.VOID_TYPE, Code.OBJECT);
   }
 }

@@ -101,7 +101,7 @@ final class SynchronizingWeaver {
                     Objects.requireNonNull(declarer.field(access.name, access.desc))));
     InsnList code = method.instructions;
     LdcInsnNode name = new LdcInsnNode(declarer.name() + "." + access.name);
-    MethodInsnNode writing = writing(access.desc.equals("Z"));
+    MethodInsnNode writing = hook("writing");
     boolean reads = opcode == GETFIELD || opcode == GETSTATIC;
     if (isByName && reads) {
       code.insert(access, Code.listOf(name, hook("read")));
@@ -134,7 +134,7 @@ final class SynchronizingWeaver {
           method,
           call,
           takesObject ? 1 : 0,
-          writes ? writing(owner.equals(ATOMICS + "AtomicBoolean")) : null,
+          writes ? hook("writing") : null,
           reads && !(writes && (next == POP || next == POP2)) ? hook("read") : null);
     } else if (PauseWeaver.polls(call, hierarchy)) {
       SignalWeaver.hookAround(method, call, 0, null, hook("read"));
@@ -144,10 +144,6 @@ final class SynchronizingWeaver {
   /** Only the application's own subclasses are looked into, which spares reading other classes. */
   private static String declarerOf(MethodInsnNode call, Hierarchy hierarchy) {
     return hierarchy.isNamed(call.owner) ? hierarchy.unwovenDeclarer(call).orElse("") : call.owner;
-  }
-
-  private static MethodInsnNode writing(boolean isBoolean) {
-    return hook(isBoolean ? "flagging" : "writing");
   }
 
   private static MethodInsnNode hook(String name) {

@@ -99,7 +99,7 @@ final class TaskWeaver {
     SignalHooks.hear(TaskWeaver.class); // Likewise.
     Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
     Bridge.TAKE.set((Consumer<Object>) TaskHooks::take);
-    Bridge.COMPLETING.set((Consumer<Object>) SignalHooks::flagging);
+    Bridge.COMPLETING.set((Consumer<Object>) SignalHooks::writing);
     Bridge.LOOKED_AT.set((Consumer<Object>) SignalHooks::hear);
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
     Bridge.INVOKED.set((Runnable) TaskHooks::invoked);

@@ -124,7 +124,7 @@ final class NodeAssembly {
     revalidation = new Revalidation(memberships, cache.handles, stalls);
     taskOrder = new TaskOrder(checks);
     taskMoments = new TaskMoments(checks, moments, dependents);
-    tellerWaits = new TellerWaits(memberships, moments, taskMoments);
+    tellerWaits = new TellerWaits(memberships, moments);
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
     objects = newObjectAccess();

@@ -25,6 +25,9 @@ public final class Edit {
   /** Stands for all of an object's slots. */
   public static final int ANY_SLOT = -1;
 
+  /** Stands for a collection's length, and for which keys it has. */
+  public static final int SHAPE = -3;
+
   /** What a step was based on: the version beneath the draft, and the locks held. */
   public record Basis(Slots version, @Nullable HeldLock locks) {}
 
@@ -121,7 +124,7 @@ public final class Edit {
     return slots;
   }
 
-  /** Returns whether this may change what a slot, or {@link #ANY_SLOT}, holds. */
+  /** Returns whether this may change a slot, {@link #ANY_SLOT} or the {@link #SHAPE}. */
   public boolean changes(int slot) {
     return slot == ANY_SLOT ? !isEmpty() : isResizing() || earlierWrite(slot) != null;
   }

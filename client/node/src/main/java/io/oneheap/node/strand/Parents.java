@@ -6,7 +6,6 @@ import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
-import io.oneheap.protocol.Body;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -172,7 +171,7 @@ public final class Parents {
         task.reads.add(link.parent.drafts());
         Slots beneath = version;
         version = draft.over(beneath);
-        if (differ(beneath, version, slot) && (link.read == null || !link.read.isLost())) {
+        if (differ(draft, beneath, version, slot) && (link.read == null || !link.read.isLost())) {
           link.read = link.parent.drafts();
         }
       }
@@ -180,13 +179,13 @@ public final class Parents {
     return version;
   }
 
-  private static boolean differ(Slots before, Slots after, int slot) {
+  private static boolean differ(Edit draft, Slots before, Slots after, int slot) {
     if (slot == NO_SLOT || before == after) {
       return false;
     }
     return slot == ANY_SLOT
-        || after.width() != Body.VALUES
-        || !Objects.equals(before.get(slot), after.get(slot));
+        || draft.isResizing()
+        || (draft.changes(slot) && !before.isSameAt(slot, after));
   }
 
   /**

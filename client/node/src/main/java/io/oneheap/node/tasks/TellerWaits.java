@@ -11,15 +11,14 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Teller;
 import io.oneheap.protocol.Mode;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has a thread see the writes of the {@link Teller}s that it has heard. A read of one waits until
  * it is saved, and so shows no part of a batch. But the teller may be waiting for the reader, so
- * the wait has a limit. If the teller has raised a flag, the reader then becomes its task and reads
- * the draft. Otherwise they have most likely met by chance, and it reads what is saved.
+ * the wait has a limit, after which it reads what is saved. It never reads the draft, since the two
+ * may have met by chance.
  */
 public final class TellerWaits {
   private static final long PATIENCE_TICKS = 1_000_000_000 / Ticks.NANOS;
@@ -27,12 +26,10 @@ public final class TellerWaits {
   private final Set<Teller> awaited = new LinkedHashSet<>();
   private final Memberships memberships;
   private final Moments moments;
-  private final TaskMoments taskMoments;
 
-  public TellerWaits(Memberships memberships, Moments moments, TaskMoments taskMoments) {
+  public TellerWaits(Memberships memberships, Moments moments) {
     this.memberships = memberships;
     this.moments = moments;
-    this.taskMoments = taskMoments;
   }
 
   /** Returns whether the strand may read this slot now; if not, it is woken to ask again. */
@@ -60,9 +57,6 @@ public final class TellerWaits {
       awaited.add(teller);
       teller.wakeAtChange(reader);
       return false;
-    } else if (teller.hasRaisedFlag) {
-      reader.parents.links(reader.parents.withItem(List.of(new Parents.Link(teller.asParent()))));
-      taskMoments.begin(reader, null);
     }
     return true;
   }

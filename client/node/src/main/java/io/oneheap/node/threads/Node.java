@@ -11,6 +11,7 @@ import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.PartlySaved;
+import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,6 +182,28 @@ public final class Node implements AutoCloseable {
   public Slots read(Strand strand, Handle handle) {
     Slots clean = strand.viewpoint().clean(handle);
     return clean != null ? clean : runner.block(() -> core.read(strand, handle));
+  }
+
+  /**
+   * Does {@link #read} for a caller that uses only a collection's {@link Edit#SHAPE}, and the slot
+   * that {@code finder} picks, if that is not negative. It waits for no draft of any other.
+   */
+  public Slots read(Strand strand, Handle handle, ToIntFunction<Slots> finder) {
+    Slots version = strand.viewpoint().clean(handle);
+    if (version != null) {
+      return version;
+    }
+    version = readFor(strand, handle, Edit.SHAPE);
+    if (strand.isTask() || !strand.heard.isEmpty()) {
+      int read = Edit.SHAPE;
+      int slot = finder.applyAsInt(version);
+      while (slot >= 0 && slot != read) { // A wait may have moved the element.
+        version = readFor(strand, handle, slot);
+        read = slot;
+        slot = finder.applyAsInt(version);
+      }
+    }
+    return version;
   }
 
   /** Returns one slot of {@link #read}. A task then relies on no draft of the other slots. */

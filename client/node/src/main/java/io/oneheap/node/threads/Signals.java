@@ -1,7 +1,6 @@
 package io.oneheap.node.threads;
 
 import io.oneheap.node.link.Memberships;
-import io.oneheap.node.strand.Parent;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Teller;
 import io.oneheap.node.strand.Viewpoint;
@@ -10,11 +9,9 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.lang.ref.WeakReference;
 import java.util.Collection;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +46,6 @@ public final class Signals {
     }
 
     @Override
-    public Parent asParent() {
-      return parents.apply(Objects.requireNonNull(strand()));
-    }
-
-    @Override
     protected void ending(long stamp) {
       entries.forEach(entry -> raise(entry, stamp));
       open.decrementAndGet();
@@ -68,12 +60,10 @@ public final class Signals {
   private final AtomicInteger open = new AtomicInteger();
   private final ThreadLocal<Strand> current;
   private final Memberships memberships;
-  private final Function<Strand, Parent> parents;
 
-  Signals(ThreadLocal<Strand> current, Memberships memberships, Function<Strand, Parent> parents) {
+  Signals(ThreadLocal<Strand> current, Memberships memberships) {
     this.current = current;
     this.memberships = memberships;
-    this.parents = parents;
   }
 
   /** Returns whether nobody has unsaved writes to tell of. */
@@ -90,11 +80,8 @@ public final class Signals {
   }
 
   /** Precedes a write that others synchronize with. */
-  public void tell(int place, boolean isFlag) {
+  public void tell(int place) {
     Strand strand = current.get();
-    if (isFlag && strand.hasDrafts() && !strand.viewpoint().servesCalls()) {
-      tellerOf(strand).hasRaisedFlag = true;
-    }
     tell(strand, place, strand.hasDrafts());
   }
 

@@ -31,7 +31,7 @@ public final class Tasks {
   Tasks(CoreRunner runner, ThreadLocal<Strand> current) {
     this.runner = runner;
     this.current = current;
-    signals = new Signals(current, runner.core().memberships(), this::asParent);
+    signals = new Signals(current, runner.core().memberships());
   }
 
   /** Lets a task, or a thread that is about to start, inherit from the current thread. */
@@ -94,15 +94,14 @@ public final class Tasks {
   }
 
   private Parent asParent(Strand strand) {
-    synchronized (signals.tellerOf(strand)) { // A thread that has heard the strand may ask too.
-      Parent parent = strand.asParent;
-      if (parent == null) {
-        parent = new Parent(strand, openParents::decrementAndGet);
-        openParents.incrementAndGet();
-        strand.asParent = parent;
-      }
-      return parent;
+    signals.tellerOf(strand); // Its tasks pass its writes on through that.
+    Parent parent = strand.asParent;
+    if (parent == null) {
+      parent = new Parent(strand, openParents::decrementAndGet);
+      openParents.incrementAndGet();
+      strand.asParent = parent;
     }
+    return parent;
   }
 
   /** Does {@link #receive} for a queue's next item, which ends the work on those that are over. */

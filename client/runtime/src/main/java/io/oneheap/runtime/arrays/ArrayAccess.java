@@ -1,6 +1,7 @@
 package io.oneheap.runtime.arrays;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
@@ -150,7 +151,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, OBJECT, array.length, index);
     return handle == null
         ? array[index]
-        : Shared.load(Places.sawSlot(handle, Shared.read(handle), index), index);
+        : Shared.load(Places.sawSlot(handle, readAt(handle, index), index), index);
   }
 
   public static void store(@Nullable Object[] array, int index, @Nullable Object value) {
@@ -175,6 +176,11 @@ public final class ArrayAccess {
     if (ArrayFilter.mayHaveRaced(sort, length)) {
       ArrayMirror.requireNoLostWrite(array);
     }
+  }
+
+  private static Slots readAt(Handle handle, int index) {
+    Node node = Shared.node();
+    return node.read(node.strand(), handle, version -> index);
   }
 
   private static long bits(Handle handle, int index) {

@@ -24,20 +24,11 @@ public final class SignalHooks {
     joined = signals;
   }
 
-  /** Precedes a write of a volatile field or an atomic, or leaving an explicit lock. */
+  /** Precedes a write of a volatile field, an atomic or a future, or leaving an explicit lock. */
   public static void writing(@Nullable Object place) {
-    writing(place, false);
-  }
-
-  /** Does {@link #writing} for a boolean or a future. */
-  public static void flagging(@Nullable Object place) {
-    writing(place, true);
-  }
-
-  private static void writing(@Nullable Object place, boolean isFlag) {
     Signals signals = joined;
     if (signals != null && signals.mayTell() && isUnshared(place)) {
-      signals.tell(System.identityHashCode(place), isFlag);
+      signals.tell(System.identityHashCode(place));
     }
   }
 

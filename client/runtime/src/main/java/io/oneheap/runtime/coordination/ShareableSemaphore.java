@@ -1,7 +1,7 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.state.Handle;
-import io.oneheap.runtime.calls.TaskHooks;
+import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -103,7 +103,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
 
   @Override
   public void release(int count) {
-    TaskHooks.tell(this); // A method reference has no woven call.
+    SignalHooks.writing(this); // A method reference has no woven call.
     requireNotNegative(count);
     permits.changeIf(
         () -> count > 0,

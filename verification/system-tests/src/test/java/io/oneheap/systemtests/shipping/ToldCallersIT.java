@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.Delegated;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
@@ -120,15 +122,28 @@ class ToldCallersIT {
                     }
                     return call.on(show);
                   });
-          new Thread(result).start();
+          Thread told = new Thread(result);
+          told.start();
           synchronized (show.cart) {
             show.cart.seats = 1;
             isTold.set(true);
-            int seen = result.get();
-            show.cart.seats = 0;
-            return seen;
+            while (!result.isDone() && !isReading(told)) {
+              Thread.yield();
+            }
           }
+          int seen = result.get();
+          synchronized (show.cart) {
+            show.cart.seats = 0;
+          }
+          return seen;
         });
+  }
+
+  /** Tells a read that waits for the write to be saved from a wait for a call's answer. */
+  private static boolean isReading(Thread thread) {
+    List<String> methods =
+        Arrays.stream(thread.getStackTrace()).map(StackTraceElement::getMethodName).toList();
+    return methods.contains("readFor") && methods.contains("oneheap$get$seats");
   }
 
   /** Repeats a call until the holder has run it. */

@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
@@ -112,6 +113,7 @@ class OrderingsIT {
     STATIC_METHOD,
     EXPLICIT_LOCK,
     STAMPED_LOCK,
+    SEMAPHORE,
     MAP,
     SET,
     LIST,
@@ -163,39 +165,25 @@ class OrderingsIT {
   }
 
   @Test
-  void aWriterMayWaitForTheReader() {
-    node.run(
-        heap -> {
-          Order order = heap.root("awaited", Order::new);
-          Signal signal = signal(Way.VOLATILE_FLAG);
-          Reader reader = new Reader(signal, () -> order.paid);
-          synchronized (order) {
-            order.paid = 1;
-            signal.tell.run();
-            assertThat(reader.result.get()).isEqualTo(1);
-          }
-        });
-  }
-
-  @Test
   @ExpectedToFail(
-      value = "handover-inside-lock: only a flag or a future shows a draft",
+      value = "handover-inside-lock: a reader that is no task never sees a draft",
       withExceptions = AssertionError.class)
-  void soMayOneThatHasOnlyPassedAMonitor() {
-    assertThat(besideASlowBlock("awaited at a monitor")).isEqualTo(1);
+  void aWriterMayWaitForTheReader() {
+    assertThat(besideASlowBlock("awaited", Way.VOLATILE_FLAG)).isEqualTo(1);
   }
 
-  @Test
-  void aRequestThatMeetsASlowBlockAtAMonitorSeesNoHalfAndIsSaved() {
-    assertThat(besideASlowBlock("slow")).isEqualTo(0);
+  @ParameterizedTest
+  @EnumSource(names = {"BLOCK", "VOLATILE_FLAG", "INLINE_TASK", "SEMAPHORE"})
+  void aRequestThatMeetsASlowBlockSeesNoHalfAndIsSaved(Way way) {
+    assertThat(besideASlowBlock("slow " + way, way)).isEqualTo(0);
   }
 
   /** Returns what another request read of an order, and saved, before the order's block ended. */
-  private static Object besideASlowBlock(String name) {
+  private static Object besideASlowBlock(String name, Way way) {
     return node.call(
         heap -> {
           Order order = heap.root(name, Order::new);
-          Signal signal = signal(Way.BLOCK);
+          Signal signal = signal(way);
           Callable<Object> request =
               () -> {
                 synchronized (order.payment) {
@@ -213,10 +201,22 @@ class OrderingsIT {
   }
 
   @Test
+  void aWriterThatWaitsForTheReadersLockShowsItNoDraft() {
+    assertThat(holdingTheWriterUp("queued")).isEqualTo(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "handover-inside-lock: a reader that is no task never sees a draft",
+      withExceptions = AssertionError.class)
   void aWriterMayWaitForALockThatTheReaderHolds() {
-    node.run(
+    assertThat(holdingTheWriterUp("queued and told")).isEqualTo(1);
+  }
+
+  private static Object holdingTheWriterUp(String name) {
+    return node.call(
         heap -> {
-          Order order = heap.root("queued", Order::new);
+          Order order = heap.root(name, Order::new);
           Signal signal = signal(Way.ATOMIC);
           AtomicBoolean isHeld = new AtomicBoolean();
           Callable<Object> read =
@@ -236,7 +236,7 @@ class OrderingsIT {
               order.payment.cents = 1;
             }
           }
-          assertThat(reader.result.get()).isEqualTo(1);
+          return reader.result.get();
         });
   }
 
@@ -247,15 +247,19 @@ class OrderingsIT {
           Order order = heap.root("relayed", Order::new);
           Signal first = signal(Way.VOLATILE_FLAG);
           Signal second = signal(Way.BLOCK);
-          Callable<Object> inTask = () -> CompletableFuture.supplyAsync(() -> order.paid).get();
+          FutureTask<Object> read = new FutureTask<>(() -> order.paid);
+          Thread task = new Thread(read);
+          Callable<Object> inTask = Executors.callable(() -> task.start());
           Reader last = new Reader(second, inTask);
           Reader relay = new Reader(first, Executors.callable(second.tell));
           synchronized (order) {
             order.paid = 1;
             first.tell.run();
             relay.result.get();
-            assertThat(last.result.get()).isEqualTo(1);
+            last.result.get();
+            awaitTrue(() -> task.getState() != Thread.State.RUNNABLE);
           }
+          assertThat(read.get()).isEqualTo(1);
         });
   }
 
@@ -265,17 +269,20 @@ class OrderingsIT {
         heap -> {
           Order order = heap.root("unordered", Order::new);
           Signal early = signal(Way.BLOCK);
-          Signal unrelated = signal(Way.VOLATILE_FLAG); // A reader that waited would see the draft.
           List<Boolean> go = new Vector<>();
           Signal told = new Signal(() -> {}, () -> !go.isEmpty() && early.isTold.getAsBoolean());
           Reader reader = new Reader(told, () -> order.paid);
+          Signal late = signal(Way.VOLATILE_FLAG);
+          Reader second = new Reader(late, () -> order.paid);
           synchronized (order) {
             early.tell.run();
             order.paid = 1;
-            unrelated.tell.run();
             go.add(true);
             assertThat(reader.result.get()).isEqualTo(0);
+            late.tell.run();
+            second.awaitItsRead();
           }
+          assertThat(second.result.get()).as("nobody had used up the wait").isEqualTo(1);
         });
   }
 
@@ -288,6 +295,8 @@ class OrderingsIT {
           List<Boolean> go = new Vector<>();
           Signal told = new Signal(() -> {}, () -> signal.isTold.getAsBoolean() && !go.isEmpty());
           Reader reader = new Reader(told, () -> List.of(order.paid, order.shipped));
+          Signal late = signal(Way.VOLATILE_FLAG);
+          Reader second = new Reader(late, () -> order.shipped);
           synchronized (order) {
             order.paid = 1;
             signal.tell.run();
@@ -297,7 +306,10 @@ class OrderingsIT {
             order.shipped = 1;
             go.add(true);
             assertThat(reader.result.get()).isEqualTo(List.of(1, 0));
+            late.tell.run();
+            second.awaitItsRead();
           }
+          assertThat(second.result.get()).as("nobody had used up the wait").isEqualTo(1);
         });
   }
 
@@ -474,6 +486,7 @@ class OrderingsIT {
     AtomicBoolean atomic = new AtomicBoolean();
     AtomicInteger counter = new AtomicInteger();
     ReadWriteLock lock = new ReentrantReadWriteLock();
+    Semaphore permits = new Semaphore(0);
     Map<String, Integer> map = new ConcurrentHashMap<>();
     Set<Way> set = ConcurrentHashMap.newKeySet();
     List<Way> list = new CopyOnWriteArrayList<>();
@@ -501,6 +514,7 @@ class OrderingsIT {
           new Signal(
               () -> under(lock.writeLock(), flag, true), () -> under(lock.readLock(), flag, false));
       case STAMPED_LOCK -> stamped(flag);
+      case SEMAPHORE -> new Signal(() -> permits.release(), () -> permits.tryAcquire());
       case MAP -> new Signal(() -> map.put("paid", 1), () -> map.get("paid") != null);
       case SET -> new Signal(() -> set.add(way), () -> !set.isEmpty());
       case LIST -> new Signal(() -> list.add(way), () -> list.contains(way));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.util.List;
+import java.util.Vector;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
@@ -40,28 +42,30 @@ class SignalsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "latch",
-        "subclass",
-        "semaphore",
-        "future",
-        "barrier",
-        "phaser",
-        "exchanger",
-        "condition"
-      })
+  @ValueSource(strings = {"latch", "subclass", "future", "barrier", "phaser", "exchanger"})
   void itReadsThatWrite(String kind) {
+    tell(kind, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"semaphore", "condition"})
+  void itWaitsUntilThatWriteIsSaved(String kind) {
+    tell(kind, false);
+  }
+
+  private static void tell(String kind, boolean writerAwaitsTheRead) {
     node.run(
         heap -> {
           Order order = heap.root(kind, Order::new);
           Signal signal = signal(kind);
           CountDownLatch waiting = new CountDownLatch(1);
+          List<Boolean> told = new Vector<>();
           FutureTask<String> reader =
               new FutureTask<>(
                   () -> {
                     waiting.countDown();
                     signal.listen.run();
+                    told.add(true);
                     return order.status;
                   });
           Thread thread = new Thread(reader);
@@ -73,8 +77,14 @@ class SignalsIT {
           synchronized (order) {
             order.status = "paid";
             signal.tell.run();
-            assertThat(reader.get()).isEqualTo("paid");
+            if (writerAwaitsTheRead) {
+              reader.get();
+            }
+            while (told.isEmpty() || thread.getState() == Thread.State.RUNNABLE) {
+              Thread.yield();
+            }
           }
+          assertThat(reader.get()).isEqualTo("paid");
         });
   }
 

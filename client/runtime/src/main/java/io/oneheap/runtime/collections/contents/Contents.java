@@ -16,6 +16,7 @@ import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A shared collection's slots, as the current thread reads and writes them. */
@@ -113,6 +114,19 @@ public final class Contents {
   public Slots read() {
     catchUp();
     return onlyVersion != null ? onlyVersion : Shared.read(handle);
+  }
+
+  /**
+   * Does {@link #read} for a call that uses the size, the keys, and the one slot that is picked.
+   */
+  public Slots read(ToIntFunction<Slots> finder) {
+    catchUp();
+    return onlyVersion != null ? onlyVersion : node().read(node().strand(), handle, finder);
+  }
+
+  /** Does {@link #read} for a call that uses only the size and the keys. */
+  public Slots readShape() {
+    return read(version -> -1);
   }
 
   /** Returns contents, for reading only, that stay as they are now. */

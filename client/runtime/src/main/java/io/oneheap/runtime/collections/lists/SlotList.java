@@ -65,12 +65,16 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
 
   @Override
   public int size() {
-    return size(contents.read());
+    return size(contents.readShape());
+  }
+
+  private Slots readAt(int index) {
+    return contents.read(version -> index >= 0 && index < size(version) ? offset() + index : -1);
   }
 
   @Override
   public E get(int index) {
-    Slots version = contents.read();
+    Slots version = readAt(index);
     int slot = offset() + Objects.checkIndex(index, size(version));
     Places.sawKey(contents.handle().id(), slot, version, slot);
     return contents.get(version, slot);
@@ -79,14 +83,14 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
   @Override
   public E set(int index, E element) {
     long id = contents.handle().id();
-    Slots version = contents.read();
+    Slots version = readAt(index);
     int slot = offset() + Objects.checkIndex(index, size(version));
     requireInPlace();
     E previous = contents.get(version, slot);
     Object stored = contents.encode(element);
     Places.overwrite(id, slot, version, slot, () -> contents.set(slot, stored));
     if (Places.areNoted()) {
-      Places.sawKey(id, slot, contents.read(), slot);
+      Places.sawKey(id, slot, readAt(index), slot);
     }
     return previous;
   }

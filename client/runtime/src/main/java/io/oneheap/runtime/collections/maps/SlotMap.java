@@ -126,19 +126,27 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
 
   @Override
   public final int size() {
-    return size(contents.read());
+    return size(contents.readShape());
   }
 
   @Override
   public final boolean containsKey(@Nullable Object key) {
-    return look(contents.read(), key) >= 0;
+    return look(contents.readShape(), key) >= 0;
   }
 
   @Override
   public @Nullable V getOrDefault(@Nullable Object key, @Nullable V absent) {
-    Slots version = contents.read();
+    Slots version = readAt(key);
     int entry = look(version, key);
     return entry < 0 ? absent : contents.get(version, entry + VALUE);
+  }
+
+  private Slots readAt(@Nullable Object key) {
+    return contents.read(
+        version -> {
+          int entry = find(version, key);
+          return entry < 0 ? ABSENT : entry + VALUE;
+        });
   }
 
   /** Does {@link #find} for a call that tells the program what it found. */
@@ -150,7 +158,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
 
   @Override
   public @Nullable V put(K key, V value) {
-    Slots version = contents.read();
+    Slots version = readAt(key);
     int entry = find(version, key);
     if (entry < 0) {
       requireInsertable(version, key);
@@ -177,7 +185,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     Places.overwrite(
         contents.handle().id(), key, version, entry < 0 ? ABSENT : entry + VALUE, writes);
     if (Places.areNoted()) {
-      look(contents.read(), key);
+      look(readAt(key), key);
     }
   }
 
@@ -345,7 +353,8 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
 
   /** Notes a call that left a key's entry as it found it. */
   private void wasPut(K key) {
-    int entry = contents.node().strand().holdsWriteLock() ? find(contents.read(), key) : ABSENT;
+    int entry =
+        contents.node().strand().holdsWriteLock() ? find(contents.readShape(), key) : ABSENT;
     if (entry >= 0) {
       contents.wasSet(entry, entry + VALUE + 1);
     }
