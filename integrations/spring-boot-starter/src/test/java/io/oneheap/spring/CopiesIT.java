@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copied attribute follows the heap's rules, whichever thread has it. */
 class CopiesIT extends OnTripSite {
@@ -114,7 +113,6 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
-  @ExpectedToFail("Nothing ties a queue's worker to the request")
   void aBlockOnAQueuesWorkerSavesACopyInItsBatch() {
     assertThat(savedDuring("/acceptElsewhere?on=queue")).isIn("9 1A", "10 ");
   }
@@ -183,7 +181,6 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
-  @ExpectedToFail("Nothing sees a write to an unshared object")
   void aChangeInPlaceToAnOutdatedObjectIsSavedOrRefused() {
     var request = paused("/addAfterwards?by=nothing");
     request.join();

@@ -9,7 +9,6 @@ import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,17 +62,6 @@ public final class Blocks {
     } catch (Error e) {
       throw node.breakDown(e);
     }
-  }
-
-  /** Returns a test, for any thread, of whether the strand rests on writes that are not saved. */
-  public BooleanSupplier unsavedWrites(Strand strand) {
-    return () ->
-        runner.call(
-            () ->
-                strand.hasDrafts()
-                    || strand.section.failure != null
-                    || strand.dependencies.newestUnsettled() != null
-                    || strand.dependencies.failure() != null);
   }
 
   /** Runs {@code body} on one saved state of the heap. If that state is lost, it runs again. */

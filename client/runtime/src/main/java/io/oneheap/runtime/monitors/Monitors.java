@@ -11,6 +11,7 @@ import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.WatchedWrites;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,7 @@ public final class Monitors {
       held.exited(monitor);
       if (!held.contains(monitor)) {
         SignalHooks.left(monitor);
+        WatchedWrites.left(monitor);
       }
     }
   }

@@ -160,6 +160,7 @@ final class Exchange {
 
   /** Completes an asynchronous request, as an error if it cannot be saved. */
   void complete(AsyncContext container) {
+    visit.close();
     try {
       gate.commit(container::complete);
     } catch (IOException | RuntimeException e) {
@@ -216,6 +217,7 @@ final class Exchange {
       OneHeapSession found = visit.open(stored, id);
       if (found != null) {
         found.access();
+        store.locks().ignoreWrites(stored);
         requestedId = id;
         session = new OneHeapHttpSession(found, id, false, context, this::invalidated);
         break;

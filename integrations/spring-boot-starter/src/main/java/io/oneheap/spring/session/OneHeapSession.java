@@ -5,7 +5,6 @@ import static org.springframework.session.FindByIndexNameSessionRepository.PRINC
 
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
-import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.stored.StoredCopy;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
@@ -58,8 +57,7 @@ public final class OneHeapSession implements Session {
     this.attributes = attributes;
     this.visit = visit;
     Copies callers = visit == null ? null : visit.copiesOf(stored);
-    UnknownFields unknown = visit == null ? new UnknownFields() : visit.unknown();
-    this.copies = callers != null ? callers : new Copies(store, stored, attributes, unknown);
+    this.copies = callers != null ? callers : new Copies(store, stored, attributes, visit);
   }
 
   Copies copies() {
@@ -297,7 +295,7 @@ public final class OneHeapSession implements Session {
   /** A failure is the request's too, since its objects are dropped. */
   void writeCopies() {
     try {
-      if (copies.needSaving()) {
+      if (store.locks().betweenTurns(stored, copies::needSaving)) {
         locked(
             () ->
                 indexing(
@@ -322,9 +320,16 @@ public final class OneHeapSession implements Session {
     Lock lock = stored.lock();
     int saves = copies.saves();
     try {
-      if (visit.takeSoon(lock)) {
+      if (store.locks().takeSoon(stored)) {
         try {
-          copies.writeEarly();
+          store
+              .locks()
+              .betweenTurns(
+                  stored,
+                  () -> {
+                    copies.writeEarly();
+                    return true;
+                  });
         } finally {
           lock.unlock();
         }
@@ -463,12 +468,13 @@ public final class OneHeapSession implements Session {
   }
 
   <T extends @Nullable Object> T locked(Supplier<T> body) {
+    Supplier<T> alone = () -> store.locks().betweenTurns(stored, body);
     if (visit != null && visit.hold(stored)) {
-      return body.get();
+      return alone.get();
     }
     int saves = copies.saves();
     try {
-      return store.locks().under(stored, body);
+      return store.locks().under(stored, alone);
     } catch (HeapException e) {
       if (copies.saves() != saves) {
         copies.dropAll();

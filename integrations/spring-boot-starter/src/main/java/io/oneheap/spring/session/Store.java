@@ -26,6 +26,7 @@ record Store(
     Sockets sockets,
     Touches touches,
     LateChanges lateChanges,
+    CopyWrites copyWrites,
     Visits visits,
     WeakIdentityMap<Origin> origins,
     FrameworkHooks hooks,
@@ -56,8 +57,11 @@ record Store(
     LateChanges lateChanges = new LateChanges();
     lateChanges.start(chores);
     Visits visits = new Visits(nodesHooks());
-    chores.atClose(nodesHooks().listen(new ReleasedCopies(visits)));
+    CopyWrites copyWrites = new CopyWrites(nodesHooks());
+    chores.atClose(copyWrites::close);
+    chores.atClose(nodesHooks().listen(new ReleasedCopies(visits, copyWrites)));
     chores.atClose(nodesHooks().joinAtomically(visits::joinAtomically));
+    chores.atClose(nodesHooks().joinAtomically(copyWrites::joinAtomically));
     return new Store(
         table,
         new SessionLocks(heap, nodesHooks(), lockTimeout),
@@ -68,6 +72,7 @@ record Store(
         sockets,
         touches,
         lateChanges,
+        copyWrites,
         visits,
         new WeakIdentityMap<>(),
         nodesHooks(),

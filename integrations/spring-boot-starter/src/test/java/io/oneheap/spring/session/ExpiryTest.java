@@ -205,6 +205,7 @@ class ExpiryTest {
         null,
         null,
         null,
+        null,
         new ReentrantLock(),
         Duration.ZERO);
   }
