@@ -209,9 +209,14 @@ public final class Calls {
     return receipt.writtenIds();
   }
 
-  /** The body's changes count as made under its caller's locks too. */
+  /**
+   * The body's changes count as made under its caller's write locks too. Null stands for a caller
+   * with no lock of any kind, who keeps no list of reads and so need not hear of those changes.
+   */
   private static @Nullable Object[] withLocks(Strand strand, @Nullable Object[] arguments) {
-    return Parcels.withLocks(HeldLock.ids(Conflicts.writeLocksOf(strand), any -> true), arguments);
+    boolean goesOn = strand.holds.count() > 0 || strand.reads.early.locks.any();
+    List<Long> locks = goesOn ? HeldLock.ids(Conflicts.writeLocksOf(strand), any -> true) : null;
+    return Parcels.withLocks(locks, arguments);
   }
 
   /** Returns the call that the strand is waiting for. */

@@ -1,7 +1,5 @@
 package io.oneheap.node.delegation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Handle;
@@ -42,17 +40,17 @@ final class Parcels {
   }
 
   /** Puts a delegated call's arguments behind the ids of its caller's write locks. */
-  static @Nullable Object[] withLocks(List<Long> locks, @Nullable Object[] arguments) {
+  static @Nullable Object[] withLocks(@Nullable List<Long> locks, @Nullable Object[] arguments) {
     @Nullable Object[] values = new Object[arguments.length + 1];
-    values[0] = new Composite(0, locks.toArray());
+    values[0] = locks == null ? null : new Composite(0, locks.toArray());
     System.arraycopy(arguments, 0, values, 1, arguments.length);
     return values;
   }
 
   /** Consumes the start of such a parcel. */
-  static List<Long> readLocks(Input parcel, Cache cache) {
-    Composite locks = (Composite) requireNonNull(Values.read(parcel, cache.handles::refer));
-    return locks.parts().stream().map(Long.class::cast).toList();
+  static @Nullable List<Long> readLocks(Input parcel, Cache cache) {
+    Composite locks = (Composite) Values.read(parcel, cache.handles::refer);
+    return locks == null ? null : locks.parts().stream().map(Long.class::cast).toList();
   }
 
   static void forEachHandle(@Nullable Object[] values, Consumer<Handle> action) {

@@ -133,7 +133,7 @@ public final class Run {
       }
     }
     reads.clear();
-    strand.reads.reportTo(call.callersLocks.isEmpty() ? null : reads);
+    strand.reads.reportTo(call.goesOn ? reads : null);
     writesBefore = strand.writes().count();
     return !isStopped();
   }

@@ -65,7 +65,7 @@ final class RunAnswers {
     answers.add(answer);
     Answers.add(encoded, call.caller, call.number, parcel.toInput());
     isOutdated |= written.keySet().longStream().anyMatch(named::contains);
-    if (call.goesOn()) {
+    if (call.goesOn) {
       named.addAll(written.keySet());
       named.addAll(reads.keySet());
     }
@@ -73,7 +73,7 @@ final class RunAnswers {
   }
 
   private boolean write(Answer answer, LaterWrites later) {
-    Long2ObjectMap<int[]> told = answer.call.goesOn() ? answer.written : Long2ObjectMaps.emptyMap();
+    Long2ObjectMap<int[]> told = answer.call.goesOn ? answer.written : Long2ObjectMaps.emptyMap();
     parcel.clear();
     Values.write(parcel, Receipt.of(answer.saved, answer.fetched, told, answer.reads, later));
     return Parcels.write(parcel, answer.values);

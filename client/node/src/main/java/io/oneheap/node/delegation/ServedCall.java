@@ -20,6 +20,9 @@ final class ServedCall {
   /** The ids of the write locks that its caller holds. */
   final List<Long> callersLocks;
 
+  /** Whether its caller has a section that could go on to write. */
+  final boolean goesOn;
+
   final @Nullable Object[] arguments;
   final long arrivedNanos;
 
@@ -45,7 +48,7 @@ final class ServedCall {
       long caller,
       long number,
       Origin origin,
-      List<Long> callersLocks,
+      @Nullable List<Long> callersLocks,
       @Nullable Object[] arguments,
       @Nullable Shipment shipment,
       long arrivedNanos) {
@@ -53,17 +56,13 @@ final class ServedCall {
     this.caller = caller;
     this.number = number;
     this.origin = origin;
-    this.callersLocks = callersLocks;
+    this.callersLocks = callersLocks == null ? List.of() : callersLocks;
+    this.goesOn = shipment == null ? callersLocks != null : !shipment.locks().isEmpty();
     this.arguments = arguments;
     this.shipment = shipment;
     this.arrivedNanos = arrivedNanos;
     this.arrivedThrough = membership.timeline.through();
     this.stripes = membership.bit();
-  }
-
-  /** Returns whether its caller has a section that could go on to write. */
-  boolean goesOn() {
-    return shipment == null ? !callersLocks.isEmpty() : !shipment.locks().isEmpty();
   }
 
   /**

@@ -12,12 +12,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delegated call gives what it gives in one JVM, whatever its caller is in the middle of. */
 class CallersContextIT {
@@ -37,6 +41,7 @@ class CallersContextIT {
     static int localCount;
 
     final Cart cart = new Cart();
+    final ReentrantReadWriteLock prices = new ReentrantReadWriteLock();
 
     synchronized void fetchLock() {
       localCount++;
@@ -148,6 +153,29 @@ class CallersContextIT {
                   return caller.call(heap -> desk(heap, name).where() == pid);
                 }))
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void underAReadLockOrAnUnsharedOneItsChangeIsTheCallersOwn(boolean isShared) {
+    String name = "reading " + isShared;
+    delegate(name);
+    caller.run(
+        heap -> {
+          Desk desk = desk(heap, name);
+          Lock outer = isShared ? desk.prices.readLock() : new ReentrantLock();
+          outer.lock();
+          try {
+            int before = desk.cart.total;
+            desk.addFee();
+            synchronized (desk.cart) {
+              desk.cart.total = before + 6;
+            }
+          } finally {
+            outer.unlock();
+          }
+          assertThat(desk.cart.total).isEqualTo(6);
+        });
   }
 
   @ParameterizedTest

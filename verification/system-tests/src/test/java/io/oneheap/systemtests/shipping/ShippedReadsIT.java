@@ -13,6 +13,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,7 @@ class ShippedReadsIT {
     static int localCount;
 
     final Cart cart = new Cart();
+    final ReentrantReadWriteLock prices = new ReentrantReadWriteLock();
     final List<Cart> others = Stream.generate(Cart::new).limit(300).toList();
     int sold;
     int visits;
@@ -99,6 +101,21 @@ class ShippedReadsIT {
   }
 
   private static void addOne(Show show, String getter) throws InterruptedException {
+    if (getter.endsWith("under a read lock")) {
+      show.prices.readLock().lock();
+      try {
+        int sold = getter.startsWith("plain") ? show.sold() : show.soldMarked();
+        HAS_READ.release();
+        GO_ON.acquire();
+        synchronized (show.cart) {
+          show.cart.seats++;
+          show.sold = sold + 1;
+        }
+      } finally {
+        show.prices.readLock().unlock();
+      }
+      return;
+    }
     synchronized (show.cart) {
       int sold =
           switch (getter) {
@@ -129,7 +146,14 @@ class ShippedReadsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"plain", "writing", "marked"})
+  @ValueSource(
+      strings = {
+        "plain",
+        "writing",
+        "marked",
+        "plain under a read lock",
+        "marked under a read lock"
+      })
   void anUpdateIsRefusedOnlyIfItsCallMissedAChange(String getter) {
     Pending<Void> alone = startOnHolder(getter, getter);
     caller.run(heap -> GO_ON.release());
