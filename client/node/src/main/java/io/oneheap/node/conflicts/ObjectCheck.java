@@ -188,8 +188,12 @@ final class ObjectCheck implements Edit.Finder {
   }
 
   private boolean isAllowed(Reader reader, Change change, int slot, Edit.Basis basis) {
+    // A pool's thread may have made the change for another section, unseen by this one.
+    boolean isParent = reader.team != null && reader.team != strand.reads;
     return reader.saw(change)
-        || strand.reads.knows(change.batch())
+        || (isParent
+            ? strand.reads.hasReadAsDrafts(change.batch())
+            : strand.reads.knows(change.batch()))
         || cover(slot, change, basis)
         || isStaleRun(change.batch(), basis)
         || isExcused(change, slot, basis);

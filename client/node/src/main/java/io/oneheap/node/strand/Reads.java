@@ -200,8 +200,11 @@ public final class Reads {
 
   /** Returns whether the strand wrote this batch, or read it while it was another's drafts. */
   public boolean knows(@Nullable Batch batch) {
-    return batch != null
-        && (batch.author == this || drafts.stream().anyMatch(read -> read.batch() == batch));
+    return (batch != null && batch.author == this) || hasReadAsDrafts(batch);
+  }
+
+  public boolean hasReadAsDrafts(@Nullable Batch batch) {
+    return batch != null && drafts.stream().anyMatch(read -> read.batch() == batch);
   }
 
   /** Notes that the section has tasks, until {@link #endTasks}. */
