@@ -140,7 +140,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   @Override
   public boolean offerFirst(E element, long time, TimeUnit unit) throws InterruptedException {
     requireNonNull(element);
-    return putters.await(() -> insert(element, QueueEnds::pushOn), unit.toNanos(time)) != null;
+    return putters.awaitOrTry(() -> insert(element, QueueEnds::pushOn), unit.toNanos(time)) != null;
   }
 
   @Override
@@ -162,7 +162,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollFirst(long time, TimeUnit unit) throws InterruptedException {
-    return takers.await(this::pollFirst, unit.toNanos(time));
+    return takers.awaitOrTry(this::pollFirst, unit.toNanos(time));
   }
 
   @Override
@@ -202,7 +202,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     if (elements instanceof BinaryHeap) {
       return offerLast(element); // The JDK's never waits, and so ignores interrupts.
     }
-    return putters.await(() -> insert(element, Queue::offer), unit.toNanos(time)) != null;
+    return putters.awaitOrTry(() -> insert(element, Queue::offer), unit.toNanos(time)) != null;
   }
 
   @Override
@@ -224,7 +224,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollLast(long time, TimeUnit unit) throws InterruptedException {
-    return takers.await(this::pollLast, unit.toNanos(time));
+    return takers.awaitOrTry(this::pollLast, unit.toNanos(time));
   }
 
   @Override

@@ -71,6 +71,16 @@ final class WaitingLine {
     }
   }
 
+  /**
+   * Waits for a queue, which says that it is empty or full only if it is. So a thread whose turn in
+   * a fair line has not come makes one attempt before it gives up.
+   */
+  <T> @Nullable T awaitOrTry(Supplier<@Nullable T> attempt, long limitNanos)
+      throws InterruptedException {
+    T result = await(attempt, limitNanos);
+    return result == null && front.isFair() ? gauge.attempt(attempt, TimeLimit.of(0)) : result;
+  }
+
   static void throwIfInterrupted() throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();

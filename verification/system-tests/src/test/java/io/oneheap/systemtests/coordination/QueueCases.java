@@ -5,15 +5,18 @@ import static io.oneheap.systemtests.coordination.CoordinationIT.bob;
 import static io.oneheap.systemtests.coordination.Scene.inThread;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.systemtests.coordination.Scene.Started;
 import io.oneheap.systemtests.harness.Stranger;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +31,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -247,6 +251,32 @@ abstract class QueueCases {
                       .sorted(queue.comparator())
                       .toList());
         });
+  }
+
+  @Test
+  void aTimedPollOfAFairQueueTakesWhatIsThereThoughOthersWait() {
+    alice.run(
+        heap -> {
+          BlockingQueue<String> queue = heap.root("fair", () -> new ArrayBlockingQueue<>(3, true));
+          FutureTask<String> taken = new FutureTask<>(queue::take);
+          Thread taker = new Thread(taken);
+          taker.start();
+          assertThat(Await.within(Duration.ofMinutes(1), () -> isWaiting(taker))).isTrue();
+          Runnable addAndPoll =
+              () -> {
+                queue.addAll(List.of("a", "b"));
+                assertThatCode(() -> assertThat(queue.poll(0, MILLISECONDS)).isEqualTo("a"))
+                    .doesNotThrowAnyException();
+              };
+          // The taker cannot get at them until this ends.
+          heap.atomically(List.of(heap.root("fair room", Room::new)), addAndPoll);
+          assertThat(taken.get()).isEqualTo("b");
+        });
+  }
+
+  private static boolean isWaiting(Thread thread) {
+    return Stream.of(thread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals("awaitChange"));
   }
 
   @Test
