@@ -347,7 +347,8 @@ final class ArrayWeaver {
       InsnList before,
       InsnList after) {
     Temporary loan = Temporary.in(method, OBJECT);
-    before.add(Code.hook(ArrayCalls.class, "lend", OBJECT, OBJECT));
+    boolean onlyStores = filled != null && !FilledRange.readsToo(call.name);
+    before.add(Code.hook(ArrayCalls.class, onlyStores ? "lendToFill" : "lend", OBJECT, OBJECT));
     before.add(new InsnNode(DUP));
     before.add(loan.store());
     before.add(Code.hook(ArrayCalls.class, "argument", OBJECT, OBJECT, OBJECT));

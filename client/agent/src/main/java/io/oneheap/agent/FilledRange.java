@@ -29,6 +29,11 @@ final class FilledRange {
 
   private FilledRange() {}
 
+  /** Tells whether a method that fills a range works from what is there. */
+  static boolean readsToo(String method) {
+    return Set.of("parallelPrefix", "parallelSort", "sort").contains(method);
+  }
+
   /** Pushes the range's start and end. Returns null if the method does not fill that argument. */
   static @Nullable InsnList push(String owner, String method, List<Temporary> arguments, int at) {
     List<Temporary> ints =

@@ -85,6 +85,13 @@ public final class LocalLockCheck {
     return null;
   }
 
+  /** Judges a write to a place that is not drafted, because it holds that value already. */
+  public @Nullable Supplier<HeapException> checkPlace(
+      Strand strand, Handle handle, long place, long present) {
+    return check(
+        strand, handle, hasFixedSlots(handle) ? (int) place : Edit.ANY_SLOT, place, present);
+  }
+
   private @Nullable Supplier<HeapException> check(
       Strand strand, Handle handle, int slot, long place, long present) {
     EarlyReads early = strand.reads.early;
@@ -127,7 +134,7 @@ public final class LocalLockCheck {
     return new BatchRefusedException("None of the batch was saved. " + cause + REMEDY);
   }
 
-  private static boolean hasFixedSlots(Handle handle) {
+  public static boolean hasFixedSlots(Handle handle) {
     return handle.scope == Scope.FIELDS && !Ids.isBucket(handle.id());
   }
 }

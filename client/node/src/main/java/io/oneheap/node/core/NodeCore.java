@@ -13,6 +13,7 @@ import io.oneheap.node.locks.LastCalls;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Page;
+import io.oneheap.node.sections.ObjectAccess;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -112,6 +113,11 @@ public final class NodeCore {
 
   public boolean splice(Strand strand, Handle handle, int index, int removed, int inserted) {
     return node.objects.splice(strand, handle, index, removed, inserted);
+  }
+
+  /** See {@link ObjectAccess#requireSeen}. */
+  public void requireSeen(Strand strand, Handle handle, long place, long present) {
+    node.objects.requireSeen(strand, handle, place, present);
   }
 
   /** See {@link Conflicts#contested}. */

@@ -106,6 +106,14 @@ public final class ObjectAccess {
     return draft != null;
   }
 
+  /** Throws if {@link LocalLockCheck#checkPlace} refuses. */
+  public void requireSeen(Strand strand, Handle handle, long place, long present) {
+    Supplier<HeapException> refusal = localLocks.checkPlace(strand, handle, place, present);
+    if (refusal != null) {
+      throw checks.fail(strand, refusal);
+    }
+  }
+
   /** Withdraws a waiting call to take a lock or await a change, instead of repeating it. */
   public void cancel(Strand strand, Handle handle) {
     locks.stopWaiting(strand, handle);

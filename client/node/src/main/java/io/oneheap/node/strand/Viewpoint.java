@@ -443,12 +443,14 @@ public final class Viewpoint {
   private long throughOf(Membership owner) {
     if (section.owed != null) {
       return NOT_OPEN; // The thread must first learn what became of its last batch.
+    } else if (reads.isEarlyDue()) {
+      return NOT_OPEN; // The node must first begin to note its reads under an unshared lock.
     } else if (!isInMoment()) {
       reads.catchUp();
       takeFloor();
-      return hasLease(owner) && !reads.isEarlyDue() ? owner.timeline.through() : NOT_OPEN;
+      return hasLease(owner) ? owner.timeline.through() : NOT_OPEN;
     } else if (stamp == NOT_OPEN) {
-      if (reads.isEarlyDue() || freshness.isOpening()) {
+      if (freshness.isOpening()) {
         return NOT_OPEN;
       }
       open();

@@ -1,8 +1,10 @@
 package io.oneheap.node.threads;
 
+import io.oneheap.node.conflicts.LocalLockCheck;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.SeenValues;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Body;
 
@@ -28,6 +30,11 @@ public final class Rewrites {
     }
     Slots version = node.read(strand, handle);
     int end = Math.min(to, version.length());
+    if (strand.reads.early.isOn() && LocalLockCheck.hasFixedSlots(handle)) {
+      for (int slot = Math.max(from, 0); slot < end; slot++) {
+        ofPlace(handle, slot, SeenValues.digest(version, slot));
+      }
+    }
     for (int slot :
         runner.call(() -> runner.core().contested(strand, handle, version, from, end))) {
       if (slot == Edit.ANY_SLOT) {
@@ -37,6 +44,14 @@ public final class Rewrites {
       } else {
         node.set(strand, handle, slot, version.bits(slot));
       }
+    }
+  }
+
+  /** Throws if such a write may rest on an outdated read under an unshared lock. */
+  public void ofPlace(Handle handle, long place, long present) {
+    Strand strand = node.strand();
+    if (strand.reads.early.isOn() && strand.reads.early.values.get(handle.id(), place) != null) {
+      runner.run(() -> runner.core().requireSeen(strand, handle, place, present));
     }
   }
 

@@ -7,6 +7,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.SharedSorts;
 import io.oneheap.runtime.spi.ArrayView;
@@ -47,6 +48,11 @@ public final class ArrayCalls {
     Object copy = Elements.newLike(array, length);
     System.arraycopy(before, 0, copy, 0, length);
     return new Loan(array, handle, before, copy);
+  }
+
+  /** Does {@link #lend} for a callee that only stores, so that this counts as no read. */
+  public static @Nullable Object lendToFill(@Nullable Object array) {
+    return handleOf(array) == null ? array : Places.<@Nullable Object>unnoted(() -> lend(array));
   }
 
   public static @Nullable Object argument(@Nullable Object array, @Nullable Object loan) {
@@ -271,7 +277,8 @@ public final class ArrayCalls {
 
     @Override
     public @Nullable Object set(int index, @Nullable Object value) {
-      Object old = get(index);
+      Object old =
+          handleOf(array) == null ? get(index) : Places.<@Nullable Object>unnoted(() -> get(index));
       ArrayAccess.store(array, index, value);
       return old;
     }

@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections;
 
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.sharing.Places;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
@@ -19,6 +20,9 @@ final class SlotBits extends BitSet {
   private static final LongBinaryOperator SET = (word, mask) -> word | mask;
   private static final LongBinaryOperator CLEAR = (word, mask) -> word & ~mask;
   private static final LongBinaryOperator FLIP = (word, mask) -> word ^ mask;
+
+  /** Of a range, this many bits are checked against reads under an unshared lock. */
+  private static final long MOST_CHECKED = 1 << 12;
 
   private final Contents contents;
 
@@ -76,11 +80,20 @@ final class SlotBits extends BitSet {
 
   private void change(int index, LongBinaryOperator how) {
     int word = requireIndex(index) / Long.SIZE;
-    change(word, word + 1, any -> 1L << index, how);
+    Runnable writes = () -> change(word, word + 1, any -> 1L << index, how);
+    if (Places.areNoted()) {
+      Places.setMember(contents.handle(), index, isSet(index), writes);
+    } else {
+      writes.run();
+    }
   }
 
   private void change(int from, int to, LongBinaryOperator how) {
     requireRange(from, to);
+    if (Places.areNoted()) {
+      IntStream.range(from, (int) Math.min(to, from + MOST_CHECKED))
+          .forEach(index -> Places.setMember(contents.handle(), index, isSet(index), () -> {}));
+    }
     if (from < to) {
       int first = from / Long.SIZE;
       int last = (to - 1) / Long.SIZE;
@@ -168,7 +181,21 @@ final class SlotBits extends BitSet {
 
   @Override
   public boolean get(int index) {
+    boolean isSet = isSet(index);
+    found(index, isSet);
+    return isSet;
+  }
+
+  private boolean isSet(int index) {
     return (word(contents.read(), requireIndex(index) / Long.SIZE) & 1L << index) != 0;
+  }
+
+  /** Notes the bit that the program is told of, if there is one, and returns its index. */
+  private int found(int index, boolean isSet) {
+    if (index >= 0 && Places.areNoted()) {
+      Places.sawMember(contents.handle().id(), index, isSet);
+    }
+    return index;
   }
 
   @Override
@@ -178,12 +205,12 @@ final class SlotBits extends BitSet {
 
   @Override
   public int nextSetBit(int from) {
-    return next(from, 0);
+    return found(next(from, 0), true);
   }
 
   @Override
   public int nextClearBit(int from) {
-    return next(from, -1L);
+    return found(next(from, -1L), false);
   }
 
   /** Finds a bit that differs from {@code unwanted}'s. One word past the end has all clear. */
@@ -203,12 +230,13 @@ final class SlotBits extends BitSet {
   @Override
   public int previousSetBit(int from) {
     Slots version = contents.read();
-    return previous(version, (int) Math.min(from, (long) version.length() * Long.SIZE), 0);
+    int last = (int) Math.min(from, (long) version.length() * Long.SIZE);
+    return found(previous(version, last, 0), true);
   }
 
   @Override
   public int previousClearBit(int from) {
-    return previous(contents.read(), from, -1L);
+    return found(previous(contents.read(), from, -1L), false);
   }
 
   private static int previous(Slots version, int from, long unwanted) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
+import io.oneheap.runtime.sharing.Places;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -159,6 +160,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   private List<E> now() {
     List<E> all = read(() -> new ArrayList<>(elements));
     all.forEach(TaskHooks::receive);
+    gauge.sawLength(all.size(), false);
     return all;
   }
 
@@ -174,12 +176,23 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public Iterator<E> iterator() {
-    return new Occurrences<>(this).iterator(false);
+    return walk(false);
   }
 
   @Override
   public Iterator<E> descendingIterator() {
-    return new Occurrences<>(this).iterator(true);
+    return walk(true);
+  }
+
+  private Iterator<E> walk(boolean descending) {
+    Occurrences<E> all = new Occurrences<>(this);
+    gauge.sawLength(all.size(), false);
+    return all.iterator(descending);
+  }
+
+  @Override
+  public String toString() {
+    return handle == null ? super.toString() : Places.unnoted(super::toString);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
@@ -11,6 +12,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JdkState;
@@ -118,7 +120,12 @@ public final class DivertedCalls {
       Handle handle, Method method, Object[] arguments, boolean writes) {
     Layout layout = Layout.of(handle);
     JdkState state = layout.jdkState();
-    @Nullable Object[] before = layout.jdkParts(Shared.read(handle));
+    Slots version = Shared.read(handle);
+    @Nullable Object[] before = layout.jdkParts(version);
+    if (Places.areNoted() && !method.getName().startsWith("set")) {
+      IntStream.range(0, before.length)
+          .forEach(part -> Places.sawSlot(handle, version, layout.slotOfJdkPart(part)));
+    }
     Object copy = state.create(state.type, before);
     Object result = invoke(copy, method, arguments);
     @Nullable Object[] after = state.read(copy);

@@ -56,6 +56,23 @@ public final class Places {
     }
   }
 
+  /** Follows the answer of a set that has no slot for a key, such as a set of bits. */
+  public static void sawMember(long id, @Nullable Object element, boolean isIn) {
+    Strand strand = Shared.node().strand();
+    if (strand.reads.early.isOn()) {
+      strand.reads.saw(strand.viewpoint(), id, SeenValues.digest(element), isIn ? 1 : 0);
+    }
+  }
+
+  /** Makes the writes, if there are any, that put an element into such a set or take it out. */
+  public static void setMember(
+      Handle set, @Nullable Object element, boolean wasIn, Runnable writes) {
+    long place = SeenValues.digest(element);
+    Shared.node().rewrites().ofPlace(set, place, wasIn ? 1 : 0);
+    values().forget(set.id(), place);
+    overwrite(set.id(), place, 0, writes);
+  }
+
   /** Returns whether places are noted, and this key is not. */
   public static boolean isUnread(long id, @Nullable Object key) {
     return areNoted() && values().get(id, SeenValues.digest(key)) == null;
@@ -83,6 +100,9 @@ public final class Places {
   /** Makes a map's call that reads a key only in order to store a value that ignores the old. */
   public static <T extends @Nullable Object> T ignoringOld(
       long id, @Nullable Object key, Supplier<T> call) {
+    if (!areNoted()) {
+      return call.get();
+    }
     SeenValues.Pin outer = values().pin;
     values().pin = new SeenValues.Pin(id, SeenValues.digest(key));
     try {

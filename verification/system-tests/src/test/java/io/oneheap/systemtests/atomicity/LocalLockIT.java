@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Striped;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.unwoven.Gate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,15 @@ class LocalLockIT extends RivalSales {
     MERGE_CONCURRENT(
         s -> s.concurrent.getOrDefault("a", 0),
         (s, n) -> s.concurrent.merge("a", n, (old, it) -> it)),
+    REPLACE(show -> show.map.getOrDefault("c", 0), (show, n) -> show.map.replace("c", n)),
+    REPLACE_SORTED(s -> s.counts.getOrDefault("a", 0), (s, n) -> s.counts.replace("a", n)),
+    EACH(show -> sumOf(show.scanned), (show, n) -> show.scanned.put("a", n)),
+    SKIPPING(show -> show.skipping.contains("a") ? 1 : 0, (show, n) -> show.skipping.add("a")),
+    COPYING_SET(s -> s.copyingSet.contains("a") ? 1 : 0, (show, n) -> show.copyingSet.add("a")),
+    WRAPPED(show -> show.wrapped.get(0), (show, n) -> show.locked(() -> show.wrapped.set(0, n))),
+    BIT(show -> show.bits.nextClearBit(0), (show, n) -> show.locked(() -> show.bits.set(n - 1))),
+    DATE(show -> (int) show.date.getTime(), (show, n) -> show.locked(() -> show.date.setTime(n))),
+    FILL(show -> show.rows[1], (show, n) -> show.locked(() -> Arrays.fill(show.rows, 1, 2, n))),
     LIST(show -> show.list.get(0), (show, n) -> show.list.set(0, n)),
     COPYING(show -> show.copying.get(0), (show, n) -> show.copying.set(0, n));
 
@@ -76,6 +86,12 @@ class LocalLockIT extends RivalSales {
     Counter(ToIntFunction<Show> read, ObjIntConsumer<Show> write) {
       this.read = read;
       this.write = write;
+    }
+
+    private static int sumOf(Map<String, Integer> map) {
+      int[] sum = {0};
+      map.forEach((key, value) -> sum[0] += value);
+      return sum[0];
     }
 
     void increment(Show show, Runnable between) {
@@ -117,7 +133,8 @@ class LocalLockIT extends RivalSales {
         show -> {
           show.locked(() -> show.rows[0] = ++show.held);
           List.of(show.map, show.sorted, show.concurrent).forEach(map -> map.put("A", 1));
-          show.set.add("b");
+          List.of(show.set, show.skipping, show.copyingSet).forEach(set -> set.add("b"));
+          show.locked(() -> show.bits.set(9));
           show.list.set(1, 1);
         };
     assertThat(stage(other, counter::increment, neighbour)).isEqualTo(SAVED);
@@ -176,6 +193,14 @@ class LocalLockIT extends RivalSales {
     CONCURRENT(show -> show.concurrent.size(), (show, n) -> show.concurrent.put(unique(), n)),
     KEYS(show -> show.keys.size(), (show, n) -> show.keys.addAll(List.of(unique(), unique()))),
     EMPTY_KEYS(show -> show.keys.isEmpty() ? 0 : 1, (show, n) -> show.keys.add(unique())),
+    WALK_KEYS(show -> show.keys.toArray().length, (show, n) -> show.keys.add(unique())),
+    WALK_MAP(
+        s -> new ArrayList<>(s.concurrent.keySet()).size(), (s, n) -> s.concurrent.put("" + n, n)),
+    ALL(show -> show.concurrent.size(), (show, n) -> show.concurrent.putAll(Map.of("" + n, n))),
+    SKIPPING(show -> show.skipping.size(), (show, n) -> show.skipping.add("" + n)),
+    COPYING_SET(show -> show.copyingSet.size(), (show, n) -> show.copyingSet.add("" + n)),
+    WALK_QUEUE(show -> show.queue.iterator().hasNext() ? 1 : 0, (show, n) -> show.queue.add(n)),
+    COPY_QUEUE(show -> show.queue.toArray().length, (show, n) -> show.queue.add(n)),
     QUEUE(show -> show.queue.size(), (show, n) -> show.queue.add(n)),
     EMPTY_QUEUE(show -> show.queue.isEmpty() ? 0 : 1, (show, n) -> show.queue.add(n));
 

@@ -7,7 +7,10 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +23,9 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,7 +65,7 @@ abstract class RivalSales {
     final Map<String, Integer> sorted = new ConcurrentSkipListMap<>();
     final NavigableMap<String, Integer> counts = new ConcurrentSkipListMap<>(Map.of("a", 0));
     final Map<String, Integer> scanned = new ConcurrentHashMap<>(Map.of("a", 0));
-    final Map<String, Integer> map = Collections.synchronizedMap(new HashMap<>());
+    final Map<String, Integer> map = Collections.synchronizedMap(new HashMap<>(Map.of("c", 0)));
     final Set<String> set = Collections.synchronizedSet(new HashSet<>());
     final Set<String> keys = ConcurrentHashMap.newKeySet();
     final List<Integer> list = Collections.synchronizedList(new ArrayList<>(List.of(0, 0)));
@@ -68,6 +73,11 @@ abstract class RivalSales {
     final Set<String> tree = new TreeSet<>();
     final Queue<String> priorities = new PriorityQueue<>();
     final AtomicLong left = new AtomicLong(2);
+    final Set<String> skipping = new ConcurrentSkipListSet<>();
+    final Set<String> copyingSet = new CopyOnWriteArraySet<>();
+    final List<Integer> wrapped = Arrays.asList(0, 0);
+    final BitSet bits = new BitSet();
+    final Date date = new Date(0);
     final Queue<Integer> queue = new LinkedBlockingQueue<>();
 
     synchronized int getSold() {

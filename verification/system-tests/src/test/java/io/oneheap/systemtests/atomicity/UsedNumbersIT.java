@@ -91,11 +91,16 @@ class UsedNumbersIT extends RivalSales {
   }
 
   @Test
-  void aSweepOfAViewRefusesNoNewKey() {
+  void aSweepOfAViewOrATextRefusesNoAddition() {
     Sale sale =
         (show, between) -> {
           show.map.values().removeIf(value -> value < 0);
+          show.concurrent.values().removeIf(value -> value < 0);
+          LOG.fine(show.concurrent + " " + show.keys + show.queue);
           between.run();
+          show.concurrent.put(unique(), 1);
+          show.keys.add(unique());
+          show.queue.add(1);
           show.map.put(unique(), 1);
         };
     assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).isEqualTo(SAVED);

@@ -13,6 +13,8 @@ import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks a concurrent map a page of buckets at a time, with no locks. It meets each entry that is
@@ -36,7 +38,12 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
 
   private Place current;
 
-  BucketCursor(BucketMap<K, V> map) {
+  private @Nullable LongConsumer atEnd;
+  private long met;
+
+  /** Tells {@code atEnd} how many entries it has met, once the caller finds that none is left. */
+  BucketCursor(BucketMap<K, V> map, @Nullable LongConsumer atEnd) {
+    this.atEnd = atEnd;
     this.map = map;
     node = map.contents.node();
     current = new Place(map.contents.handle(), Slots.of(), BucketTable.ABSENT);
@@ -46,6 +53,10 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   public boolean hasNext() {
     while (next == page.size() && morePages) {
       turnPage();
+    }
+    if (next == page.size() && atEnd != null) {
+      atEnd.accept(met);
+      atEnd = null;
     }
     return next < page.size();
   }
@@ -79,6 +90,7 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
       throw new NoSuchElementException();
     }
     current = page.get(next++);
+    met++;
   }
 
   Handle bucket() {

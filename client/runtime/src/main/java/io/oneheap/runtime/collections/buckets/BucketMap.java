@@ -75,7 +75,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
    * Returns the thread's strand, once the entries from before the sharing are in their buckets. A
    * filter that uses the map must also find that the entries it has chosen are gone.
    */
-  private Strand reader() {
+  Strand reader() {
     Shared.finishSharing(contents.handle());
     bulk.saveChosen();
     return node.strand();
@@ -435,7 +435,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public Cursor<K, V> cursor() {
     reader();
-    return new BucketCursor<>(this);
+    return new BucketCursor<>(this, additions.beginWalk());
   }
 
   @Override

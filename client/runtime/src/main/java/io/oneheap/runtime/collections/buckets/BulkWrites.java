@@ -16,6 +16,7 @@ import io.oneheap.runtime.collections.contents.PlainContents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -100,6 +101,8 @@ final class BulkWrites<K, V> {
             Runnable overwrite = () -> map.overwrite(strand, bucket, version, key, entry, writes);
             if (entry == ABSENT) {
               adding.add(strand, () -> map.texts.adding(strand, key, overwrite));
+            } else if (Places.isUnread(bucket.id(), null)) {
+              adding.afterCheck(strand, overwrite); // The key may be worked out from the size.
             } else {
               overwrite.run();
             }
@@ -131,7 +134,8 @@ final class BulkWrites<K, V> {
   }
 
   boolean removeWhere(Predicate<Cursor<K, V>> unwanted, boolean byValue) {
-    Cursor<K, V> cursor = map.cursor();
+    map.reader();
+    Cursor<K, V> cursor = new BucketCursor<>(map, null);
     Removals removals = new Removals(this, node);
     Removals outer = removing.put(Thread.currentThread(), removals);
     try {

@@ -11,6 +11,7 @@ import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * Refuses a new key if its thread has counted the map under an unshared lock, and other nodes have
@@ -39,6 +40,19 @@ final class CountedAdditions {
   long count(Strand strand, boolean onlyWhetherEmpty) {
     long ours = ended.get();
     long count = CallMoments.call(() -> table.count(strand));
+    saw(strand, count, ours, onlyWhetherEmpty);
+    return count;
+  }
+
+  /**
+   * Begins a walk. Returns what to give the number of entries that it met, if it comes to the end.
+   */
+  LongConsumer beginWalk() {
+    long ours = ended.get();
+    return met -> saw(node.strand(), met, ours, false);
+  }
+
+  private void saw(Strand strand, long count, long ours, boolean onlyWhetherEmpty) {
     if (ThreadLocks.current().any()) {
       node.read(strand, map); // Noting begins with a read.
       if (onlyWhetherEmpty && count > 0) {
@@ -47,7 +61,6 @@ final class CountedAdditions {
         Places.sawLength(map.id(), count - ours, -ours, 1);
       }
     }
-    return count;
   }
 
   /** The additions of one call. Close it once their buckets are released. */

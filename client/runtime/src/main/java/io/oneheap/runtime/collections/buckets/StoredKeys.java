@@ -143,7 +143,7 @@ final class StoredKeys {
   /** Throws unless the first keys are in place, and returns the ways that placed them. */
   private Set<KeyPlacement> check(long mostEntries, long mostKeys) {
     Set<KeyPlacement> used = new HashSet<>();
-    BucketCursor<?, ?> cursor = new BucketCursor<>(map);
+    BucketCursor<?, ?> cursor = new BucketCursor<>(map, null);
     long keys = 0;
     for (long met = 0; met < mostEntries && keys < mostKeys && cursor.hasNext(); met++) {
       cursor.advance();

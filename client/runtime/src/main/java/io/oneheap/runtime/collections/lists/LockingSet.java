@@ -1,11 +1,16 @@
 package io.oneheap.runtime.collections.lists;
 
+import io.oneheap.node.strand.SeenValues;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
+import io.oneheap.runtime.sharing.Places;
 import java.util.AbstractSet;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.Predicate;
@@ -42,13 +47,32 @@ public final class LockingSet<E extends @Nullable Object> extends AbstractSet<E>
   }
 
   @Override
-  public boolean add(E element) {
-    return list.addIfAbsent(element);
+  public boolean contains(@Nullable Object element) {
+    boolean isIn = list.contains(element);
+    Places.sawMember(contents().handle().id(), element, isIn);
+    return isIn;
   }
 
   @Override
+  public boolean add(E element) {
+    return Places.areNoted() ? addAll(Collections.singleton(element)) : list.addIfAbsent(element);
+  }
+
+  /** Under an unshared lock, adding an element that is there counts as a write. */
+  @Override
   public boolean addAll(Collection<? extends E> added) {
-    return list.addAllAbsent(added) > 0;
+    if (!Places.areNoted()) {
+      return list.addAllAbsent(added) > 0;
+    }
+    Contents contents = contents();
+    List<E> all = new ArrayList<>(added);
+    return contents.changeGuarded(
+        () -> {
+          contents.node().rewrites().ofPlace(contents.handle(), SeenValues.LENGTH, list.size());
+          all.forEach(
+              each -> Places.setMember(contents.handle(), each, list.contains(each), () -> {}));
+          return list.addAllAbsent(all) > 0;
+        });
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections.maps;
 
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.sharing.Places;
 import java.io.Serializable;
 import java.util.AbstractSet;
 import java.util.Collection;
@@ -31,7 +32,8 @@ public final class LockingSortedKeys<E> extends AbstractSet<E>
     if (!addable) {
       throw new UnsupportedOperationException();
     }
-    return map.putIfAbsent(element, true) == null;
+    // See SharedMap.addKey.
+    return (Places.areNoted() ? map.put(element, true) : map.putIfAbsent(element, true)) == null;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import io.oneheap.runtime.sharing.BlindFunctions;
+import io.oneheap.runtime.sharing.Places;
 import java.io.Serializable;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
@@ -115,7 +116,10 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   public @Nullable V replace(K key, V value) {
     requireNonNull(value);
     range.requireInRange(requireNonNull(key));
-    return containsKey(key) ? this.<@Nullable V>change(() -> range.replace(key, value)) : null;
+    return Places.<@Nullable V>ignoringOld(
+        contents().handle().id(),
+        key,
+        () -> containsKey(key) ? this.<@Nullable V>change(() -> range.replace(key, value)) : null);
   }
 
   @Override

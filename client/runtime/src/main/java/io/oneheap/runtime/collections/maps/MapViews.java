@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections.maps;
 
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
+import io.oneheap.runtime.sharing.Places;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
 import java.util.Collection;
@@ -98,7 +99,7 @@ public final class MapViews {
 
     @Override
     public String toString() {
-      return CallMoments.render(() -> super.toString());
+      return Places.unnoted(() -> CallMoments.render(() -> super.toString()));
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
+import io.oneheap.runtime.sharing.Places;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -194,7 +195,7 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
 
   @Override
   public String toString() {
-    return CallMoments.render(() -> super.toString());
+    return Places.unnoted(() -> CallMoments.render(() -> super.toString()));
   }
 
   @Override

@@ -343,6 +343,12 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
   }
 
   @Override
+  public @Nullable V replace(K key, V value) {
+    return Places.<@Nullable V>ignoringOld(
+        contents.handle().id(), key, () -> super.replace(key, value));
+  }
+
+  @Override
   public boolean replace(K key, V expected, V value) {
     boolean replaced = super.replace(key, expected, value);
     if (!replaced) {
