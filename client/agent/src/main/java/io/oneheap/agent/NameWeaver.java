@@ -5,6 +5,7 @@ import io.oneheap.runtime.collections.SubstituteNames;
 import java.util.Set;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -35,7 +36,7 @@ final class NameWeaver {
   }
 
   static void weave(String caller, MethodNode method) {
-    if (ListingWeaver.redefinesClasses(caller)) {
+    if (ListingWeaver.redefinesClasses(caller) || makesInternalNames(method)) {
       return;
     }
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
@@ -45,6 +46,19 @@ final class NameWeaver {
         method.instructions.insert(call, hook());
       }
     }
+  }
+
+  /** Whoever turns a name's dots into slashes generates code, whose casts need the true class. */
+  private static boolean makesInternalNames(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof MethodInsnNode call
+          && call.name.equals("replace")
+          && call.getPrevious() instanceof IntInsnNode character
+          && character.operand == '/') {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static MethodInsnNode hook() {

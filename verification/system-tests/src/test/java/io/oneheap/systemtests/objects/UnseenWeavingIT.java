@@ -166,6 +166,16 @@ class UnseenWeavingIT extends TwoNodes {
     alice.run(heap -> assertThat(new ArrayList<>().getClass() == ArrayList.class).isTrue());
   }
 
+  @Test
+  void aGeneratorOfCodeIsGivenANameThatItCanCastTo() {
+    alice.run(
+        heap -> {
+          Object users = ConcurrentHashMap.newKeySet();
+          String internal = users.getClass().getName().replace('.', '/');
+          assertThat(users).isInstanceOf(Class.forName(internal.replace('/', '.')));
+        });
+  }
+
   @SuppressWarnings("serial")
   static class Stub implements Serializable {}
 
