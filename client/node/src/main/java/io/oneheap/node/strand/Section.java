@@ -28,6 +28,9 @@ public final class Section {
   /** What must leave the section in place of its cause, which says that nothing is saved. */
   public @Nullable HeapException correction;
 
+  /** Whether the read under way is part of an update, and so never goes round a writer. */
+  public boolean readsToUpdate;
+
   /** Adds up the declines of the section that the strand is offering. */
   public int declines;
 

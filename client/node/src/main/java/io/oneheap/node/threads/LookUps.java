@@ -43,6 +43,17 @@ public final class LookUps {
         : readLocked(strand, () -> core.bucketToRead(map, id), lock -> lock);
   }
 
+  /** Makes the look-up with which an update begins. In the JDK that waits for the key's writer. */
+  public <T extends @Nullable Object> T toUpdate(Strand strand, Supplier<T> lookUp) {
+    boolean before = strand.section.readsToUpdate;
+    strand.section.readsToUpdate = true;
+    try {
+      return lookUp.get();
+    } finally {
+      strand.section.readsToUpdate = before;
+    }
+  }
+
   /** Reads as {@link #lookUp} does, under an object's guard. */
   public Slots readGuarded(Strand strand, Handle object) {
     if (strand.viewpoint().isFixed()) {
@@ -122,6 +133,7 @@ public final class LookUps {
     Memberships stripes = core.memberships();
     boolean mayGoRound =
         strand.shipped == null
+            && !strand.section.readsToUpdate
             && strand.waiter.queuedFor != Mode.NONE
             && stripes.areServing(stripes.of(lock.id()).bit());
     if (mayGoRound) {

@@ -8,9 +8,12 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -84,6 +87,31 @@ class ReadsBesideWritersIT {
 
       assertThat(List.of(got.get(), size.get(), computed)).containsExactly(2, 1, 11);
     }
+  }
+
+  @Test
+  void aRemovalWaitsForAFunctionThatAReadHasGoneRound() {
+    cluster
+        .node()
+        .run(
+            heap -> {
+              Map<String, Integer> cache = session(heap, "cache").map;
+              var loading = new CompletableFuture<Boolean>();
+              var loaded = new CompletableFuture<Integer>();
+              Function<String, Integer> load = key -> loading.complete(true) ? loaded.join() : 0;
+              new Thread(() -> cache.computeIfAbsent("fare", load)).start();
+              loading.join();
+              FutureTask<Integer> removal = new FutureTask<>(() -> cache.remove("fare"));
+              new Thread(removal).start();
+
+              // Each read waits as long as the removal would, were it a read.
+              assertThat(cache.get("fare")).isNull();
+              assertThat(cache.get("fare")).isNull();
+              loaded.complete(10);
+
+              assertThat(removal.get()).isEqualTo(10);
+              assertThat(cache).doesNotContainKey("fare");
+            });
   }
 
   private static Session session(Heap heap, String name) {

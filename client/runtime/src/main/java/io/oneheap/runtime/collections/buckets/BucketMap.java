@@ -171,7 +171,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V putIfAbsent(K key, V value) {
     requireNonNull(value);
-    return updateIf(key, old -> old == null, old -> value).before;
+    return addIfAbsent(key, old -> value).before;
   }
 
   @Override
@@ -207,7 +207,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
     requireNonNull(function);
-    return updateIf(key, old -> old == null, old -> function.apply(key)).after;
+    return addIfAbsent(key, old -> function.apply(key)).after;
   }
 
   @Override
@@ -268,7 +268,20 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   private Update<V> updateIf(
       @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
-    V seen = get(key);
+    return updateIf(
+        node.lookUps.<@Nullable V>toUpdate(node.strand(), () -> get(key)), key, condition, change);
+  }
+
+  /** The JDK finds a present key with no lock, so this begins with a plain read. */
+  private Update<V> addIfAbsent(K key, UnaryOperator<@Nullable V> change) {
+    return updateIf(get(key), key, old -> old == null, change);
+  }
+
+  private Update<V> updateIf(
+      @Nullable V seen,
+      @Nullable Object key,
+      Predicate<@Nullable V> condition,
+      UnaryOperator<@Nullable V> change) {
     return condition.test(seen)
         ? update(bucketFor(key), requireNonNull(key), condition, change, false)
         : new Update<>(seen, seen, false);
