@@ -9,8 +9,18 @@
 A name alone would be a new wrong answer for a constant that holds its node's id: every node would take the stored one for itself. So a shared copy goes with the name, and a node whose constant has other data reads that.
 
 An empty array goes by name too. One with elements, and a constant with an `equals`, are shared as any other object. A refusal would stop every class that starts from a table of defaults, and a name would take away a lock and writes that are right today.
-So `ConstantTwins` gives each an identity hash made from its field's name, which the heap keeps. The woven `==` and `compareAndSet` take two objects with that hash and equal contents for one. That costs each false `==` a comparison of classes.
+`ConstantTwins` gives an object with an `equals` an identity hash made from its field's name, which the heap keeps. The woven `==` and `compareAndSet` take two with that hash for one, if they have the same data and cannot change. That costs each false `==` a comparison of classes.
 
-A number or a time has no slot for a hash. `ConstantValues` takes one from the heap for any equal constant, so an equal one that was made with `new` and stored is `==` too. Sending it by name would be exact, but a read would then run the initializer of a class that the reader may never use.
+A value, such as a time, an `Optional` or a `List.of`, is stored with a hash of its field's name by `ConstantValues`, for about 12 bytes. A library sees the constant itself, unless it was read before its class ran.
 
-Left: a library's `==`, a constant that is one of the JDK's collections or other values, and a constant that was hashed before its field got it. A copy that an earlier release stored has no trace of its field, and is byte for byte an equal object made with `new`, so no fix can tell them apart.
+The first versions of these fixes broke right programs: see [1](bug-constant-reads-as-readers-own.md), [2](bug-constant-runs-initializer-on-reader.md), [3](bug-two-objects-compare-same.md) and [4](bug-equal-values-taken-for-one.md).
+
+## What is left
+
+| Constant | Why |
+|---|---|
+| One that can change: an array with elements, an `ArrayList`, a `Date` | Taking two nodes' for one was built, and [made a new wrong answer](bug-two-objects-compare-same.md). The same code and data mean a table of defaults in one program, and each node's own mailbox in another, so no rule is right for both |
+| One with an `equals`, to a library's `==` | Reading the node's own instance would end that, but the stored one has a shared lock and the node's own has none. A program that locks it is right today |
+| One that is read before an initializer with effects has run, to `equals` and a library | Running that initializer was built, and [did harm](bug-constant-runs-initializer-on-reader.md) |
+| A copy that an earlier release stored | It has no trace of its field, and is byte for byte an equal object made with `new` |
+| A lambda, and a library's constant | Not tried. A library's initializer is not woven, so nothing notes its fields |

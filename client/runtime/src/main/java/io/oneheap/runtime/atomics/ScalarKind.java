@@ -11,6 +11,7 @@ import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.ConstantTwins;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.shipping.Locals;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Operations;
@@ -224,6 +225,8 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
       return held == expected;
     } else if (Shared.isSlotValue(held)) {
       return held.equals(expected);
+    } else if (StaticConstants.areOne(held, expected)) {
+      return true;
     }
     @Nullable Object[] ours = Shared.partsOfValue(held);
     @Nullable Object[] theirs = Shared.partsOfValue(expected);

@@ -4,6 +4,8 @@ import io.oneheap.runtime.sharing.ConstantTwins;
 import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeapStrings;
+import io.oneheap.runtime.sharing.Sentinels;
+import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.types.JoinedHeap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ public final class Comparisons {
   public static boolean isSame(@Nullable Object one, @Nullable Object other) {
     return one == other
         || ConstantTwins.are(one, other)
+        || StaticConstants.areOne(one, other)
         || ConstantValues.areOne(one, other)
         || ((one instanceof String || one instanceof Number || one instanceof Character)
             && areInterchangeable(one, other));
@@ -22,6 +25,8 @@ public final class Comparisons {
   private static boolean areInterchangeable(Object one, @Nullable Object other) {
     if (!JoinedHeap.exists()) {
       return false;
+    } else if (one.equals(other) && Sentinels.areOne(one, other)) {
+      return true;
     }
     return one instanceof String text
         ? other instanceof String otherText && HeapStrings.areInterchangeable(text, otherText)

@@ -39,8 +39,12 @@ public final class WeakIdentityMap<V> {
     this.onCollected = onCollected;
   }
 
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
   public @Nullable V get(Object instance) {
-    return entries.isEmpty() ? null : entries.get(new Key(instance, null));
+    return isEmpty() ? null : entries.get(new Key(instance, null));
   }
 
   /** Returns the value that the instance had already, or null. */

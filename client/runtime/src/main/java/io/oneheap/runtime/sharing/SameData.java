@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether this node's constant may be read in place of a stored one: it has the same classes
- * and data, all the way down. A program's {@code equals} may leave some out, so it does not decide.
+ * and data, all the way down, and cannot change. A program's {@code equals} may leave some out, so
+ * it does not decide.
  */
 final class SameData {
   /** The stored object that each of this node's was matched with. That ends a cycle. */
@@ -21,7 +22,13 @@ final class SameData {
   private SameData() {}
 
   static boolean isIn(Object own, Object stored) {
-    return new SameData().match(own, stored);
+    return (own.getClass() == Object.class && stored.getClass() == Object.class)
+        || new SameData().match(own, stored);
+  }
+
+  /** Does {@link #isIn} for two objects, either of which may be the stored one. */
+  static boolean isInBoth(Object one, Object other) {
+    return Shared.handleOf(other) != null ? isIn(one, other) : isIn(other, one);
   }
 
   private boolean match(@Nullable Object own, @Nullable Object stored) {
@@ -38,8 +45,8 @@ final class SameData {
     } else if (Kinds.of(own.getClass()) instanceof KindWithFields kind) {
       return matched.put(own, stored) == stored || matchFields(kind, own, stored);
     }
-    return own.getClass() == Object.class
-        || (own.getClass().isArray() && Array.getLength(own) + Array.getLength(stored) == 0);
+    // A plain object inside a constant is a lock, and so is not the other node's.
+    return own.getClass().isArray() && Array.getLength(own) + Array.getLength(stored) == 0;
   }
 
   /** A set or a map lists its parts in another order in each JVM. */

@@ -6,7 +6,9 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Composite;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.OwnCode;
+import io.oneheap.runtime.jvm.PlainInitializers;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Catalog;
@@ -25,8 +27,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * as a null object or Kotlin's {@code object}. Each node has its own, so an immutable one travels
  * as the name of its field, and any other is refused.
  *
- * <p>A shared copy goes with the name. A node whose constant has another class or other data, reads
- * the copy instead. Not for programs.
+ * <p>A shared copy goes with the name. A node reads that if it lacks the constant, or has another
+ * class or other data in it, or has not run an initializer that could do harm. Not for programs.
  */
 public final class StaticConstants implements ValueKind, Catalog {
   public static final StaticConstants KIND = new StaticConstants();
@@ -44,6 +48,8 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   /** This node's constants, by their names in the heap. */
   private static final Map<List<String>, Object> FOUND = new ConcurrentHashMap<>();
+
+  private static final Map<List<String>, Optional<Field>> FIELDS = new ConcurrentHashMap<>();
 
   /** The name of each copy that was read in place of this node's constant. */
   private static final WeakIdentityMap<List<String>> COPIES = new WeakIdentityMap<>(gone -> {});
@@ -117,6 +123,23 @@ public final class StaticConstants implements ValueKind, Catalog {
   public static @Nullable String nameOfCopy(Object shared) {
     List<String> name = COPIES.get(shared);
     return name == null ? null : name.toString();
+  }
+
+  /** Tells whether two objects are one constant, and either was read before its class had run. */
+  public static boolean areOne(@Nullable Object one, @Nullable Object other) {
+    return one != null
+        && other != null
+        && one.getClass() == other.getClass()
+        && !COPIES.isEmpty()
+        && (isCopyOf(one, other) || isCopyOf(other, one));
+  }
+
+  private static boolean isCopyOf(Object copy, Object constant) {
+    List<String> name = Shared.handleOf(copy) == null ? null : COPIES.get(copy);
+    return name != null
+        && (name.equals(COPIES.get(constant))
+            || constant == find(name, JdkInternals::isInitialised))
+        && SameData.isIn(constant, copy);
   }
 
   /** Returns the slot value for a shared object. A constant's copy goes on with its name. */
@@ -193,64 +216,77 @@ public final class StaticConstants implements ValueKind, Catalog {
         List.of((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
     Object copy = parts[2];
     if (copy == null) {
-      return find(name); // An earlier agent stored no copy of a constant with no fields.
+      return requireFound(name);
     }
-    Object own = ownFor(name, copy);
-    if (own != null) {
+    Object own = find(name, PlainInitializers::mayUse);
+    if (own != null && standsFor(own, copy)) {
       return own;
     }
     COPIES.putIfAbsent(copy, name);
     return copy;
   }
 
-  /** Returns this node's constant, if it may stand for the stored one. */
-  private static @Nullable Object ownFor(List<String> name, Object copy) {
-    Object own;
-    try {
-      own = find(name);
-    } catch (UnshareableException gone) {
-      if (!copy.getClass().isArray()) {
-        throw gone;
-      }
-      return null; // A library's next version may keep its empty array elsewhere.
+  /** An earlier agent stored no copy of a constant with no fields. */
+  private static Object requireFound(List<String> name) {
+    Object own = find(name, declarer -> true);
+    if (own == null) {
+      throw new UnshareableException(
+          ("The heap holds the constant %s.%s, which this node lacks. Put it back or, if it has"
+                  + " been renamed, list it in %s.")
+              .formatted(name.get(0), name.get(1), Renames.FILE));
     }
+    return own;
+  }
+
+  private static boolean standsFor(Object own, Object copy) {
     Set<Object> comparing = COMPARING.get();
     if (!comparing.add(copy)) {
-      return null;
+      return false;
     }
     try {
-      return SameData.isIn(own, copy) ? own : null;
+      return SameData.isIn(own, copy);
     } finally {
       comparing.remove(copy);
     }
   }
 
-  private static Object find(List<String> name) {
+  /** Returns this node's constant, or null if it has none or may not use its class. */
+  private static @Nullable Object find(List<String> name, Predicate<Class<?>> mayUse) {
+    // Not computeIfAbsent: reading the field may run an initializer that reads constants.
     Object own = FOUND.get(name);
-    if (own == null) {
-      // Not computeIfAbsent: reading the field may run an initializer that reads constants.
-      own = read(Installation.get().load(name.get(0)), name.get(1));
-      FOUND.put(name, own);
+    Field field = own == null ? fieldOf(name) : null;
+    if (field == null || !mayUse.test(field.getDeclaringClass())) {
+      return own;
     }
+    own = Constants.valueOf(field);
+    if (own == null
+        || !(own instanceof Shareable || own.getClass() == Object.class || isEmptyArray(own))) {
+      return null;
+    }
+    FOUND.put(name, own);
     return own;
   }
 
-  private static Object read(Class<?> declarer, String heapName) {
-    Renames renames = Installation.get().renames();
-    boolean isNamed = Installation.get().packages().contain(declarer);
-    for (Field field : isNamed ? declarer.getDeclaredFields() : new Field[0]) {
-      if (Modifier.isStatic(field.getModifiers())
-          && heapNameOf(declarer, field.getName(), renames).equals(heapName)) {
-        Object own = Constants.valueOf(field);
-        if (own != null
-            && (own instanceof Shareable || own.getClass() == Object.class || isEmptyArray(own))) {
-          return own;
-        }
-      }
+  private static @Nullable Field fieldOf(List<String> name) {
+    Optional<Field> known = FIELDS.get(name);
+    if (known == null) {
+      known = lookForField(name.get(0), name.get(1));
+      FIELDS.put(name, known);
     }
-    throw new UnshareableException(
-        ("The heap holds the constant %s.%s, which this node lacks. Deploy a new constant to every"
-                + " node before any stores it, and list a renamed one in %s.")
-            .formatted(declarer.getName(), heapName, Renames.FILE));
+    return known.orElse(null);
+  }
+
+  private static Optional<Field> lookForField(String className, String heapName) {
+    Renames renames = Installation.get().renames();
+    try {
+      Class<?> declarer = Installation.get().load(className);
+      return Arrays.stream(declarer.getDeclaredFields())
+          .filter(field -> Modifier.isStatic(field.getModifiers()))
+          .filter(field -> heapNameOf(declarer, field.getName(), renames).equals(heapName))
+          .filter(field -> Installation.get().packages().contain(declarer))
+          .findFirst();
+    } catch (UnshareableException | LinkageError absent) {
+      return Optional.empty();
+    }
   }
 }

@@ -12,11 +12,13 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -58,6 +60,17 @@ class StaticConstantsIT extends TwoNodes {
     keyed.on(bob, map -> assertThat(map.get(Customer.NOBODY)).isOne());
     Root<AtomicReference<Object>> cell = share(() -> new AtomicReference<>(UNSET));
     cell.on(bob, atomic -> assertThat(atomic.compareAndSet(UNSET, "set")).isTrue());
+  }
+
+  interface Fares {
+    Customer ADULT = new Customer("adult".toUpperCase(Locale.ROOT));
+    Map<Customer, BigDecimal> PRICES = Map.of(ADULT, new BigDecimal("4.50"));
+  }
+
+  @Test
+  void soIsOneThatIsReadBeforeAnInitializerWithNoEffectHasRun() {
+    share(() -> new Box(Fares.ADULT))
+        .on(bob, box -> assertThat(box.value).isSameAs(Fares.ADULT).isIn(Fares.PRICES.keySet()));
   }
 
   @Test
@@ -103,20 +116,79 @@ class StaticConstantsIT extends TwoNodes {
     }
   }
 
-  private static List<Object> constants() {
-    return List.of(Tariff.DEFAULTS, Tariff.NAMES, Tariff.FREE, Money.ZERO, Tariff.OF_THIS_NODE);
+  @Test
+  @ExpectedToFail("Two that can change may be meant to be two, as each node's own mailbox is")
+  void aStoredArrayOrMutableObjectIsTheConstantThatItWas() {
+    Root<List<Object>> root = share(() -> List.of(Tariff.DEFAULTS, Tariff.NAMES, Tariff.FREE));
+    root.on(
+        bob,
+        stored ->
+            assertThat(
+                    stored.get(0) == Tariff.DEFAULTS
+                        && stored.get(1) == Tariff.NAMES
+                        && stored.get(2) == Tariff.FREE)
+                .isTrue());
+  }
+
+  record Mailbox(List<String> messages) {
+    static final Mailbox MINE = new Mailbox(new CopyOnWriteArrayList<>());
+    static final int[] COUNTS = {0};
   }
 
   @Test
-  void aStoredArrayOrValueIsTheConstantThatItWas() {
-    Root<Box> root = share(() -> new Box(constants()));
+  void twoNodesConstantsThatCanChangeStayTwo() {
+    share(() -> new ArrayList<>(List.of(Mailbox.MINE, Mailbox.COUNTS)))
+        .locked(
+            bob,
+            all -> {
+              assertThat(all.get(0) == Mailbox.MINE || all.get(1) == Mailbox.COUNTS).isFalse();
+              all.addAll(List.of(Mailbox.MINE, Mailbox.COUNTS));
+              assertThat(all.get(0) == all.get(2) || all.get(1) == all.get(3)).isFalse();
+            });
+  }
+
+  /** Its initializer has an effect, which only a node that uses the class may have. */
+  @SuppressWarnings("removal")
+  static class Importer {
+    static final Customer SOURCE = new Customer("import");
+    static final Object MARK = new Object();
+    static final String NO_TEXT = new String("none");
+    static final Integer NO_NUMBER = new Integer(0);
+
+    static {
+      System.setProperty("importer", "started");
+    }
+
+    static List<Object> all() {
+      return List.of(SOURCE, MARK, NO_TEXT, NO_NUMBER);
+    }
+  }
+
+  @Test
+  void aReadRunsNoInitializerThatHasAnEffect() {
+    share(Importer::all)
+        .on(
+            bob,
+            stored -> {
+              assertThat(((Customer) stored.get(0)).name).isEqualTo("import");
+              assertThat(stored.subList(2, 4)).containsExactly("none", 0);
+              assertThat(System.getProperty("importer")).isNull();
+              assertThat(IntStream.range(0, 4))
+                  .allMatch(i -> stored.get(i) == Importer.all().get(i));
+              assertThat(stored.get(2) == "none" || stored.get(3) == (Object) 0).isFalse();
+            });
+  }
+
+  @Test
+  void aStoredValueObjectIsTheConstantThatItWas() {
+    Root<List<Object>> root =
+        share(() -> List.of(Money.ZERO, Tariff.OF_THIS_NODE, Tariff.DEFAULTS, Tariff.FREE));
     root.on(
         bob,
-        box -> {
-          List<Object> stored = box.get();
-          assertThat(IntStream.range(0, 5).mapToObj(i -> stored.get(i) == constants().get(i)))
-              .containsExactly(true, true, true, true, false);
-          assertThat(stored.get(0) == Tariff.ALIKE || stored.get(2) == new Fee()).isFalse();
+        stored -> {
+          assertThat(stored.get(0) == Money.ZERO).isTrue();
+          assertThat(stored.get(1) == Tariff.OF_THIS_NODE).isFalse();
+          assertThat(stored.get(2) == Tariff.ALIKE || stored.get(3) == new Fee()).isFalse();
         });
     Root<AtomicReference<Money>> cell = share(() -> new AtomicReference<>(Money.ZERO));
     cell.on(bob, atomic -> assertThat(atomic.compareAndSet(new Money(0), null)).isFalse());
@@ -269,10 +341,11 @@ class StaticConstantsIT extends TwoNodes {
     static final Holder LIST = new Holder(List.of(ID + 1));
     static final Holder MAP = new Holder(Map.of("id", ID + 1));
     static final Holder CHOICE = new Holder(IS_BOB ? UNSET : State.FREE);
+    static final Holder LOCK = new Holder(new Object());
     static final State CODEC = IS_BOB ? new State() {} : new State() {};
 
     static List<Object> all() {
-      return List.of(NUMBER, NOTHING, RECORD, NESTED, LIST, MAP, CHOICE, CODEC);
+      return List.of(NUMBER, NOTHING, RECORD, NESTED, LIST, MAP, CHOICE, LOCK, CODEC);
     }
   }
 
@@ -289,7 +362,9 @@ class StaticConstantsIT extends TwoNodes {
     root.on(
         bob,
         map -> {
-          assertThat(map.keySet()).hasSize(8).doesNotContainAnyElementsOf(ThisNode.all());
+          List<Object> own = ThisNode.all();
+          assertThat(map.keySet()).hasSize(9).doesNotContainAnyElementsOf(own);
+          map.keySet().forEach(key -> assertThat(own).noneMatch(each -> each == key));
           for (Object key : List.copyOf(map.keySet())) {
             assertThat(map.put(key, key)).isEqualTo("stored");
           }
@@ -303,7 +378,7 @@ class StaticConstantsIT extends TwoNodes {
         new Holder(
             List.of(
                 END,
-                new Holder(new Object()),
+                new Holder(UNSET),
                 Set.of("a", "b", "c", new Address(1)),
                 Map.of("a", new Holder(null), "b", BigDecimal.TEN),
                 (UnaryOperator<Integer>) price -> price - 1,
@@ -315,7 +390,7 @@ class StaticConstantsIT extends TwoNodes {
   @Test
   void aConstantWithTheSameDataIsTheReadersOwnWhateverItsShape() {
     share(() -> new Box(List.of(Ring.RICH, Ring.END)))
-        .on(bob, box -> assertThat(box.value).isEqualTo(List.of(Ring.RICH, Ring.END)));
+        .on(bob, box -> assertThat(List.of(Ring.RICH, Ring.END)).isEqualTo(box.value));
   }
 
   @Test
