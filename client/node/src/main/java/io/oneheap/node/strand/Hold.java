@@ -1,6 +1,7 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.Lock;
 import io.oneheap.protocol.Mode;
@@ -22,6 +23,11 @@ public final class Hold {
 
   /** When the strand took it, on the {@link ChangeClock}. */
   public long takenAt;
+
+  /**
+   * Once an atomic body has left a read-write lock's write half: the lock that writers also hold.
+   */
+  public @Nullable Handle writersGate;
 
   /** Whether a rendering took the lock and stayed in its moment. */
   public boolean keptMoment;

@@ -4,6 +4,7 @@ import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
@@ -59,8 +60,19 @@ public final class Blocks {
         all.addAll(runner.call(() -> core.endAtomic(strand, keep)));
       }
       node.releaseAll(strand, all);
+      downgradeLeftWriteLocks(strand);
     } catch (Error e) {
       throw node.breakDown(e);
+    }
+  }
+
+  /** A body keeps a write lock that it leaves. If the thread still reads, only that part stays. */
+  private void downgradeLeftWriteLocks(Strand strand) {
+    for (Hold hold : List.copyOf(strand.holds.all())) {
+      if (hold.writersGate != null && hold.mode == Mode.WRITE && !strand.holds(hold.writersGate)) {
+        hold.depth++; // The downgrade gives up one hold, which the body already has.
+        node.downgrade(strand, hold.lock.handle);
+      }
     }
   }
 

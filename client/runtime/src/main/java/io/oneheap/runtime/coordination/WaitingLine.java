@@ -1,7 +1,9 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.runtime.monitors.Waiters;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -9,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's threads that wait for the same thing from a {@link Gauge}. Only the first watches it,
- * so a change wakes one thread on each node.
+ * so a change wakes one thread on each node. A thread that holds shared locks watches for itself,
+ * unless the line is fair: it stalls while any of their stripes is down, and would hold up the
+ * rest.
  */
 final class WaitingLine {
   private final Gauge gauge;
   private final ReentrantLock front;
+  private final AtomicInteger waitingApart = new AtomicInteger();
 
   /** How long the first may wait before it tries again although nothing has changed. */
   private final LongSupplier patienceNanos;
@@ -29,7 +34,7 @@ final class WaitingLine {
   }
 
   int length() {
-    return front.getQueueLength() + (front.isLocked() ? 1 : 0);
+    return front.getQueueLength() + (front.isLocked() ? 1 : 0) + waitingApart.get();
   }
 
   /** Repeats an attempt until it gives a result. Returns null if the time passes first. */
@@ -47,27 +52,41 @@ final class WaitingLine {
     } else if (gauge.oneheapHandle() != null) {
       Waiters.requireAbleToWait();
     }
-    if (limitNanos == Waiters.FOREVER) {
+    if (!front.isFair()
+        && gauge.oneheapHandle() != null
+        && Shared.node().strand().holds.count() > 0) {
+      waitingApart.incrementAndGet();
+      try {
+        return watch(attempt, limit);
+      } finally {
+        waitingApart.decrementAndGet();
+      }
+    } else if (limitNanos == Waiters.FOREVER) {
       front.lockInterruptibly();
     } else if (!front.tryLock(limit.leftNanos(), TimeUnit.NANOSECONDS)) {
       return null;
     }
     try {
-      while (true) {
-        Object version = gauge.version(limit);
-        result = version == null ? null : gauge.attempt(attempt, limit);
-        if (result != null) {
-          return result;
-        }
-        throwIfInterrupted();
-        long leftNanos = limit.leftNanos();
-        if (version == null || leftNanos <= 0) {
-          return null;
-        }
-        gauge.awaitChange(version, Math.min(leftNanos, Math.max(1, patienceNanos.getAsLong())));
-      }
+      return watch(attempt, limit);
     } finally {
       front.unlock();
+    }
+  }
+
+  private <T> @Nullable T watch(Supplier<@Nullable T> attempt, TimeLimit limit)
+      throws InterruptedException {
+    while (true) {
+      Object version = gauge.version(limit);
+      T result = version == null ? null : gauge.attempt(attempt, limit);
+      if (result != null) {
+        return result;
+      }
+      throwIfInterrupted();
+      long leftNanos = limit.leftNanos();
+      if (version == null || leftNanos <= 0) {
+        return null;
+      }
+      gauge.awaitChange(version, Math.min(leftNanos, Math.max(1, patienceNanos.getAsLong())));
     }
   }
 

@@ -210,6 +210,9 @@ public final class HeapLock {
       node.release(strand, handle);
     } else {
       try {
+        if (strand.isAtomic()) {
+          strand.holds.require(handle).writersGate = gate; // The body's end downgrades it.
+        }
         if (holds > 1 || strand.isAtomic()) {
           node.release(strand, handle);
         } else {

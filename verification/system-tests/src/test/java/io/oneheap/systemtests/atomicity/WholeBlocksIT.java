@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
@@ -61,6 +62,40 @@ class WholeBlocksIT {
           assertThat(heap.statistics().batches()).isEqualTo(batches + 1);
         });
     assertBalances("reads", "90+10");
+  }
+
+  @Test
+  void aDowngradeInAnAtomicBodyLetsReadersInOnceItEnds() {
+    one.run(
+        heap -> {
+          Ledger ledger = heap.root("downgraded", Ledger::new);
+          heap.atomically(
+              List.of(ledger),
+              () -> {
+                ledger.readWrite.writeLock().lock();
+                ledger.from -= 10;
+                ledger.readWrite.readLock().lock();
+                ledger.readWrite.writeLock().unlock();
+              });
+          FutureTask<Boolean> reader =
+              new FutureTask<>(
+                  () -> {
+                    boolean taken = ledger.readWrite.readLock().tryLock(10, TimeUnit.SECONDS);
+                    if (taken) {
+                      ledger.readWrite.readLock().unlock();
+                    }
+                    return taken;
+                  });
+          new Thread(reader).start();
+          try {
+            assertThat(reader.get()).isTrue();
+          } finally {
+            ledger.readWrite.readLock().unlock();
+          }
+          assertThat(ledger.readWrite.writeLock().tryLock()).isTrue();
+          ledger.readWrite.writeLock().unlock();
+        });
+    assertBalances("downgraded", "90+0");
   }
 
   @Test
