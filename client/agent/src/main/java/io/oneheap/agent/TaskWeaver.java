@@ -98,7 +98,8 @@ final class TaskWeaver {
     TaskHooks.begin(TaskWeaver.class).run(); // Links it, since loading a class may run a task.
     SignalHooks.hear(TaskWeaver.class); // Likewise.
     Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
-    Bridge.TAKE.set((Consumer<Object>) TaskHooks::take);
+    Bridge.PUT.set((BiConsumer<Object, Object>) TaskHooks::put);
+    Bridge.TAKE.set((BiConsumer<Object, Object>) TaskHooks::take);
     Bridge.COMPLETING.set((Consumer<Object>) SignalHooks::writing);
     Bridge.LOOKED_AT.set((Consumer<Object>) SignalHooks::hear);
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
@@ -210,7 +211,7 @@ final class TaskWeaver {
   private static void weaveQueue(MethodNode method) {
     switch (method.name) {
       case "add", "offer", "put", "transfer", "tryTransfer" ->
-          method.instructions.insert(handOver(1));
+          method.instructions.insert(pass(Bridge.PUT, 1));
       case "take", "poll", "peek" -> takeBefore(method, each -> each.getOpcode() == ARETURN);
       case "drainTo" ->
           takeBefore(
@@ -225,18 +226,24 @@ final class TaskWeaver {
       if (usesItem.test(instruction)) {
         method.instructions.insertBefore(
             instruction,
-            Code.listOf(new InsnNode(DUP), Bridge.TAKE.load(), new InsnNode(SWAP), accept()));
+            Code.listOf(
+                new InsnNode(DUP),
+                Bridge.TAKE.load(),
+                new InsnNode(SWAP),
+                new VarInsnNode(ALOAD, 0),
+                Bridge.TAKE.call()));
       }
     }
   }
 
   /** Returns code that hands over the task in a local variable. */
   private static InsnList handOver(int task) {
+    return pass(Bridge.HAND_OVER, task);
+  }
+
+  private static InsnList pass(Bridge hook, int variable) {
     return Code.listOf(
-        Bridge.HAND_OVER.load(),
-        new VarInsnNode(ALOAD, 0),
-        new VarInsnNode(ALOAD, task),
-        call(BiConsumer.class, "accept", "(Ljava/lang/Object;Ljava/lang/Object;)V"));
+        hook.load(), new VarInsnNode(ALOAD, 0), new VarInsnNode(ALOAD, variable), hook.call());
   }
 
   private static void handOverOnceMade(MethodNode constructor) {

@@ -28,6 +28,7 @@ public final class Strand {
   public final Drafts drafts = new Drafts();
   public final Parents parents = new Parents(this);
   public final HeardTellers heard;
+  public final Borrowings borrowings = new Borrowings();
   public final Inheritance inherited = new Inheritance();
   private final Writes writes = new Writes();
   private final Viewpoint viewpoint;

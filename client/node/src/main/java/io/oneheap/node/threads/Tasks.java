@@ -1,6 +1,7 @@
 package io.oneheap.node.threads;
 
 import io.oneheap.node.state.Dependencies;
+import io.oneheap.node.strand.Borrowings;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.Parent;
 import io.oneheap.node.strand.Parents;
@@ -50,6 +51,11 @@ public final class Tasks {
     } else {
       passOnHeard(strand, synchronizer);
     }
+  }
+
+  /** Returns what the current thread has taken from queues. */
+  public Borrowings borrowings() {
+    return current.get().borrowings;
   }
 
   /** Makes the current thread a task of the sections that have signalled there. */

@@ -1,7 +1,10 @@
 package io.oneheap.runtime.calls;
 
 import io.oneheap.node.threads.Tasks;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Shareable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,37 @@ public final class TaskHooks {
       tasks.handOver(task);
       Errands.handOver(task);
     }
+  }
+
+  /**
+   * Called as an item is put in an unshared queue. If that is a pool, the taker is no task, and only
+   * waits for the writes that it reads.
+   */
+  public static void put(Object queue, @Nullable Object item) {
+    Tasks tasks = joined;
+    if (tasks == null || item == null || servesOthers(item)) {
+      return;
+    }
+    boolean givesBack = tasks.borrowings().givesBack(queue);
+    if (tasks.signals.mayTell() && (givesBack || isLibrarys(queue))) {
+      tasks.signals.tell(System.identityHashCode(item));
+      Errands.handOver(item);
+    } else {
+      handOver(queue, item);
+    }
+  }
+
+  /** The application's queues have substitutes, but for a few. For those, the caller tells. */
+  private static boolean isLibrarys(Object queue) {
+    return !(queue instanceof Shareable)
+        && StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames
+                        .map(frame -> frame.getClassName().replace('.', '/'))
+                        .dropWhile(Packages::isReserved)
+                        .limit(1)
+                        .noneMatch(Installation.get().packages()::contain));
   }
 
   /** Precedes the application's {@code notify}, which is how a queue of its own wakes a worker. */
@@ -51,10 +85,19 @@ public final class TaskHooks {
   }
 
   /** Called as a thread takes an item from a queue. */
-  public static void take(@Nullable Object item) {
+  public static void take(@Nullable Object item, Object queue) {
     Tasks tasks = joined;
     if (tasks != null && item != null && !servesOthers(item)) {
+      tasks.borrowings().took(queue);
       tasks.take(item);
+    }
+  }
+
+  /** Called as a thread is woken at an unshared monitor. */
+  public static void woken(Object monitor) {
+    Tasks tasks = joined;
+    if (tasks != null && !servesOthers(monitor)) {
+      tasks.take(monitor);
     }
   }
 

@@ -96,7 +96,7 @@ final class Drain<E> {
         break;
       }
       moved.add(element);
-      TaskHooks.take(element);
+      TaskHooks.take(element, source);
     }
     return true;
   }

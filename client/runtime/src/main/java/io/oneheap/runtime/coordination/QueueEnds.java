@@ -96,14 +96,14 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   /** Lets an element's taker see this thread's drafts. A shared queue publishes them instead. */
   final void handOver(E element) {
     if (gauge.oneheapHandle() == null) {
-      TaskHooks.handOver(this, element);
+      TaskHooks.put(this, element);
     } else if (delays) {
       Delays.requireCommonClock(element);
     }
   }
 
   private @Nullable E taken(@Nullable E element) {
-    TaskHooks.take(element);
+    TaskHooks.take(element, this);
     return element;
   }
 

@@ -29,7 +29,7 @@ final class EarlyWaits {
       held.awaiting(null);
       held.inheritIfShared(object);
     }
-    TaskHooks.take(object);
+    TaskHooks.woken(object);
   }
 
   /** Another thread watches the heap on this one's behalf. */

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.unwoven.Pool;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.Vector;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -114,6 +118,9 @@ class OrderingsIT {
     EXPLICIT_LOCK,
     STAMPED_LOCK,
     SEMAPHORE,
+    POOL,
+    TRANSFER_POOL,
+    LIBRARYS_POOL,
     MAP,
     SET,
     LIST,
@@ -173,9 +180,30 @@ class OrderingsIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"BLOCK", "VOLATILE_FLAG", "INLINE_TASK", "SEMAPHORE"})
+  @EnumSource(names = {"BLOCK", "VOLATILE_FLAG", "INLINE_TASK", "SEMAPHORE", "POOL", "TRANSFER_POOL", "LIBRARYS_POOL"})
   void aRequestThatMeetsASlowBlockSeesNoHalfAndIsSaved(Way way) {
     assertThat(besideASlowBlock("slow " + way, way)).isEqualTo(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "pool-shows-half-block: a monitor that is notified is taken for a queue of work",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatSharesAHandWrittenLimiter() {
+    node.run(
+        heap -> {
+          Order order = heap.root("limited", Order::new);
+          Flag limiter = new Flag();
+          Reader reader = new Reader(new Signal(() -> {}, limiter::isRaised), () -> order.paid);
+          synchronized (order) {
+            order.paid = 1;
+            synchronized (limiter) {
+              limiter.raise();
+              limiter.notifyAll();
+            }
+            assertThat(reader.result.get()).isEqualTo(0);
+          }
+        });
   }
 
   /** Returns what another request read of an order, and saved, before the order's block ended. */
@@ -486,6 +514,7 @@ class OrderingsIT {
     AtomicBoolean atomic = new AtomicBoolean();
     AtomicInteger counter = new AtomicInteger();
     ReadWriteLock lock = new ReentrantReadWriteLock();
+    Pool pool = new Pool();
     Semaphore permits = new Semaphore(0);
     Map<String, Integer> map = new ConcurrentHashMap<>();
     Set<Way> set = ConcurrentHashMap.newKeySet();
@@ -515,6 +544,9 @@ class OrderingsIT {
               () -> under(lock.writeLock(), flag, true), () -> under(lock.readLock(), flag, false));
       case STAMPED_LOCK -> stamped(flag);
       case SEMAPHORE -> new Signal(() -> permits.release(), () -> permits.tryAcquire());
+      case POOL -> givingBack(new ArrayBlockingQueue<>(1, false, List.of(flag)));
+      case TRANSFER_POOL -> givingBack(new LinkedTransferQueue<>(List.of(flag)));
+      case LIBRARYS_POOL -> new Signal(() -> pool.giveBack(flag), () -> pool.borrow() != null);
       case MAP -> new Signal(() -> map.put("paid", 1), () -> map.get("paid") != null);
       case SET -> new Signal(() -> set.add(way), () -> !set.isEmpty());
       case LIST -> new Signal(() -> list.add(way), () -> list.contains(way));
@@ -530,6 +562,11 @@ class OrderingsIT {
           new Signal(() -> future.completeExceptionally(new Error()), () -> fails(future));
       case INLINE_TASK -> new Signal(task, () -> task.isDone());
     };
+  }
+
+  private static Signal givingBack(Queue<Object> pool) {
+    Object borrowed = pool.remove();
+    return new Signal(() -> pool.add(borrowed), () -> pool.poll() != null);
   }
 
   private static boolean inBlock(Flag flag, boolean raise) {
