@@ -11,5 +11,6 @@
 - **Showed:** `thenAccept(transfer).whenComplete((result, e) -> lock.unlock())` saved the debit. So did a `FutureTask` that ran inside a block, and a pool that unlocks in `afterExecute`, a thread's handler of uncaught exceptions, and `onClose` inside `flatMap`.
 - **Fix:** `FutureWeaver` hooks the catch clauses of the JDK's futures and pools. A refusal that they catch on a thread with drafts stays noted, and fails the release. The note goes when the program has seen it: `get` or `join` throws it, or the function of `handle` or `exceptionally` returns.
 - **Wrong guesses:** that one note would do, though a second refusal that the program handles then excused the first. And that a refusal is always a cause: a try-with-resources may only suppress it.
-- **Decided:** an unlock *inside* such a function saves nothing, since programs use `handle` as a `finally`. A library's catch clause that does not throw again counts as the program's own, and so does a `SubmissionPublisher`'s, which calls the program's `onError`. Otherwise a test's `assertThrows` under a lock would fail the section.
-- **Test:** `FutureLocksIT`, `HelperLocksIT`. **Cost:** one more JDK class is rewritten at the start, and those of `flatMap` as the node joins. A program that only asks `isCompletedExceptionally` and goes on is now refused.
+- **Decided:** an unlock *inside* such a function saves nothing, since programs use `handle` as a `finally`. A library's catch clause that does not throw again counts as the program's own. Otherwise a test's `assertThrows` under a lock would fail the section.
+- **A `SubmissionPublisher`** with a direct executor saved the debit too. Its catch clause first counted as the program's own, but with `consume` no code of the program's sees the refusal. It is now hooked like a future's, and `onError` counts as `whenComplete` does.
+- **Test:** `FutureLocksIT`, `HelperLocksIT`. **Cost:** three more JDK classes are rewritten at the start, and those of `flatMap` as the node joins. A program that only asks `isCompletedExceptionally` and goes on is now refused.

@@ -39,6 +39,12 @@ final class FutureWeaver {
   private static final Set<String> CLASSES =
       Set.of("CompletableFuture", "FutureTask", "ForkJoinTask", "ThreadPoolExecutor");
 
+  /** These call a publisher's subscriber or consumer, and catch what it throws. */
+  static final List<String> SUBSCRIPTIONS =
+      List.of(
+          CONCURRENT + "SubmissionPublisher$BufferedSubscription",
+          CONCURRENT + "SubmissionPublisher$ConsumerSubscriber");
+
   /** Each runs a whole task, unlike a stage, which may take a lock for a later stage to leave. */
   private static final Set<String> RUNNING = Set.of("run", "runAndReset", "doExec", "runWorker");
 
@@ -62,6 +68,9 @@ final class FutureWeaver {
               new VarInsnNode(ALOAD, 1),
               new InsnNode(ACONST_NULL),
               Bridge.TASK_THREW.call()));
+      return;
+    } else if (SUBSCRIPTIONS.contains(owner) && method.name.matches("consume.*|onNext")) {
+      weaveHandlers(method);
       return;
     } else if (!owner.startsWith(CONCURRENT)
         || !CLASSES.contains(

@@ -114,6 +114,7 @@ final class TaskWeaver {
             List.of(
                 THREAD, TIMER, TIMER_THREAD, FUTURE_TASK, FORK_JOIN_TASK, FORK_JOIN_POOL, POOL));
     names.addAll(QUEUES);
+    names.addAll(FutureWeaver.SUBSCRIPTIONS);
     if (Runtime.version().feature() >= 21) {
       names.add(VIRTUAL_THREAD);
     }

@@ -31,8 +31,8 @@ public final class TaskHooks {
   }
 
   /**
-   * Called as an item is put in an unshared queue. If that is a pool, the taker is no task, and only
-   * waits for the writes that it reads.
+   * Called as an item is put in an unshared queue. If that is a pool, the taker is no task, and
+   * only waits for the writes that it reads.
    */
   public static void put(Object queue, @Nullable Object item) {
     Tasks tasks = joined;

@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Flow;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -31,6 +33,24 @@ class FutureLocksIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
   private static TestNode node;
 
+  private static final class Transferrer implements Flow.Subscriber<Ledger> {
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      subscription.request(1);
+    }
+
+    @Override
+    public void onNext(Ledger ledger) {
+      ledger.refusedTransfer();
+    }
+
+    @Override
+    public void onError(Throwable thrown) {}
+
+    @Override
+    public void onComplete() {}
+  }
+
   @BeforeAll
   static void startNode() {
     node = cluster.node();
@@ -42,7 +62,18 @@ class FutureLocksIT {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"stage", "pending", "task", "fork", "direct", "rethrown", "second", "unrelated"})
+      strings = {
+        "stage",
+        "pending",
+        "task",
+        "fork",
+        "direct",
+        "rethrown",
+        "second",
+        "unrelated",
+        "consumer",
+        "subscriber"
+      })
   void aRefusalThatTheProgramHasNotSeenFailsTheRelease(String way) {
     node.run(
         heap -> {
@@ -73,6 +104,16 @@ class FutureLocksIT {
       case "task" -> new FutureTask<>(ledger::refusedTransfer, true).run();
       case "fork" -> ForkJoinTask.adapt(ledger::refusedTransfer).quietlyInvoke();
       case "direct" -> CompletableFuture.runAsync(ledger::refusedTransfer, Runnable::run);
+      case "consumer", "subscriber" -> {
+        try (var publisher = new SubmissionPublisher<Ledger>(Runnable::run, 1)) {
+          if (way.equals("consumer")) {
+            publisher.consume(Ledger::refusedTransfer);
+          } else {
+            publisher.subscribe(new Transferrer());
+          }
+          publisher.submit(ledger);
+        }
+      }
       case "second" -> {
         refusedStage(ledger);
         refusedStage(ledger).exceptionally(thrown -> null);

@@ -180,7 +180,16 @@ class OrderingsIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"BLOCK", "VOLATILE_FLAG", "INLINE_TASK", "SEMAPHORE", "POOL", "TRANSFER_POOL", "LIBRARYS_POOL"})
+  @EnumSource(
+      names = {
+        "BLOCK",
+        "VOLATILE_FLAG",
+        "INLINE_TASK",
+        "SEMAPHORE",
+        "POOL",
+        "TRANSFER_POOL",
+        "LIBRARYS_POOL"
+      })
   void aRequestThatMeetsASlowBlockSeesNoHalfAndIsSaved(Way way) {
     assertThat(besideASlowBlock("slow " + way, way)).isEqualTo(0);
   }
