@@ -3,6 +3,7 @@ package io.oneheap.runtime.monitors;
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Patience;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.Node;
@@ -175,7 +176,9 @@ public final class Unwinding {
   private static @Nullable HeapException refusalIn(Throwable thrown) {
     Throwable cause = thrown;
     for (int depth = 0; cause instanceof Exception && depth < MAX_CAUSES; depth++) {
-      if (cause instanceof HeapException refusal) {
+      if (cause instanceof Patience.Ended) {
+        return null; // It unwinds only OneHeap's own call, which has written nothing.
+      } else if (cause instanceof HeapException refusal) {
         return JoinedHeap.exists() ? refusal : null;
       }
       for (Throwable suppressed : cause.getSuppressed()) {

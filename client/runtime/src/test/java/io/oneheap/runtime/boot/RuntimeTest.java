@@ -7,11 +7,13 @@ import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.core.NodeSettings;
+import io.oneheap.node.strand.Patience;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.collections.CollectionHooks;
 import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Rewriter;
 import io.oneheap.runtime.types.JoinedHeap;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,6 +103,32 @@ class RuntimeTest {
     } finally {
       other.close();
     }
+  }
+
+  @Test
+  void aTimedCallThatGivesUpTwiceLeavesItsBlockFitToSave() throws ReflectiveOperationException {
+    var constructor = Patience.Ended.class.getDeclaredConstructor();
+    constructor.setAccessible(true);
+    Patience.Ended inWork = constructor.newInstance();
+    Patience.Ended inRelease = constructor.newInstance();
+    Runnable release =
+        () -> {
+          throw inRelease;
+        };
+    Supplier<Object> work =
+        () -> {
+          throw inWork;
+        };
+    Map<String, Object> map = heap.root("gave up", RuntimeTest::newMap);
+
+    heap.atomically(
+        List.of(map),
+        () -> {
+          map.put("seat", "12A");
+          assertThatThrownBy(() -> Unwinding.releasing(release, work)).isSameAs(inRelease);
+        });
+
+    assertThat(map).containsEntry("seat", "12A");
   }
 
   @Test
