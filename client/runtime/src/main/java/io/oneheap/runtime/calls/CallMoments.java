@@ -76,20 +76,20 @@ public final class CallMoments {
 
   /** Precedes all that a shipped section may not do, since it may tell a rendering of a change. */
   public static void leavingHeap() {
-    NotedReads noted = ThreadReads.current();
-    if (noted == null || noted.isSealed()) {
-      unseal();
+    Node joined = node;
+    if (joined != null) {
+      NotedReads noted = ThreadReads.current();
+      if (noted == null || noted.isSealed()) {
+        unseal(joined);
+      }
     }
   }
 
-  private static void unseal() {
-    Node joined = node;
-    if (joined != null) {
-      Strand strand = joined.strand();
-      ThreadReads.use(strand);
-      if (strand.reads.noted.isSealed()) {
-        joined.lookUps.unseal(strand);
-      }
+  private static void unseal(Node joined) {
+    Strand strand = joined.strand();
+    ThreadReads.use(strand);
+    if (strand.reads.noted.isSealed()) {
+      joined.lookUps.unseal(strand);
     }
   }
 
