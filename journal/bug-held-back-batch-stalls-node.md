@@ -28,7 +28,7 @@ And a node that had expired with an undecided part was not told so until the out
 
 **Cost.** On several stripes, a lock that moves takes one more round trip, and is closed to its node's threads meanwhile. One stripe is unchanged.
 
-**Limit.** A batch that resizes an object on top of another unsaved batch is judged by stamps. If its node saves 65,536 more on that stripe while it waits, it is refused for a conflict, as a batch over several stripes is.
+**Limit.** It had one, since removed: see [resent-batch-is-refused](bug-resent-batch-is-refused.md).
 
 **Not chosen.**
 - Logging later batches around a gap in the numbers. Results would come out of order, and every table that counts on their order would change.

@@ -57,10 +57,10 @@ class StripesSabotageTest {
   }
 
   @Test
-  void ifItsNodeConfirmsTooSoonABatchThatIsSentAgainIsRefused() throws Exception {
+  void ifItsNodeDoesNotVouchForItsCopyABatchThatIsSentAgainIsRefused() throws Exception {
     assertBreaks(
         Promise.NO_FAILURE_WITHOUT_CAUSE,
-        new Cut("node.commit.Batches", "send", "holdBackFor", Sabotage.NOTHING),
+        new Cut("node.commit.TurnedAwayBatches", "premisesAgain", "resizesSaved", false),
         TurnedAwayScenariosTest.class,
         "theBatchesBehindItFollowItWithoutAConflict");
   }

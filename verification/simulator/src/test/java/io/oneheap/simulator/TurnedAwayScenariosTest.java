@@ -63,6 +63,25 @@ class TurnedAwayScenariosTest extends StripesStory {
 
   @Test
   void theBatchesBehindItFollowItWithoutAConflict() {
+    followWithoutAConflict(() -> succeeds(a.thread().increment(one.field())));
+  }
+
+  @Test
+  void theyDoSoHoweverManyBatchesHavePassedThem() {
+    followWithoutAConflict(
+        () -> {
+          die(b); // Or it would connect again, and decide its part.
+          for (int round = 0; round < 66; round++) {
+            SimulatedThread[] busy = new SimulatedThread[50];
+            for (int i = 0; i < 1000; i++) {
+              busy[i % 50] = (i < 50 ? a.thread() : busy[i % 50]).increment(one.field());
+            }
+            succeeds(busy);
+          }
+        });
+  }
+
+  private void followWithoutAConflict(Runnable meanwhile) {
     SimulatedThread first = ran(a.thread().lock(three.lock()).write(three.list()));
     SimulatedThread blocked = a.thread().increment(three.list(), three.field());
     SimulatedThread behind = a.thread().increment(three.list());
@@ -74,7 +93,8 @@ class TurnedAwayScenariosTest extends StripesStory {
     succeeds(first);
     sim.world.runFor(SECOND);
     SimulatedThread later = waits(a.thread().increment(three.list()));
-    succeeds(a.thread().increment(one.field()));
+    meanwhile.run();
+    waits(blocked);
 
     decide.run();
 
@@ -139,7 +159,6 @@ class TurnedAwayScenariosTest extends StripesStory {
   @Test
   void aBatchThatPassesItHidesNoLostUpdate() {
     Adder slow = new Adder(a, 1).addOne();
-    // The third of these keeps the node from confirming its later batches.
     SimulatedThread first = ran(a.thread().lock(three.lock()).write(three.field()));
     SimulatedThread second = a.thread().increment(three.list());
     SimulatedThread third = a.thread().increment(three.list());
@@ -152,8 +171,28 @@ class TurnedAwayScenariosTest extends StripesStory {
     succeeds(a.thread().increment(one.field()));
 
     decide.run();
+    // This batch is still unanswered as the slow one is sent again, so it counts as the node's own.
+    until("patch", a, 0);
+    Runnable save = holdSaves(0);
+    SimulatedThread passing = waits(a.thread().increment(one.field()));
+    save.run();
 
-    succeeds(first, second, third);
+    succeeds(first, second, third, passing);
+    assertThat(rival.failures).isEmpty();
+    assertThat(slow.finish().failures).singleElement().isInstanceOf(BatchRefusedException.class);
+  }
+
+  @Test
+  void itIsRefusedIfAnotherNodeHasChangedWhatItResizes() {
+    Adder slow = new Adder(a, 1).replaceItem("slow");
+    slow.alsoChange(three.lock());
+    leaveAPartUndecided();
+    slow.release();
+    until("refused", a, 0);
+    Adder rival = new Adder(join("c"), 2).replaceItem("rival").release().finish();
+
+    decide.run();
+
     assertThat(rival.failures).isEmpty();
     assertThat(slow.finish().failures).singleElement().isInstanceOf(BatchRefusedException.class);
   }
@@ -210,6 +249,15 @@ class TurnedAwayScenariosTest extends StripesStory {
       steps.add(() -> core.acquire(strand, home.handle(lock), Mode.WRITE));
       read(strand, one.lock(), version -> seen = version.get(slot) instanceof Integer n ? n : 0);
       steps.add(() -> core.set(strand, home.handle(one.lock()), slot, seen + 1));
+      return finish();
+    }
+
+    Adder replaceItem(String item) {
+      long list = sim.layout.racedList;
+      steps.add(() -> core.acquire(strand, home.handle(lock), Mode.WRITE));
+      read(strand, list, version -> {});
+      steps.add(() -> core.splice(strand, home.handle(list), 0, 1, 1));
+      steps.add(() -> core.set(strand, home.handle(list), 0, item));
       return finish();
     }
 

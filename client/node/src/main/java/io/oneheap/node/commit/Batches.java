@@ -12,7 +12,6 @@ import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Lock;
-import io.oneheap.node.state.Overlays;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
@@ -246,21 +245,9 @@ public final class Batches {
     strand.dependencies = strand.dependencies.plus(Dependencies.on(batch));
   }
 
-  /** If such a batch is turned away, only stamps can vouch for the object when it is sent again. */
-  private boolean resizesUnsaved(Batch batch, Handle handle) {
-    Overlays overlays = copies.overlays(handle);
-    return (overlays.size() > 1 || handle.creation != Creation.SAVED)
-        && !Ids.isBucket(handle.id())
-        && overlays.of(batch).isResizing();
-  }
-
   private void send(Batch batch, EncodedBatch encoded) {
     Window window = windows.get(batch.stripe);
     Share share = encoded.shares.get(0);
-    if (memberships.count() > 1
-        && share.edited.stream().anyMatch(edited -> resizesUnsaved(batch, edited))) {
-      window.holdBackFor(share);
-    }
     SentBatch sent = new SentBatch(window, batch, share, results, turnedAway);
     window.add(sent);
     if (encoded.callers == null && window.isBusy()) {

@@ -80,7 +80,6 @@ final class SentBatch extends Sent {
   }
 
   private void onSettled() {
-    window.release(share);
     if (batch.isTurnedAway) {
       turnedAway.onSettled(batch);
     }

@@ -162,7 +162,6 @@ final class SpanningBatch {
   private void endIfFolded() {
     if (unfolded.isEmpty()) {
       all.remove(this);
-      shares.forEach(share -> all.windows.get(share.stripe).release(share));
     }
     all.wakeWaiting();
   }

@@ -87,11 +87,6 @@ public final class SpanningBatches {
   }
 
   void send(Batch batch, EncodedBatch encoded) {
-    for (Share share : encoded.shares) {
-      if (share.edited.stream().anyMatch(handle -> copies.overlays(handle).size() > 1)) {
-        windows.get(share.stripe).holdBackFor(share);
-      }
-    }
     long nowNanos = memberships.get(0).lease.nowNanos();
     SpanningBatch spanning = new SpanningBatch(batch, encoded, this, results, nowNanos);
     open.add(spanning);

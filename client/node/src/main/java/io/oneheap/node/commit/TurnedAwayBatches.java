@@ -4,6 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Failures;
@@ -12,11 +13,12 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Scope;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,6 +40,9 @@ public final class TurnedAwayBatches {
     final SentBatch sent;
     final List<Handle> fetching = new ArrayList<>(0);
     int pauseTicks;
+
+    /** Whether it has asked for what it resizes, since the batches before it were settled. */
+    boolean hasAsked;
 
     Waiting(SentBatch sent) {
       this.sent = sent;
@@ -99,6 +104,7 @@ public final class TurnedAwayBatches {
       if (each.pauseTicks == 0
           && each.fetching.isEmpty()
           && sent.batch.dependencies.newestUnsettled() == null
+          && hasResizedCopies(each)
           && sent.window.membership.isInTouch()
           && sent.window.hasRoom()) {
         waiting.remove(each);
@@ -108,22 +114,46 @@ public final class TurnedAwayBatches {
     }
   }
 
+  /** Returns whether the node has each object that a batch resizes, or else asks for them. */
+  private boolean hasResizedCopies(Waiting each) {
+    for (Handle handle : each.sent.share.edited) {
+      boolean hasCopy = each.hasAsked ? handle.hasCopy() : handle.hasGoodCopy();
+      if (!hasCopy && resizesSaved(each.sent.batch, handle)) {
+        each.fetching.add(handle);
+      }
+    }
+    each.hasAsked = true;
+    copies.fetch(each.fetching);
+    return each.fetching.isEmpty();
+  }
+
+  private boolean resizesSaved(Batch batch, Handle handle) {
+    return handle.creation == Creation.SAVED
+        && !Ids.isBucket(handle.id())
+        && copies.overlays(handle).of(batch).isResizing();
+  }
+
   /**
    * A later batch of this node may have passed this one, and would hide another node's change from
-   * a check by stamps. So the stripe must compare the slots themselves. That cannot be done for an
-   * object that this batch resizes, but the node lets no other batch edit such an object.
+   * a check by stamps. So the stripe must compare the slots themselves.
+   *
+   * <p>It cannot do so for an object that this batch resizes. Nor can it still tell which of that
+   * object's changes were this node's. So the node compares its copy, and vouches for that stamp.
    */
   private Premises premisesAgain(Batch batch, Share share) {
-    List<Base> bases = new ArrayList<>(share.premises.bases());
-    LongSet based = new LongOpenHashSet();
-    bases.forEach(base -> based.add(base.id()));
+    Long2ObjectMap<Base> first = new Long2ObjectOpenHashMap<>();
+    share.premises.bases().forEach(base -> first.put(base.id(), base));
+    List<Base> bases = new ArrayList<>();
     for (Handle handle : share.edited) {
       Edit edit = copies.overlays(handle).of(batch);
-      // A new object needed no base, unless a later batch has carried its creation too.
-      if (!based.contains(handle.id())
-          && !Ids.isBucket(handle.id())
-          && !edit.isEmpty()
-          && handle.carrier != batch) {
+      Base base = first.get(handle.id());
+      if (resizesSaved(batch, handle)) {
+        boolean isSame = edit.isResizeOf(Objects.requireNonNull(handle.copy()));
+        bases.add(edit.base(handle.id(), isSame ? handle.stamp : Premises.OUTDATED));
+      } else if (base != null) {
+        bases.add(base);
+      } else if (!Ids.isBucket(handle.id()) && !edit.isEmpty() && handle.carrier != batch) {
+        // A new object needed no base, unless a later batch has carried its creation too.
         bases.add(edit.base(handle.id(), 0));
       }
     }

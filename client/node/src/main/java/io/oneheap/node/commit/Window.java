@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Window {
   /** With more than this under way, results come so often that a batch can leave on the next. */
   private static final int BUSY_BATCHES = 8;
-
-  /** The most answers that {@link #holdBackFor} leaves unconfirmed. */
-  private static final int MAX_HELD_BACK = 1 << 16;
 
   /** A stripe may keep the commits of about this many parts behind one that stays open. */
   private static final int KEPT_PARTS = 1 << 10;
@@ -49,9 +45,6 @@ public final class Window {
   /** What is retold ahead of a welcome or an expiry. It waits until no copy is followed. */
   private final Map<Long, Consumer<Sent>> retold = new HashMap<>();
 
-  /** What {@link #holdBackFor} lets be confirmed, lowest first. */
-  private final Map<Share, Long> heldBack = new LinkedHashMap<>();
-
   private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
   private long unansweredBytes;
   private long lastNumber;
@@ -66,30 +59,7 @@ public final class Window {
   }
 
   long confirmed() {
-    long confirmed = lastAnswered();
-    if (!heldBack.isEmpty()) {
-      long least = Math.max(confirmed - MAX_HELD_BACK, heldBack.values().iterator().next());
-      confirmed = Math.min(confirmed, least);
-    }
-    return confirmed;
-  }
-
-  /**
-   * Confirms no more until the share is released. It builds on this node's unanswered batches, and
-   * in a later attempt the stripe must still tell those from another node's.
-   */
-  void holdBackFor(Share share) {
-    heldBack.put(share, lastAnswered());
-  }
-
-  private long lastAnswered() {
     return lastNumber - unanswered.size();
-  }
-
-  void release(Share share) {
-    if (!heldBack.isEmpty()) {
-      heldBack.remove(share);
-    }
   }
 
   /** Returns the number up to which the stripe may forget this node's parts. One must be open. */
@@ -246,7 +216,6 @@ public final class Window {
       }
     }
     parts.clear();
-    heldBack.clear();
     lastNumber = 0;
   }
 

@@ -268,8 +268,6 @@ final class ObjectCheck implements Edit.Finder {
       return (scope == Scope.FIELDS || seen.length() == present.length())
           && seen.isSameAt(slot, present);
     }
-    boolean[] same = {true};
-    seen.diff(present, changed -> same[0] = false);
-    return same[0];
+    return seen.isSame(present);
   }
 }

@@ -117,6 +117,11 @@ public final class Edit {
     return resizeBasis != null;
   }
 
+  /** Returns whether a version has all that the steps of a resizing edit were based on. */
+  public boolean isResizeOf(Slots version) {
+    return Objects.requireNonNull(resizeBasis).version.isSame(version);
+  }
+
   /** Returns the slots that an edit sets, unless it {@link #isResizing}. */
   public int[] slots() {
     int[] slots = new int[steps.size()];

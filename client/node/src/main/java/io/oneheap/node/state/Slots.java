@@ -241,6 +241,12 @@ public final class Slots implements SlotSource {
     diff(other, Math.max(shift, other.shift), 0, changed);
   }
 
+  public boolean isSame(Slots other) {
+    boolean[] same = {true};
+    diff(other, changed -> same[0] = false);
+    return same[0];
+  }
+
   private void diff(Slots other, int level, int start, IntConsumer changed) {
     if (has(level, start)
         && other.has(level, start)
