@@ -118,7 +118,7 @@
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|fields|shipping|atomics)" regex="true"/>
     </subpackage>
     <subpackage name="shipping">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|arrays|monitors|fields|shipping)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|monitors|fields|shipping)" regex="true"/>
     </subpackage>
     <!-- contents < lists, maps < values, early < buckets < collections -->
     <subpackage name="collections">

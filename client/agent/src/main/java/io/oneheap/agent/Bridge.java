@@ -41,7 +41,7 @@ enum Bridge {
   PRIMITIVES_SET(BiConsumer.class),
   REFERENCES_SET(BiConsumer.class),
   ARRAY_FILLED(Consumer.class),
-  ENTER_RENDERING(Function.class),
+  ENTER_RENDERING(Supplier.class),
   ENTER_STREAM(Function.class),
   STREAM_SOURCE(BiFunction.class),
   ENTER_FOR_EACH(Function.class),

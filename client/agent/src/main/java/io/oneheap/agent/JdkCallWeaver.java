@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -54,8 +55,7 @@ final class JdkCallWeaver {
       throw new IllegalStateException("A new list is never shared");
     }
     Bridge.ENTER_STREAM.set(enterStream);
-    Bridge.ENTER_RENDERING.set(
-        (Function<@Nullable Object, @Nullable Object>) CallMoments::enterRenderingOf);
+    Bridge.ENTER_RENDERING.set((Supplier<@Nullable Object>) CallMoments::enterRendering);
   }
 
   /** Returns the classes for {@link #weaveWalks}: those from which values get these methods. */
@@ -112,8 +112,8 @@ final class JdkCallWeaver {
   }
 
   private static void weaveRendering(MethodNode method) {
-    InsnList enter = Code.listOf(Bridge.ENTER_RENDERING.load(), RenderingWeaver.loadTop(method));
-    enter.add(callForCell("Function", "apply", "(Ljava/lang/Object;)"));
+    InsnList enter = Code.listOf(Bridge.ENTER_RENDERING.load());
+    enter.add(callForCell("Supplier", "get", "()"));
     Bracket.weaveInJdk(method, enter);
   }
 

@@ -1,8 +1,5 @@
 package io.oneheap.agent;
 
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
-import static org.objectweb.asm.Opcodes.ALOAD;
-
 import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.calls.CallMoments;
@@ -10,11 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /** Puts a {@link Bracket} around the methods with which Jackson and Gson write an object out. */
 final class RenderingWeaver {
@@ -42,9 +36,8 @@ final class RenderingWeaver {
         ClassNode node = new ClassNode();
         new ClassReader(classFile).accept(node, ClassReader.EXPAND_FRAMES);
         for (MethodNode method : Bracket.methodsOf(node, renderer.getValue())) {
-          MethodInsnNode enter =
-              Code.hook(CallMoments.class, "enterRenderingOf", Bracket.CELL, Code.OBJECT);
-          Bracket.weave(method, Code.listOf(loadTop(method), enter));
+          Bracket.weave(
+              method, Code.listOf(Code.hook(CallMoments.class, "enterRendering", Bracket.CELL)));
         }
         ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
         node.accept(writer);
@@ -52,17 +45,5 @@ final class RenderingWeaver {
       }
     }
     return classFile;
-  }
-
-  /** Pushes what a method renders: its first {@code Object}, or else its first variable. */
-  static VarInsnNode loadTop(MethodNode method) {
-    int variable = (method.access & ACC_STATIC) == 0 ? 1 : 0;
-    for (Type parameter : Type.getArgumentTypes(method.desc)) {
-      if (parameter.equals(Code.OBJECT)) {
-        return new VarInsnNode(ALOAD, variable);
-      }
-      variable += parameter.getSize();
-    }
-    return new VarInsnNode(ALOAD, 0);
   }
 }

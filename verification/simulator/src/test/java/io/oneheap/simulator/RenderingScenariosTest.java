@@ -98,7 +98,7 @@ class RenderingScenariosTest extends StripesStory {
     }
 
     Getter render() {
-      run(() -> strand.viewpoint().enterRendering(true));
+      run(() -> strand.viewpoint().enterRendering());
       read(strand, two.detail().object, version -> {});
       return this;
     }

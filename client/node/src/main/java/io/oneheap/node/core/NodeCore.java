@@ -143,7 +143,6 @@ public final class NodeCore {
       hold.depth += held ? 1 : 0;
       return held;
     }
-    node.moments.beforeLock(strand, handle);
     try {
       boolean mayGoOn = checks.mayGoOn(strand, handle) && node.moments.mayLock(strand);
       if (!mayGoOn && strand.waiter.awaitsLock() && memberships.of(handle.id()).lease.isValid()) {

@@ -1,7 +1,6 @@
 package io.oneheap.node.core;
 
 import io.oneheap.node.link.Memberships;
-import io.oneheap.node.moments.Moments;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Lock;
 import io.oneheap.node.state.Slots;
@@ -29,11 +28,6 @@ public final class QuietReads {
   public boolean mayRender(Strand strand, Handle object) {
     node.innerLocks.trap(strand, "renders volatile state");
     return checks.finish(strand, checks.mayGoOn(strand, object) && node.moments.mayLock(strand));
-  }
-
-  /** See {@link Moments#unseal}. */
-  public void unseal(Strand strand) {
-    node.moments.unseal(strand);
   }
 
   /** Precedes {@link #hasSounded}, outside a rendering. */

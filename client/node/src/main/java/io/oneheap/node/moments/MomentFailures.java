@@ -36,18 +36,10 @@ final class MomentFailures {
             + " long computation, put it in heap.snapshot.");
   }
 
-  static HeapException lookedBeyondHeap() {
-    return new HeapUnavailableException(
-        "A getter that a rendering or toString called took a shared lock, read the rendering's"
-            + " moment, and now uses something outside the heap. What it read has changed since."
-            + " Repeat the rendering: from now on, such a lock shows the latest values.");
-  }
-
   static HeapException wroteInRendering() {
     return new HeapUnavailableException(
         "A getter that a rendering or toString called took a shared lock, read the rendering's"
             + " moment, and now writes. What it read has changed since, so the write is refused."
-            + " Repeat the rendering. To avoid this, hold that lock around it, or move the write out"
-            + " of the getter.");
+            + " Hold that lock around the whole rendering, or move the write out of the getter.");
   }
 }

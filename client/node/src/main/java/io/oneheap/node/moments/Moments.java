@@ -68,19 +68,6 @@ public final class Moments {
     return !strand.viewpoint().freshness.mustSound() || soundings.sound(strand);
   }
 
-  /** Precedes a lock. Breaking the seal now spares the exception that {@link #unseal} may throw. */
-  public void beforeLock(Strand strand, Handle lock) {
-    if (strand.reads.noted.isSealed() && soundings.habitOf(lock).lockBreaksSeal) {
-      strand.reads.noted.seal(false);
-    }
-  }
-
-  /** Does {@link #beforeWrite} for a sealed rendering that is about to look beyond the heap. */
-  public void unseal(Strand strand) {
-    catchUpWithLocks(strand, MomentFailures::lookedBeyondHeap);
-    strand.reads.noted.seal(false);
-  }
-
   /** See {@link Soundings#sound}. */
   public boolean sound(Strand strand) {
     return soundings.sound(strand);
@@ -210,18 +197,10 @@ public final class Moments {
    * read something else under that lock, since the write may rest on it.
    */
   public void beforeWrite(Strand strand) {
-    catchUpWithLocks(strand, MomentFailures::wroteInRendering);
-  }
-
-  private void catchUpWithLocks(Strand strand, Supplier<HeapException> failure) {
     for (Hold hold : strand.holds.mayHaveKeptMoment()) {
-      if (hold.keptMoment) {
-        soundings.habitOf(hold.lock.handle).lockBreaksSeal = true;
-        strand.reads.noted.seal(false);
-      }
       if (hold.showedOld) {
         strand.restartMoment();
-        throw checks.fail(strand, failure);
+        throw checks.fail(strand, MomentFailures::wroteInRendering);
       } else if (hold.keptMoment) {
         hold.keptMoment = false;
         strand.restartMoment();

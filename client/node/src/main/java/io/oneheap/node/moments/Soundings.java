@@ -23,7 +23,7 @@ final class Soundings {
   private final LongSupplier numbers;
   private final Map<Long, Moment> unanswered = new LinkedHashMap<>();
 
-  /** By type. Types that share a place are only treated with more care. */
+  /** By type. Types that share a place only sound more often. */
   private final Freshness.Habit[] habits = new Freshness.Habit[HABITS];
 
   Soundings(Memberships memberships, LongSupplier numbers) {
@@ -32,15 +32,11 @@ final class Soundings {
     Arrays.setAll(habits, place -> new Freshness.Habit());
   }
 
-  Freshness.Habit habitOf(Handle object) {
-    return habits[object.type & (HABITS - 1)];
-  }
-
   /** Returns whether a rendering may open its moment, and read its first object. */
   boolean mayOpen(Strand strand, Handle first) {
     Freshness freshness = strand.viewpoint().freshness;
     if (freshness.habit == null) {
-      freshness.habit = habitOf(first);
+      freshness.habit = habits[first.type & (HABITS - 1)];
       freshness.soundsFirst = freshness.habit.begin();
     }
     if (freshness.soundsFirst && sound(strand)) {

@@ -12,7 +12,6 @@ import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Failures;
-import io.oneheap.node.strand.Freshness;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
@@ -55,8 +54,8 @@ public final class Sections {
 
   /**
    * Takes a lock or queues for it. The caller has checked {@link SectionChecks#mayGoOn}. That
-   * starts a new moment, unless the strand is rendering and need not be about to write. Then see
-   * {@link Freshness#givesWayTo}.
+   * starts a new moment, unless the strand is rendering and need not be about to write. Then a lock
+   * of the program's own does so only if its earlier holders may have gone past that moment.
    */
   public boolean enter(Strand strand, Handle handle, Mode mode) {
     cache.use(handle);
@@ -71,7 +70,10 @@ public final class Sections {
       view.shownBatches = strand.dependencies;
     }
     boolean entered = locks.enter(strand, handle, mode);
-    if (entered && keepsMoment && strand.mayOnlyRead && view.freshness.givesWayTo(handle)) {
+    if (entered
+        && keepsMoment
+        && strand.mayOnlyRead
+        && isPast(strand.holds.require(handle), view)) {
       strand.restartMoment();
     } else if (entered && keepsMoment) {
       strand.holds.keepMoment(handle);
@@ -80,6 +82,12 @@ public final class Sections {
       view.freshness.synchronizes();
     }
     return entered;
+  }
+
+  private static boolean isPast(Hold hold, Viewpoint view) {
+    Dependencies batches = hold.lock.dependencies();
+    return Math.max(hold.lock.stampFor(Mode.READ), batches.stamp()) > view.stamp
+        || batches.newestUnsettled() != null;
   }
 
   /** Leaves a lock, even if it throws. Returns false if the call must be repeated. */

@@ -1,9 +1,5 @@
 package io.oneheap.node.strand;
 
-import io.oneheap.node.state.Dependencies;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Lock;
-import io.oneheap.protocol.Mode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,17 +9,11 @@ import org.jspecify.annotations.Nullable;
  * lock, and otherwise before its first lock. From then on it reads, under any lock, nothing older
  * than those. So it takes effect as if it had held all its locks at that time. A <i>pause</i> is
  * whatever may tell it of later changes, and then it sounds again before its next lock.
- *
- * <p>No list of pauses is complete. So the program's own locks count as taken earlier only while
- * the rendering is {@link NotedReads#isSealed sealed}, and can learn of nothing but the heap.
  */
 public final class Freshness {
-  /** What is known of the renderings that begin with one type of object, or lock one. */
+  /** What is known of the renderings that begin with one type of object. */
   public static final class Habit {
     private static final int TRIALS = 1000;
-
-    /** Whether one has written, or lost its seal, under such an object's lock. */
-    public boolean lockBreaksSeal;
 
     private int renderings;
     private volatile boolean hasLocked;
@@ -57,24 +47,10 @@ public final class Freshness {
 
   private final Viewpoint view;
   private final Holds holds;
-  private final NotedReads noted;
 
-  Freshness(Viewpoint view, Holds holds, NotedReads noted) {
+  Freshness(Viewpoint view, Holds holds) {
     this.view = view;
     this.holds = holds;
-    this.noted = noted;
-  }
-
-  /**
-   * Returns whether a lock that the program has just taken ends the rendering's moment, because its
-   * earlier holders may have gone past that.
-   */
-  public boolean givesWayTo(Handle held) {
-    Lock lock = holds.require(held).lock;
-    Dependencies batches = lock.dependencies();
-    return !noted.isSealed()
-        && (Math.max(lock.stampFor(Mode.READ), batches.stamp()) > view.stamp
-            || batches.newestUnsettled() != null);
   }
 
   /** Notes a pause, if the thread is rendering. */
@@ -147,7 +123,6 @@ public final class Freshness {
 
   void copy(Freshness other) {
     sounding = null;
-    noted.seal(false);
     habit = other.habit;
     hasSounded = other.hasSounded;
     isAsIfLocked = other.isUnderLock();

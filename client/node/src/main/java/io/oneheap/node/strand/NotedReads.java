@@ -25,8 +25,6 @@ public final class NotedReads {
   /** The runtime sets this at a sleep or a wait, for {@link EarlyReads}. */
   public boolean hasPaused;
 
-  private boolean sealed;
-
   /** The newest stamp that a read may show. */
   private long limit;
 
@@ -81,18 +79,6 @@ public final class NotedReads {
 
   public boolean isInRendering() {
     return inRendering[0];
-  }
-
-  /**
-   * Returns whether the thread is in a rendering that began with a shared object, and has run only
-   * such code as a shipped section may. Nothing can have told it of a change.
-   */
-  public boolean isSealed() {
-    return sealed && inRendering[0];
-  }
-
-  public void seal(boolean isSealed) {
-    sealed = isSealed;
   }
 
   /** Notes a read that took the full path. */

@@ -87,7 +87,7 @@ public final class Viewpoint {
     this.shown = new ShownStripes(memberships.count());
     this.holds = holds;
     this.section = section;
-    freshness = new Freshness(this, holds, reads.noted);
+    freshness = new Freshness(this, holds);
   }
 
   /** Returns the floor for whoever is ordered after this thread. */
@@ -154,10 +154,8 @@ public final class Viewpoint {
   /**
    * Like {@link #enterCall}, but neither a wait nor a lock ends a rendering's moment, unless {@link
    * Freshness} demands it.
-   *
-   * @param sealed see {@link NotedReads#isSealed}
    */
-  public boolean @Nullable [] enterRendering(boolean sealed) {
+  public boolean @Nullable [] enterRendering() {
     if (inRendering[0] || inSnapshot) {
       return null;
     }
@@ -165,7 +163,6 @@ public final class Viewpoint {
       beginOutermost();
     }
     freshness.reset();
-    reads.noted.seal(sealed);
     inRendering[0] = true;
     return inRendering;
   }

@@ -78,15 +78,6 @@ public final class LookUps {
     }
   }
 
-  /** Ends a rendering's seal. It throws if that has let a lock which it holds show an old value. */
-  public void unseal(Strand strand) {
-    if (strand.holds.mayHaveKeptMoment().isEmpty()) {
-      strand.reads.noted.seal(false);
-    } else {
-      runner.run(() -> core.quietReads.unseal(strand));
-    }
-  }
-
   private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
     Slots version =
         runner.call(

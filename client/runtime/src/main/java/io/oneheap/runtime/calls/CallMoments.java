@@ -42,7 +42,7 @@ public final class CallMoments {
 
   /** Does {@link #enterCall} for {@code toString}, which is a rendering. */
   public static boolean @Nullable [] enterToString(@Nullable Object state) {
-    return state instanceof Handle ? enterRendering(true) : null;
+    return state instanceof Handle ? enterRendering() : null;
   }
 
   /** Begins a method of an inner class, which also acts for the object that encloses it. */
@@ -65,32 +65,9 @@ public final class CallMoments {
   }
 
   /** Begins to write any object out, since an unshared one may hold shared ones. */
-  public static boolean @Nullable [] enterRenderingOf(@Nullable Object top) {
-    return node == null ? null : enterRendering(Shared.handleOf(top) != null);
-  }
-
-  private static boolean @Nullable [] enterRendering(boolean beginsShared) {
+  public static boolean @Nullable [] enterRendering() {
     Node joined = node;
-    return joined == null ? null : joined.strand().viewpoint().enterRendering(beginsShared);
-  }
-
-  /** Precedes all that a shipped section may not do, since it may tell a rendering of a change. */
-  public static void leavingHeap() {
-    Node joined = node;
-    if (joined != null) {
-      NotedReads noted = ThreadReads.current();
-      if (noted == null || noted.isSealed()) {
-        unseal(joined);
-      }
-    }
-  }
-
-  private static void unseal(Node joined) {
-    Strand strand = joined.strand();
-    ThreadReads.use(strand);
-    if (strand.reads.noted.isSealed()) {
-      joined.lookUps.unseal(strand);
-    }
+    return joined == null ? null : joined.strand().viewpoint().enterRendering();
   }
 
   /** Ends a call that returns. One that throws makes the same store by itself. */
@@ -102,16 +79,7 @@ public final class CallMoments {
 
   /** Runs one of the runtime's own methods as a call on a shared object. */
   public static <T extends @Nullable Object> T call(Supplier<T> body) {
-    return call(false, body);
-  }
-
-  /** Does {@link #call} for the {@code toString} of a shared collection. */
-  public static String render(Supplier<String> body) {
-    return call(true, body);
-  }
-
-  private static <T extends @Nullable Object> T call(boolean renders, Supplier<T> body) {
-    boolean[] cell = renders ? enterRendering(true) : enterSharedCall();
+    boolean[] cell = enterSharedCall();
     try {
       return body.get();
     } finally {

@@ -2,7 +2,6 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
-import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The guards that woven code calls before it uses anything that may be local to a node. Each does
  * nothing, unless the thread is running a shipped section. Those on classes also stop a delegated
- * call, and those on outside state end a rendering's seal. Not for programs.
+ * call. Not for programs.
  */
 public final class Traps {
   private Traps() {}
@@ -25,7 +24,6 @@ public final class Traps {
     if (body != null) {
       throw body.trap(cause);
     }
-    CallMoments.leavingHeap();
   }
 
   /** Precedes a read of a static final field, or of an enum's final one. */
@@ -38,7 +36,6 @@ public final class Traps {
         throw body.trap("cannot check " + field + ": " + e);
       }
     }
-    CallMoments.leavingHeap();
   }
 
   /** Precedes making an instance of a class, or using its statics or its constants. */
@@ -73,7 +70,6 @@ public final class Traps {
     if (body != null) {
       body.trapIfLate();
     }
-    CallMoments.leavingHeap();
   }
 
   public static void locking(@Nullable Object monitor) {

@@ -121,7 +121,7 @@ final class Racer extends Worker {
 
   /** Another object opens the moment, so it may be old by the time of the read. */
   private void readInMoment(boolean renders, Consumer<@Nullable Object> then) {
-    run(renders ? () -> strand.viewpoint().enterRendering(true) : strand.viewpoint()::enterCall);
+    run(renders ? strand.viewpoint()::enterRendering : strand.viewpoint()::enterCall);
     read(strand, world.pick(cluster.layout.groups).lock(), ignored -> {});
     sleep(5 * World.MILLISECOND);
     Consumer<@Nullable Object> leaving =

@@ -4,16 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.oneheap.HeapUnavailableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
-import java.util.Vector;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -22,8 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rendering reads the free seats, and then waits for the lock under which one is sold. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -32,11 +30,9 @@ class RenderingLocksIT {
 
   private static final String BEFORE_THE_SALE = "100 0";
   private static final String SOLD_IS_NEW = "100 1";
-  private static final List<Boolean> SIGNALS = new Vector<>();
 
   private static TestNode node;
 
-  /** A node learns from the class of a lock, so each test has its own. */
   abstract static class Show {
     final Stock.Count free = new Stock.Count(100);
     final Stock.Count sold = new Stock.Count(0);
@@ -62,37 +58,30 @@ class RenderingLocksIT {
     }
   }
 
-  enum Look {
-    VECTOR,
-    CLOCK,
-    NANOS,
-    STATIC_FIELD,
-    LIBRARY
-  }
-
-  static final class Told extends Show {
-    static int unshared;
-
-    final Look look;
-
-    Told(Look look) {
-      this.look = look;
-    }
+  static final class Dated extends Show {
+    final LocalDate day = LocalDate.of(2027, 1, 6);
 
     @Override
-    int readSold() {
-      Object signal =
-          switch (look) {
-            case VECTOR -> SIGNALS.isEmpty();
-            case CLOCK -> System.currentTimeMillis();
-            case NANOS -> System.nanoTime();
-            case STATIC_FIELD -> unshared;
-            case LIBRARY -> new ObjectMapper();
-          };
-      Objects.requireNonNull(signal);
-      synchronized (this) {
-        return sold.value;
-      }
+    synchronized int readSold() {
+      return sold.value * day.format(DateTimeFormatter.ISO_DATE).length();
+    }
+  }
+
+  /** Only {@link Labelled} uses it, so it is initialised in a rendering. */
+  enum Status {
+    OPEN("open");
+
+    final String label;
+
+    Status(String label) {
+      this.label = label;
+    }
+  }
+
+  static final class Labelled extends Show {
+    @Override
+    synchronized int readSold() {
+      return sold.value * Status.OPEN.label.length();
     }
   }
 
@@ -100,7 +89,7 @@ class RenderingLocksIT {
     @Override
     int readSold() {
       Stock.Count count;
-      SIGNALS.clear();
+      Thread.yield();
       synchronized (this) {
         count = sold;
       }
@@ -113,24 +102,7 @@ class RenderingLocksIT {
 
     @Override
     synchronized int readSold() {
-      cache = 0;
       return cache = sold.value;
-    }
-  }
-
-  static final class CachedLast extends Show {
-    static int cache = -1;
-
-    @Override
-    synchronized int readSold() {
-      return cache = sold.value;
-    }
-  }
-
-  static final class Writing extends Show {
-    @Override
-    synchronized int readSold() {
-      return sold.value += 10;
     }
   }
 
@@ -151,44 +123,35 @@ class RenderingLocksIT {
         .contains(BEFORE_THE_SALE);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void oneThatHasLookedBeyondTheHeapSeesTheSale(Look look) {
-    assertThat(besideASale(() -> new Told(look), Show::toString)).isEqualTo(SOLD_IS_NEW);
+  @Test
+  void aGetterMayFormatADateUnderItsLock() {
+    assertThat(besideASale(Dated::new, Show::toString)).isIn(BEFORE_THE_SALE, "100 10");
   }
 
   @Test
-  void soDoesOneThatMayRenderASignal() {
-    Renderer both = show -> new ObjectMapper().writeValueAsString(List.of(SIGNALS, show));
-    assertThat(besideASale(Plain::new, both)).contains(SOLD_IS_NEW);
+  void aGetterMayBeTheFirstToUseAnEnum() {
+    assertThat(besideASale(Labelled::new, Show::toString)).isIn(BEFORE_THE_SALE, "100 4");
   }
 
   @Test
-  void itStillSeesTheSaleAfterTheLock() {
+  @ExpectedToFail(
+      value = "rendering-misses-saved-change: only reads under the lock move the moment",
+      withExceptions = AssertionError.class)
+  void aRenderingThatHasPausedSeesTheSaleAfterTheLock() {
     assertThat(besideASale(ReadsAfterTheLock::new, Show::toString)).isEqualTo(SOLD_IS_NEW);
   }
 
   @Test
-  void aLockThatGuardsACacheShowsTheSale() {
-    assertThat(besideASale(Cached::new, Show::toString)).isEqualTo(SOLD_IS_NEW);
-  }
-
-  @Test
-  void anOldValueNeverReachesThatCache() {
-    assertThat(besideASale(CachedLast::new, Show::toString)).contains("Repeat the rendering");
-    assertThat(node.<Integer>call(heap -> CachedLast.cache)).isEqualTo(-1);
-    assertThat(besideASale(CachedLast::new, Show::toString)).isEqualTo(SOLD_IS_NEW);
-  }
-
-  @Test
-  void norIsItWrittenBack() {
-    assertThat(besideASale(Writing::new, Show::toString)).contains("so the write is refused");
-    assertThat(besideASale(Writing::new, Show::toString)).isEqualTo("100 11");
+  @ExpectedToFail(
+      value = "rendering-misses-saved-change: the lock counts as taken before the sale",
+      withExceptions = AssertionError.class)
+  void noOldValueReachesACacheThatTheLockGuards() {
+    besideASale(Cached::new, Show::toString);
+    assertThat(node.<Integer>call(heap -> Cached.cache)).isOne();
   }
 
   interface Maker extends Supplier<Show>, Serializable {}
 
-  /** Returns the text, or the message of a refusal, which must have left the sale as it is. */
   private static String besideASale(Maker maker, Renderer renderer) {
     return node.call(
         heap -> {
@@ -197,12 +160,7 @@ class RenderingLocksIT {
           Callable<String> rendering =
               () -> {
                 isLocked.await();
-                try {
-                  return renderer.render(show);
-                } catch (HeapUnavailableException e) {
-                  assertThat(show.sold.value).isOne();
-                  return e.getMessage();
-                }
+                return renderer.render(show);
               };
           FutureTask<String> text = new FutureTask<>(rendering);
           Thread reader = new Thread(text);

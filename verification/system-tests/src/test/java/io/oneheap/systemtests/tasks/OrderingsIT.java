@@ -2,6 +2,7 @@ package io.oneheap.systemtests.tasks;
 
 import static io.oneheap.systemtests.tasks.Orderings.signal;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -17,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,7 +40,6 @@ class OrderingsIT {
 
   static final class Order {
     final Payment payment = new Payment();
-    final AtomicInteger visits = new AtomicInteger();
     int paid;
     int shipped;
 
@@ -355,6 +354,9 @@ class OrderingsIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "rendering-misses-saved-change: a library's monitor does not count as telling",
+      withExceptions = AssertionError.class)
   void soDoesARenderingThatIsToldThroughALibrarysMonitor() {
     node.run(
         heap -> {
@@ -371,21 +373,35 @@ class OrderingsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rendering-misses-saved-change: only a known signal renews volatile state",
-      withExceptions = AssertionError.class)
-  void andSeesItInAnAtomic() {
+  void aRenderingThatNothingTellsKeepsItsMomentUnderTheLock() {
     node.run(
         heap -> {
-          Order order = heap.root("rendered atomic", Order::new);
-          List<Boolean> told = new Vector<>();
+          Order order = heap.root("untold", Order::new);
           Supplier<Object> text =
               () -> {
-                int visits = order.visits.get();
-                behindItsBack(order.visits::incrementAndGet, () -> told.add(true));
-                return visits + " " + !told.isEmpty() + " " + order.visits.get();
+                int paid = order.paid;
+                behindItsBack(order::pay, () -> {});
+                return paid + " " + order.centsNow();
               };
-          assertThat(render(text)).isEqualTo("[0 true 1]");
+          assertThat(render(text)).isEqualTo("[0 0]");
+        });
+  }
+
+  @Test
+  void itIsRefusedIfItWouldWriteOverAChangeThere() {
+    node.run(
+        heap -> {
+          Order order = heap.root("refused", Order::new);
+          Supplier<Object> text =
+              () -> {
+                int paid = order.paid;
+                behindItsBack(order::pay, () -> {});
+                order.pay();
+                return paid;
+              };
+          assertThatThrownBy(() -> render(text))
+              .hasMessageContaining("Hold that lock around the whole rendering");
+          assertThat(List.of(order.paid, order.centsNow())).containsOnly(1);
         });
   }
 

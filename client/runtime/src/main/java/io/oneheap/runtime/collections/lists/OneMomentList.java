@@ -34,6 +34,6 @@ public abstract class OneMomentList<E extends @Nullable Object> extends Abstract
 
   @Override
   public String toString() {
-    return CallMoments.render(() -> super.toString());
+    return CallMoments.call(() -> super.toString());
   }
 }

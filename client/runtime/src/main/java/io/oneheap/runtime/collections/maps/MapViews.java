@@ -99,7 +99,7 @@ public final class MapViews {
 
     @Override
     public String toString() {
-      return Places.unnoted(() -> CallMoments.render(() -> super.toString()));
+      return Places.unnoted(() -> CallMoments.call(() -> super.toString()));
     }
 
     @Override

@@ -195,7 +195,7 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
 
   @Override
   public String toString() {
-    return Places.unnoted(() -> CallMoments.render(() -> super.toString()));
+    return Places.unnoted(() -> CallMoments.call(() -> super.toString()));
   }
 
   @Override
