@@ -347,6 +347,21 @@ class CopyPages {
     return (trip == Trip.of(session)) + " " + trip.seats;
   }
 
+  @GetMapping("/declineRemoval")
+  String declineRemoval(HttpSession session) {
+    Runnable body =
+        () -> {
+          session.removeAttribute("checkout");
+          throw new IllegalStateException("The card was declined");
+        };
+    try {
+      heap.atomically(List.of(Trip.train(session)), body);
+    } catch (IllegalStateException declined) {
+      add(session, "1A");
+    }
+    return checkout(session);
+  }
+
   @GetMapping("/remove")
   void remove(HttpSession session, String name) {
     session.removeAttribute(name);

@@ -249,6 +249,13 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
+  void anUndoneRemovalLeavesSuchAnObjectOneObject() {
+    user.get(a, "/checkout");
+    assertThat(user.get(b, "/declineRemoval")).isEqualTo("true 1A");
+    assertThat(user.get(a, "/checkout")).isEqualTo("true 1A");
+  }
+
+  @Test
   void viewsRecordsAndAccessOrderBehaveAsInOneJvm() {
     assertThat(List.of(a, b, a))
         .map(node -> user.get(node, "/history"))

@@ -525,16 +525,19 @@ final class Copies {
   BooleanSupplier mark() {
     Map<Loan, State> before = new HashMap<>();
     loans.forEach(loan -> before.put(loan, loan.state()));
-    return () -> restore(before);
+    Set<Loan> lentBefore = Set.copyOf(asLent.keySet());
+    return () -> restore(before, lentBefore);
   }
 
   /** Does the same for a session that was opened after the mark. */
   boolean restoreAsLent() {
-    return restore(Map.of());
+    return restore(Map.of(), Set.of());
   }
 
-  private boolean restore(Map<Loan, State> before) {
-    before.keySet().stream()
+  private boolean restore(Map<Loan, State> before, Set<Loan> lentBefore) {
+    // Since the mark, an attribute may have been removed, also one that was first read then.
+    Stream<Loan> lentSince = asLent.keySet().stream().filter(loan -> !lentBefore.contains(loan));
+    Stream.concat(before.keySet().stream(), lentSince)
         .filter(loan -> !loans.contains(loan) && !loan.origin.dropped)
         .forEach(loans::add);
     boolean restored = true;
