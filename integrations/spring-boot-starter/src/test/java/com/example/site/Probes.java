@@ -39,6 +39,9 @@ import org.springframework.web.bind.annotation.RestController;
 @RestController
 @ConditionalOnBooleanProperty(name = "oneheap.enabled", matchIfMissing = true)
 class Probes {
+  /** A frame's header, and then the node's highest stamp and the question, in 8 bytes each. */
+  private static final int CATCH_UP_BYTES = 4 + 8 + 8;
+
   private static final String CART = "scopedTarget.cart";
 
   private final Heap heap;
@@ -64,11 +67,11 @@ class Probes {
     return heap.statistics().bytesSent();
   }
 
-  /** On several stripes, a read after a save also asks its stripe to catch up, in 8 bytes. */
+  /** On several stripes, a read after a save also asks its stripe to catch up. */
   @GetMapping("/sentForChanges")
   long sentForChanges() {
     NodeStatistics statistics = heap.statistics();
-    return statistics.bytesSent() - 8 * statistics.catchUps();
+    return statistics.bytesSent() - CATCH_UP_BYTES * statistics.catchUps();
   }
 
   @GetMapping("/wallClock")
