@@ -23,9 +23,9 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Tells {@link WatchedWrites} where the application changes an array, or an object of the JDK or of
- * a library. Such a call is known by its name. {@link Accessors} tell of the fields that they
- * write.
+ * Tells {@link WatchedWrites} of each call that changes one of the JDK's collections or texts. Such
+ * a call is known by its name. In the application it also tells of calls that change a library's
+ * object, and of writes to arrays, and to fields that have no {@link Accessors}.
  */
 final class ChangeWeaver {
   private static final Pattern CHANGES =
@@ -42,16 +42,14 @@ final class ChangeWeaver {
               + "(\\$\\w+)?");
 
   private static final Pattern STATIC_CHANGES =
-      Pattern.compile(
-          "java/util/(Collections|Arrays)\\.(addAll|copy|fill|replaceAll|reverse|rotate|shuffle"
-              + "|sort|swap|parallel(Prefix|SetAll|Sort))");
+      Pattern.compile("addAll|copy|fill|replaceAll|reverse|rotate|shuffle|sort|swap|parallel(Prefix|SetAll|Sort)");
 
-  /** The hooks that {@link ArrayWeaver} has put in, and which argument each writes to. */
+  /** The hooks that {@link ArrayWeaver} has put in, and which operand each writes to. */
   private static final Map<String, Integer> ARRAY_HOOKS =
       Map.of(
-          Type.getInternalName(ArrayAccess.class) + ".store", 0,
-          Type.getInternalName(ArrayCalls.class) + ".setAll", 0,
-          Type.getInternalName(ArrayCalls.class) + ".arraycopy", 2);
+          Type.getInternalName(ArrayAccess.class) + ".store", 1,
+          Type.getInternalName(ArrayCalls.class) + ".setAll", 1,
+          Type.getInternalName(ArrayCalls.class) + ".arraycopy", 3);
 
   private static final int NONE = -1;
 
@@ -71,6 +69,7 @@ final class ChangeWeaver {
         }
       } else if (instruction instanceof FieldInsnNode write
           && write.getOpcode() == PUTFIELD
+          && !hierarchy.isForLibrary()
           && !method.name.equals("<init>")
           && mayBeCopied(write, hierarchy)) {
         weaveField(method, write);
@@ -86,21 +85,35 @@ final class ChangeWeaver {
     return Code.hook(WatchedWrites.class, "written", Type.VOID_TYPE, Code.OBJECT);
   }
 
+  static boolean changesJdkObject(String owner, String name) {
+    if (owner.equals("java/util/Collections") || owner.equals("java/util/Arrays")) {
+      return STATIC_CHANGES.matcher(name).matches();
+    }
+    return (TEXTS.contains(owner) || isJdkContainer(owner)) && CHANGES.matcher(name).matches();
+  }
+
+  private static boolean isJdkContainer(String owner) {
+    return owner.startsWith("java/util/") && JDK_CONTAINERS.matcher(owner).matches();
+  }
+
   /** The receiver is operand 0, whether or not there is one. */
   private static int changedOperand(MethodInsnNode call, Hierarchy hierarchy) {
-    if (call.getOpcode() == INVOKESTATIC) {
-      String method = call.owner + "." + call.name;
-      Integer argument = ARRAY_HOOKS.get(method);
-      if (argument != null) {
-        return argument + 1;
-      }
-      return STATIC_CHANGES.matcher(method).matches() ? 1 : NONE;
-    } else if (!CHANGES.matcher(call.name).matches()) {
+    boolean isStatic = call.getOpcode() == INVOKESTATIC;
+    if (changesJdkObject(call.owner, call.name)) {
+      return isStatic ? firstIfObject(call) : 0;
+    } else if (hierarchy.isForLibrary() || call.owner.startsWith("java/")) {
       return NONE;
-    } else if (call.owner.startsWith("java/")) {
-      return TEXTS.contains(call.owner) || JDK_CONTAINERS.matcher(call.owner).matches() ? 0 : NONE;
+    } else if (isStatic) {
+      return ARRAY_HOOKS.getOrDefault(call.owner + "." + call.name, NONE);
     }
-    return !hierarchy.isNamed(call.owner) || isInherited(call, hierarchy) ? 0 : NONE;
+    return CHANGES.matcher(call.name).matches()
+            && (!hierarchy.isNamed(call.owner) || isInherited(call, hierarchy))
+        ? 0
+        : NONE;
+  }
+
+  private static int firstIfObject(MethodInsnNode call) {
+    return call.desc.startsWith("(L") || call.desc.startsWith("([") ? 1 : NONE;
   }
 
   private static boolean isInherited(MethodInsnNode call, Hierarchy hierarchy) {

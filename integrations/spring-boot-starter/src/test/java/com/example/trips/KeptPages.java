@@ -1,5 +1,7 @@
 package com.example.trips;
 
+import java.util.Formatter;
+import org.springframework.util.CollectionUtils;
 import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
@@ -119,6 +121,8 @@ class KeptPages {
       case "keys" -> order.fares.keySet().remove("adult");
       case "entry" -> order.fares.entrySet().forEach(fare -> fare.setValue(1));
       case "library" -> order.wishes.add("seat", "window");
+      case "inLibrary" -> CollectionUtils.mergeArrayIntoCollection(new String[] {"3C"}, order.seats);
+      case "inJdk" -> new Formatter(order.notes.get(0)).format("%d", 1);
       case "text" -> order.notes.get(0).append('r');
       case "ownIterator" -> removeFirst(order.notes.iterator());
       case "ownEntries" -> removeFirst(order.labels.entrySet().iterator());
@@ -166,6 +170,12 @@ class KeptPages {
   @GetMapping("/logOut")
   void logOut(HttpSession session) {
     session.invalidate();
+  }
+
+  @GetMapping("/failWithOrder")
+  void failWithOrder(HttpSession session) {
+    order(session);
+    Trip.of(session).extra = Thread.currentThread();
   }
 
   @GetMapping("/pollOrder")

@@ -1,5 +1,6 @@
 package com.example.trips;
 
+import java.util.ConcurrentModificationException;
 import jakarta.servlet.http.HttpSession;
 import jakarta.websocket.HandshakeResponse;
 import jakarta.websocket.OnMessage;
@@ -11,6 +12,8 @@ import jakarta.websocket.server.ServerEndpointConfig;
 /** A socket that is not Spring's. It keeps its session, and adds each message to the trip. */
 @ServerEndpoint(value = "/seats", configurator = SeatSocket.WithSession.class)
 public class SeatSocket {
+  private Trip kept;
+
   /** Hands the socket its session. */
   public static class WithSession extends ServerEndpointConfig.Configurator {
     @Override
@@ -23,6 +26,14 @@ public class SeatSocket {
   @OnMessage
   public String add(String seat, Session socket) {
     HttpSession session = (HttpSession) socket.getUserProperties().get("session");
-    return Trip.of(session).seats.append(seat).toString();
+    if (seat.equals("keep")) {
+      kept = Trip.of(session);
+      return seat;
+    }
+    try {
+      return (kept != null ? kept : Trip.of(session)).seats.append(seat).toString();
+    } catch (ConcurrentModificationException e) {
+      return "refused";
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.spring;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -57,6 +58,17 @@ class KeptCopiesIT extends OnTripSite {
   }
 
   @Test
+  void aChangeThatALibraryMakesToAnOutdatedObjectThrows() {
+    aChangeToAnOutdatedObjectThrows("inLibrary");
+  }
+
+  @Test
+  @ExpectedToFail("The JDK's own code has no hooks")
+  void aChangeThatTheJdkMakesToAnOutdatedObjectThrows() {
+    aChangeToAnOutdatedObjectThrows("inJdk");
+  }
+
+  @Test
   void aChangeThrowsAfterTheNodeHasForgottenItsObject() {
     paused("/changeKept?how=field").join();
     user.get(b, "/changeNow?how=list");
@@ -74,6 +86,27 @@ class KeptCopiesIT extends OnTripSite {
     assertThat(user.get(b, "/order")).isEqualTo(b.get("/changed?how=field"));
     a.get("/release?gate=poll" + gate);
     assertThat(poll.join().statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aSocketThatKeepsTheObjectConfirmsOnlyWhatIsSaved() throws Exception {
+    EchoSocket socket = new EchoSocket(user, a, "/seats");
+    socket.echo("keep");
+    user.get(b, "/show");
+    assertThat(socket.echo("1A")).isEqualTo("1A");
+    user.get(b, "/add?seat=2B");
+    assertThat(socket.echo("3C")).isEqualTo("refused");
+    assertThat(user.get(a, "/show")).isEqualTo("10 1A2B");
+  }
+
+  @Test
+  void anUpToDateObjectThatTheNodeHasForgottenIsStillSaved() {
+    paused("/changeKept?how=field").join();
+    // This takes the object over and, having failed, leaves nothing.
+    assertThat(send(a, "/failWithOrder").join().statusCode()).isEqualTo(500);
+    a.get("/collect");
+    assertThat(outcome()).isEqualTo("saved");
+    assertThat(user.get(b, "/order")).isEqualTo(b.get("/changed?how=field"));
   }
 
   @Test
