@@ -31,6 +31,13 @@ class CopiesIT extends OnTripSite {
     assertEverywhere("10 2B");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"complete", "dispatch", "early", "throw"})
+  void noThreadMakesASuccessOfARequestWhoseFirstDispatchWasNotSaved(String end) {
+    assertThat(send(a, "/answerLate?end=" + end).join().statusCode()).isEqualTo(500);
+    assertEverywhere("10 ");
+  }
+
   @Test
   void aCommittedResponseBreaksOffIfItsLastChangeFails() {
     var slow = paused("/servlet/addLater?flushed");

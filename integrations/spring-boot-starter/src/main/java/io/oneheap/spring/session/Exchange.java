@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.oneheap.HeapException;
 import io.oneheap.spring.stored.StoredSession;
 import jakarta.servlet.AsyncContext;
@@ -48,6 +49,15 @@ final class Exchange {
   private volatile @Nullable SavingAsyncContext async;
   private volatile boolean aborting;
 
+  /** Whether the dispatch under way has called {@code startAsync}. */
+  private volatile boolean wentAsync;
+
+  /** The program has called {@code complete}, which the gate may have put off. */
+  private volatile boolean isCompleting;
+
+  /** The container has been told so. */
+  private final AtomicBoolean isCompleted = new AtomicBoolean();
+
   Exchange(
       Store store,
       HttpSessionIdResolver idResolver,
@@ -80,6 +90,31 @@ final class Exchange {
   /** Saves, releases the locks, and sends what other threads have written meanwhile. */
   void endDispatch() throws IOException {
     boolean accessed = visit.holdsLock();
+    SavingAsyncContext started = wentAsync ? async : null;
+    wentAsync = false;
+    try {
+      saveAndSend();
+    } catch (RuntimeException e) {
+      if (started == null || !visit.hasFailed() || isCompleted.get() || response.isCommitted()) {
+        throw e;
+      }
+      // The container's error page would race the thread that has the response. That thread's next
+      // save fails instead.
+      LOG.error("An asynchronous request will fail, since its session could not be saved", e);
+      if (isCompleting) {
+        completeAsFailed(started.container());
+      }
+      return;
+    }
+    if (!request.isAsyncStarted()) { // Otherwise the response is another thread's by now.
+      cookie.send();
+      if (async == null) {
+        end(accessed);
+      }
+    }
+  }
+
+  private void saveAndSend() throws IOException {
     boolean saved = false;
     try {
       visit.endDispatch(async == null);
@@ -94,12 +129,6 @@ final class Exchange {
       }
     }
     gate.open();
-    if (!request.isAsyncStarted()) { // Otherwise the response is another thread's by now.
-      cookie.send();
-      if (async == null) {
-        end(accessed);
-      }
-    }
   }
 
   /** As in a container, a request keeps its session alive even if it never asks for it. */
@@ -131,6 +160,7 @@ final class Exchange {
   /** Saves, and notes the session while it still has the requested id. */
   void beforeAsync() {
     prepareResponse();
+    wentAsync = true;
     if (!searched && requested == null) {
       requestedIds().stream().limit(1).forEach(id -> requested = store.table().find(id));
     }
@@ -161,20 +191,32 @@ final class Exchange {
   /** Completes an asynchronous request, as an error if it cannot be saved. */
   void complete(AsyncContext container) {
     visit.close();
+    isCompleting = true;
     try {
-      gate.commit(container::complete);
+      gate.commit(
+          () -> {
+            isCompleted.set(true);
+            container.complete();
+          });
     } catch (IOException | RuntimeException e) {
       if (!visit.hasFailed()) {
         ReflectionUtils.rethrowRuntimeException(e);
-      } else if (response.isCommitted()) {
-        aborting = true; // Only an exception from a dispatch makes a container break off.
-        container.dispatch();
-      } else {
-        LOG.error("An asynchronous request failed, since its session could not be saved", e);
-        response.reset();
-        response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
-        container.complete();
       }
+      LOG.error("An asynchronous request failed, since its session could not be saved", e);
+      completeAsFailed(container);
+    }
+  }
+
+  private void completeAsFailed(AsyncContext container) {
+    if (visit.hasErrorPage() || isCompleted.getAndSet(true)) {
+      return; // The container completes a request after its error page.
+    } else if (response.isCommitted()) {
+      aborting = true; // Only an exception from a dispatch makes a container break off.
+      container.dispatch();
+    } else {
+      response.reset();
+      response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
+      container.complete();
     }
   }
 

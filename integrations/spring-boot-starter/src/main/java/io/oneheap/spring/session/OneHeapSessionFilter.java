@@ -35,7 +35,7 @@ record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) imple
       return;
     }
     if (request.getDispatcherType() == DispatcherType.ERROR) {
-      visit.forgetFailure();
+      visit.beginErrorPage();
     }
     exchange.requireUnaborted();
     visit.beginDispatch();

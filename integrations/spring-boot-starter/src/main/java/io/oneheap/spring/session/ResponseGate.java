@@ -45,13 +45,20 @@ final class ResponseGate {
     return closed && !Thread.currentThread().equals(sender);
   }
 
+  /** The container may be turning such a response into an error on another thread. */
+  boolean hasFailed() {
+    return visit.hasFailed() && !visit.isDispatching();
+  }
+
   void commit(Step step) throws IOException {
     pass(true, 0, step, () -> step);
   }
 
   /** {@code later} gives the same step, with data that the caller can no longer change. */
   void pass(boolean commits, long bytes, Step step, Supplier<Step> later) throws IOException {
-    if (isClosed() && visit.isDispatching()) {
+    if (!visit.isDispatching()) {
+      visit.requireUnfailed();
+    } else if (isClosed()) {
       open();
     }
     if ((commits || isClosed()) && putOff(bytes, commits, later)) {

@@ -66,6 +66,20 @@ final class SavingResponse extends HttpServletResponseWrapper {
   }
 
   @Override
+  public void setStatus(int status) {
+    if (status >= SC_BAD_REQUEST || !gate.hasFailed()) {
+      super.setStatus(status);
+    }
+  }
+
+  @Override
+  public void reset() {
+    if (!gate.hasFailed()) {
+      super.reset();
+    }
+  }
+
+  @Override
   public void setContentLength(int length) {
     setContentLengthLong(length);
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The store as one request sees it, through all its dispatches. The thread that runs a dispatch
  * keeps a session's lock from its first use to the end. Other threads lock for each call.
  *
- * <p>Once a save has failed, so does every later one, until the error page. So no code that
+ * <p>Once a save has failed, so does every later one, but for the error page's. So no code that
  * swallows the exception can turn the response into a success.
  */
 final class Visit {
@@ -34,6 +34,11 @@ final class Visit {
   private volatile @Nullable Thread dispatcher;
   private volatile @Nullable RuntimeException failure;
   private volatile boolean over;
+
+  /** The thread of the error page. For any other, {@link #beforeErrorPage} still stands. */
+  private volatile @Nullable Thread pardoned;
+
+  private volatile @Nullable RuntimeException beforeErrorPage;
 
   /** Set before the last save whose failure the client would hear of. */
   private volatile boolean closing;
@@ -281,19 +286,30 @@ final class Visit {
   }
 
   boolean hasFailed() {
-    return failure != null;
+    return failureHere() != null;
+  }
+
+  private @Nullable RuntimeException failureHere() {
+    RuntimeException cause = failure;
+    return cause != null || Thread.currentThread().equals(pardoned) ? cause : beforeErrorPage;
+  }
+
+  boolean hasErrorPage() {
+    return pardoned != null;
   }
 
   void requireUnfailed() {
-    RuntimeException cause = failure;
+    RuntimeException cause = failureHere();
     if (cause != null) {
       throw new IllegalStateException(
           "This request's changes to its session could not be saved. " + cause.getMessage(), cause);
     }
   }
 
-  /** The response is an error by now, and its page should show. */
-  void forgetFailure() {
+  /** Lets this thread show the error page. The request's other threads may still be running. */
+  void beginErrorPage() {
+    beforeErrorPage = failure != null ? failure : beforeErrorPage;
+    pardoned = Thread.currentThread();
     failure = null;
   }
 
