@@ -22,6 +22,12 @@ It costs a look at the copies for each batch, and a second packing of those that
 a task's `atomically` could undo another thread's change in silence, so `TaskCopies` refuses instead. Tests: `aBlockInARequestsTask…`, `…ThatThrowsInATask…`.
 A request that has changed a copy and then waits for a task that writes is held up once, for 250 ms.
 
-**Left.** A thread that the request did not start, such as a queue's worker (`aBlockOnAQueuesWorker…`). And a task that cannot get the session within 250 ms:
-it holds the program's lock, so waiting on could deadlock, and refusing would stop every request that waits for a task. Passing the request on with a queue's item
-is left to try. Nothing marks the end of the work on an item, so a worker's later failure could drop a stranger's change.
+**Any other thread.** A queue's worker has no tie to a request. But [the barrier](bug-late-change-to-copy-is-lost.md#the-barrier) tells which copies a thread has changed in a block, and `CopySave` has those join its batch.
+A body of `atomically` that throws there drops them, and says so. Tests: `aBlockOnAQueuesWorker…` and `KeptCopiesIT.aWorkers…`.
+
+**A request that waits for the block.** It has the session's lock, so the block could not write the copy. Refusing would have stopped every such request. Now the block borrows the lock after 250 ms:
+it writes under a spare one, while the request can neither use its copies nor leave the session. The request takes that spare lock before it next writes a copy, or the heap would refuse it for overwriting a change unseen.
+If the request has itself changed that copy and has unsaved writes, no batch can hold the copy without splitting one of the two. That block is refused after 5 s, as is one whose session stays on another node.
+Tests: `aBlockSavesItsCopyThough…` and `aBlockIsRefusedIf…`.
+
+**Left.** The writes that the barrier does not hear of. And, by reading, a copy that two threads of one node change at once: the first to save takes the other's half-done change along.
