@@ -42,7 +42,8 @@ final class ChangeWeaver {
               + "(\\$\\w+)?");
 
   private static final Pattern STATIC_CHANGES =
-      Pattern.compile("addAll|copy|fill|replaceAll|reverse|rotate|shuffle|sort|swap|parallel(Prefix|SetAll|Sort)");
+      Pattern.compile(
+          "addAll|copy|fill|replaceAll|reverse|rotate|shuffle|sort|swap|parallel(Prefix|SetAll|Sort)");
 
   /** The hooks that {@link ArrayWeaver} has put in, and which operand each writes to. */
   private static final Map<String, Integer> ARRAY_HOOKS =

@@ -146,8 +146,8 @@ final class Survey {
   }
 
   /**
-   * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ARRAYS},
-   * {@link #UNWINDS} and {@link #CHANGES}.
+   * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ARRAYS}, {@link
+   * #UNWINDS} and {@link #CHANGES}.
    */
   int[] needsOfMethods() {
     int at = methodsOf(reader);

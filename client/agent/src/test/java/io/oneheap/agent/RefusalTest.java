@@ -1,11 +1,6 @@
 package io.oneheap.agent;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.TypeInsnNode;
-import org.objectweb.asm.tree.InsnList;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,12 +14,17 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Code that cannot be woven must never run as it was. */
 class RefusalTest {
@@ -35,16 +35,16 @@ class RefusalTest {
 
   private static WeavingLoader loaderWith(String named, Consumer<MethodNode> change) {
     return new WeavingLoader(
-            "com.example",
-            named,
-            classFile -> {
-              ClassNode node = new ClassNode();
-              new ClassReader(classFile).accept(node, 0);
-              node.methods.stream().filter(each -> each.name.equals("getAsInt")).forEach(change);
-              ClassWriter writer = new ClassWriter(0);
-              node.accept(writer);
-              return writer.toByteArray();
-            });
+        "com.example",
+        named,
+        classFile -> {
+          ClassNode node = new ClassNode();
+          new ClassReader(classFile).accept(node, 0);
+          node.methods.stream().filter(each -> each.name.equals("getAsInt")).forEach(change);
+          ClassWriter writer = new ClassWriter(0);
+          node.accept(writer);
+          return writer.toByteArray();
+        });
   }
 
   private static void assertOnlyThatMethodThrows(Object sample, String reason) {

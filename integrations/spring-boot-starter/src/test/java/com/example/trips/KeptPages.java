@@ -1,7 +1,5 @@
 package com.example.trips;
 
-import java.util.Formatter;
-import org.springframework.util.CollectionUtils;
 import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
@@ -12,6 +10,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Formatter;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.util.CollectionUtils;
 import org.springframework.util.LinkedMultiValueMap;
 import org.springframework.util.MultiValueMap;
 import org.springframework.util.function.ThrowingSupplier;
@@ -121,7 +121,8 @@ class KeptPages {
       case "keys" -> order.fares.keySet().remove("adult");
       case "entry" -> order.fares.entrySet().forEach(fare -> fare.setValue(1));
       case "library" -> order.wishes.add("seat", "window");
-      case "inLibrary" -> CollectionUtils.mergeArrayIntoCollection(new String[] {"3C"}, order.seats);
+      case "inLibrary" ->
+          CollectionUtils.mergeArrayIntoCollection(new String[] {"3C"}, order.seats);
       case "inJdk" -> new Formatter(order.notes.get(0)).format("%d", 1);
       case "text" -> order.notes.get(0).append('r');
       case "ownIterator" -> removeFirst(order.notes.iterator());

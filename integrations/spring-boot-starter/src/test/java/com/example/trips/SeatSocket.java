@@ -1,6 +1,5 @@
 package com.example.trips;
 
-import java.util.ConcurrentModificationException;
 import jakarta.servlet.http.HttpSession;
 import jakarta.websocket.HandshakeResponse;
 import jakarta.websocket.OnMessage;
@@ -8,6 +7,7 @@ import jakarta.websocket.Session;
 import jakarta.websocket.server.HandshakeRequest;
 import jakarta.websocket.server.ServerEndpoint;
 import jakarta.websocket.server.ServerEndpointConfig;
+import java.util.ConcurrentModificationException;
 
 /** A socket that is not Spring's. It keeps its session, and adds each message to the trip. */
 @ServerEndpoint(value = "/seats", configurator = SeatSocket.WithSession.class)

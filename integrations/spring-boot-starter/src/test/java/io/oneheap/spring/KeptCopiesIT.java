@@ -1,6 +1,5 @@
 package io.oneheap.spring;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write to a copy on a thread that its request does not save for is saved at once, or throws. */
 class KeptCopiesIT extends OnTripSite {

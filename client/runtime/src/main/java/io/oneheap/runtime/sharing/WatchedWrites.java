@@ -9,6 +9,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.List;
@@ -108,7 +109,12 @@ public final class WatchedWrites implements Watches {
     } else if (object instanceof Map<?, ?> map) {
       addEntries(map, slot);
     }
-    watching = true;
+    if (!watching) {
+      // Links the hook's path first, since loaders and other agents call it while a class loads.
+      HashHeaders.isUnhashed(object);
+      tell(Collections.unmodifiableList(new ArrayList<>()));
+      watching = true;
+    }
   }
 
   /** Most of the JDK's entries have no link to their map. */
