@@ -54,8 +54,7 @@ public final class Sections {
 
   /**
    * Takes a lock or queues for it. The caller has checked {@link SectionChecks#mayGoOn}. That
-   * starts a new moment, unless the strand is rendering and need not be about to write. Then a lock
-   * of the program's own does so only if its earlier holders may have gone past that moment.
+   * starts a new moment, unless the strand is rendering and need not be about to write.
    */
   public boolean enter(Strand strand, Handle handle, Mode mode) {
     cache.use(handle);
@@ -70,24 +69,13 @@ public final class Sections {
       view.shownBatches = strand.dependencies;
     }
     boolean entered = locks.enter(strand, handle, mode);
-    if (entered
-        && keepsMoment
-        && strand.mayOnlyRead
-        && isPast(strand.holds.require(handle), view)) {
-      strand.restartMoment();
-    } else if (entered && keepsMoment) {
+    if (entered && keepsMoment) {
       strand.holds.keepMoment(handle);
     }
     if (entered) {
       view.freshness.synchronizes();
     }
     return entered;
-  }
-
-  private static boolean isPast(Hold hold, Viewpoint view) {
-    Dependencies batches = hold.lock.dependencies();
-    return Math.max(hold.lock.stampFor(Mode.READ), batches.stamp()) > view.stamp
-        || batches.newestUnsettled() != null;
   }
 
   /** Leaves a lock, even if it throws. Returns false if the call must be repeated. */

@@ -336,7 +336,8 @@ class OrderingsIT {
 
   @ParameterizedTest
   @EnumSource(
-      names = {"DERIVED_FUTURE", "FAILED_FUTURE"},
+      // A library's queue is no pause, as its monitor is not in the next test.
+      names = {"DERIVED_FUTURE", "FAILED_FUTURE", "LIBRARYS_POOL"},
       mode = EnumSource.Mode.EXCLUDE)
   void aRenderingThatIsToldOfAChangeSeesItUnderTheLock(Way way) {
     node.run(
