@@ -29,6 +29,7 @@ public final class Packages {
           API + "node/",
           API + "protocol/",
           API + "runtime/",
+          API + "settings/",
           API + "shaded/",
           API + "transport/");
 
