@@ -7,6 +7,11 @@ import static org.mockito.Mockito.spy;
 import static org.mockito.Mockito.verify;
 import static org.mockito.Mockito.when;
 
+import com.shop.Supplies;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.gson.Gson;
 import com.shop.Customer;
 import com.shop.Shop;
@@ -34,6 +39,13 @@ public final class AmongAgents {
       assertThatThrownBy(() -> copy.setVisits(99)).hasMessageContaining("a tool copied it");
     }
     assertThat(shop.customer().getVisits()).isEqualTo(visits);
+
+    List<String> list = spy(Supplies.list());
+    list.add("a");
+    verify(list).add("a");
+    Lock lock = spy(Supplies.lock());
+    assertThat(lock.tryLock()).isTrue();
+    verify(lock).tryLock();
 
     Tracer.instrumentation.retransformClasses(Shop.class, Customer.class, Wallet.class, Gson.class);
     try (InputStream in = Shop.class.getResourceAsStream("Shop.class")) {

@@ -140,6 +140,11 @@ public final class Node implements AutoCloseable {
     return tasks;
   }
 
+  /** Counts the times that a stripe has ended this node's lease. */
+  public long expiries() {
+    return core.memberships().expiries();
+  }
+
   public Handle handle(long id) {
     return runner.call(() -> core.handle(id));
   }

@@ -14,6 +14,7 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.V17;
 
+import io.oneheap.runtime.spi.HandleHolder;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -67,7 +68,7 @@ final class ShellGenerator {
   private static final Type QUESTIONS = Type.getType(Questions.class);
   private static final Type METHOD = Type.getType(Method.class);
   private static final Type METHODS = Type.getType(Method[].class);
-  private static final String BACKING = "backing";
+  private static final String BACKING = HandleHolder.FIELD;
   private static final String MAKER = "maker";
   private static final String SUBSTITUTE = "substitute";
   private static final String PROXIED = "proxied";

@@ -34,23 +34,6 @@ public final class KeptInstances {
 
   private static volatile boolean hasWarned;
 
-  private static final ClassValue<Optional<VarHandle>> STATE_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected Optional<VarHandle> computeValue(Class<?> type) {
-          if (!type.isAnnotationPresent(Woven.class)) {
-            return type.getSuperclass() == null ? Optional.empty() : get(type.getSuperclass());
-          }
-          try {
-            return Optional.of(
-                MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-                    .findVarHandle(type, Woven.STATE_FIELD, Object.class));
-          } catch (ReflectiveOperationException e) {
-            throw new LinkageError(type + " is woven, but has no handle", e);
-          }
-        }
-      };
-
   private record Table(ConcurrentMap<Long, Kept> byId, AtomicLong bytes) {}
 
   /** Its handle is weak, so that an object that is let go can become garbage. */
@@ -83,21 +66,11 @@ public final class KeptInstances {
         && !reference.getClass().getName().startsWith("io.oneheap.")) {
       // Noted first, so that a thread which is sharing it sees that, or this one sees its handle.
       WATCHED.putIfAbsent(referent, true);
-      Handle handle = JoinedHeap.exists() ? handleOf(referent) : null;
+      Handle handle = JoinedHeap.exists() ? HandleFields.handleOf(referent) : null;
       if (handle != null) {
         shared(referent, handle, 0);
       }
     }
-  }
-
-  /** Calls no method of a woven object: a mock would record that, and make a weak reference. */
-  private static @Nullable Handle handleOf(Object referent) {
-    VarHandle state =
-        referent instanceof Shareable ? STATE_FIELDS.get(referent.getClass()).orElse(null) : null;
-    if (state == null) {
-      return Shared.handleOf(referent);
-    }
-    return (Object) state.getVolatile(referent) instanceof Handle handle ? handle : null;
   }
 
   private static boolean mayBeShared(Class<?> type) {

@@ -69,6 +69,9 @@ public final class StaticConstants implements ValueKind, Catalog {
 
     volatile @Nullable Object copy;
 
+    /** The node's count of expiries when it made the copy. The heap may free it in the next. */
+    volatile long copiedIn;
+
     Constant(Class<?> declarer, String field) {
       this.declarer = new WeakReference<>(declarer);
       this.field = field;
@@ -192,8 +195,12 @@ public final class StaticConstants implements ValueKind, Catalog {
                     + " it from heap.root, or make it an enum constant, or make all in it final.")
                 .formatted(declarer.getName(), constant.field));
       }
-      constant.copy = copyOf(value);
       constant.heapName = heapNameOf(declarer, constant.field, Installation.get().renames());
+    }
+    long expiries = Shared.node().expiries();
+    if (constant.copy == null || constant.copiedIn != expiries) {
+      constant.copy = copyOf(value);
+      constant.copiedIn = expiries;
     }
     return new @Nullable Object[] {Kinds.heapNameOf(declarer), constant.heapName, constant.copy};
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.CollectedException;
 import io.oneheap.Heap;
@@ -64,6 +65,15 @@ class GarbageIT {
     }
   }
 
+  static final class State {
+    static final State OPEN = new State("open");
+    final String name;
+
+    State(String name) {
+      this.name = name;
+    }
+  }
+
   static final class Item {
     final long[] weights = new long[16];
   }
@@ -81,8 +91,10 @@ class GarbageIT {
           }
         });
     absentee.run(heap -> kept = Homes.on(heap, 1, "ring", () -> new Parcel("another")));
+    absentee.run(heap -> Homes.on(heap, 0, "state", () -> new AtomicReference<>(State.OPEN)));
     absentee.process().freeze();
     maker.run(heap -> Homes.remove(heap, "ring"));
+    maker.run(heap -> Homes.on(heap, 0, "state", AtomicReference::new).set(null));
     maker.process().stop();
   }
 
@@ -112,6 +124,10 @@ class GarbageIT {
             assertThat(holder.next).isNull();
           }
           assertThatThrownBy(() -> lost.label.length()).isInstanceOf(CollectedException.class);
+          // The program has lost nothing of a static constant, though its stored copy is gone.
+          AtomicReference<State> state = Homes.on(heap, 0, "state", AtomicReference::new);
+          state.set(State.OPEN);
+          assertThat(state.get()).isSameAs(State.OPEN);
         });
   }
 
