@@ -1,5 +1,6 @@
 package io.oneheap.node.garbage;
 
+import java.lang.ref.SoftReference;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.LocalCollector;
 import io.oneheap.node.link.Membership;
@@ -37,6 +38,9 @@ public final class GcReporter {
   /** What the stripe hoped for when the garbage that is still going was larger. */
   private long earlierGainBytes;
 
+  /** Whether an object with local state has been unreachable. Most programs have none. */
+  private boolean meetsLocalState;
+
   private Cache.@Nullable Pass tidying;
 
   /** {@code letGo} frees a handle's state, or refuses if it is in use. */
@@ -66,6 +70,7 @@ public final class GcReporter {
       Handle handle = cache.handles.existing(id);
       if (handle != null) {
         handle.unreachableIn = report;
+        meetsLocalState |= handle.hasLocalState;
         unreachableCount++;
       }
     }
@@ -98,6 +103,10 @@ public final class GcReporter {
   }
 
   private boolean tidy(Handle handle) {
+    Slots copy = meetsLocalState && isUnreachable(handle) ? handle.shape() : null;
+    if (copy != null && copy.width() == Body.VALUES) {
+      handle.unlinkedCopy = new SoftReference<>(copy);
+    }
     return (isUnreachable(handle) || pinsGarbage(handle) || hasAgedOut(handle))
         && letGo.test(handle);
   }

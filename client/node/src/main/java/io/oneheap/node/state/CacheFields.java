@@ -1,5 +1,6 @@
 package io.oneheap.node.state;
 
+import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,15 @@ public abstract class CacheFields extends CopyFields {
 
   /** The last of this node's reports in answer to which the stripe called it unreachable. */
   public int unreachableIn;
+
+  /** Whether the program has attached something to its instance, which a new one would lack. */
+  public volatile boolean hasLocalState;
+
+  /**
+   * The copy that it had when it was found unreachable. If the program still holds this object, the
+   * instances of what it refers to then last too.
+   */
+  public @Nullable SoftReference<Slots> unlinkedCopy;
 
   /** Whether its stripe has said, after the node rejoined, that the object is gone. */
   public boolean isCollected;

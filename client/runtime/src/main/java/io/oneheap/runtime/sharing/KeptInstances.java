@@ -53,6 +53,7 @@ public final class KeptInstances {
 
     void hold(Object held, Handle handle) {
       unreachableIn = handle.unreachableIn;
+      handle.hasLocalState = true;
       instance = held;
     }
   }

@@ -156,6 +156,37 @@ class EvictedStateIT {
         });
   }
 
+  /** Returns what the root held. The cleaner shows when the heap has found it unreachable. */
+  private static Box unlinkWith(Box root, User user, AtomicInteger cleaned) {
+    Box held = new Box(new ArrayList<>(List.of(user)));
+    User watched = new User();
+    Cleaner.create().register(watched, cleaned::incrementAndGet);
+    root.set(List.of(held, watched));
+    root.set(null);
+    return held;
+  }
+
+  @Test
+  void soDoThoseOfWhatAnUnlinkedObjectHolds() {
+    small.run(
+        heap -> {
+          AtomicInteger cleaned = new AtomicInteger();
+          Box root = heap.root("unlinked", Box::new);
+          Box held = unlinkWith(root, twoWithState().get(1), cleaned);
+          collectUntil(() -> cleaned.get() == 1);
+          Cleaner.create().register(stillLinked(root), cleaned::incrementAndGet);
+          root.set(null);
+          collectUntil(() -> cleaned.get() == 2); // A second cycle has ended.
+          assertThat(held.<List<User>>get().get(0).listener).isNotNull();
+        });
+  }
+
+  private static User stillLinked(Box root) {
+    User user = new User();
+    root.set(user);
+    return user;
+  }
+
   @Test
   @ExpectedToFail("A node keeps instances only up to an eighth of its heap")
   void localFieldsThatOutgrowTheirRoomKeepTheirValues() {
