@@ -133,8 +133,8 @@ final class ChangeWeaver {
 
   private static void weaveField(MethodNode method, FieldInsnNode write) {
     Temporary value = Temporary.in(method, Type.getType(write.desc));
-    method.instructions.insertBefore(
-        write, Code.listOf(value.store(), new InsnNode(DUP), value.load()));
+    method.instructions.insertBefore(write, Code.listOf(value.store(), new InsnNode(DUP)));
+    method.instructions.insertBefore(write, value.take());
     method.instructions.insert(write, hook());
   }
 }

@@ -111,9 +111,11 @@ final class SignalWeaver {
     if (last != null) {
       Temporary kept = Temporary.in(method, Code.OBJECT);
       before.add(Code.listOf(new InsnNode(DUP), kept.store()));
-      method.instructions.insert(call, Code.listOf(kept.load(), last));
+      InsnList after = kept.take();
+      after.add(last);
+      method.instructions.insert(call, after);
     }
-    later.forEach(argument -> before.add(argument.load()));
+    later.forEach(argument -> before.add(argument.take()));
     method.instructions.insertBefore(call, before);
   }
 

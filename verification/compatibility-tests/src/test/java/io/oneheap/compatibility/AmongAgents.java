@@ -7,17 +7,15 @@ import static org.mockito.Mockito.spy;
 import static org.mockito.Mockito.verify;
 import static org.mockito.Mockito.when;
 
-import com.shop.Supplies;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.gson.Gson;
 import com.shop.Customer;
 import com.shop.Shop;
+import com.shop.Supplies;
 import com.shop.Wallet;
 import java.io.InputStream;
 import java.lang.instrument.ClassDefinition;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
 import org.jacoco.agent.rt.RT;
 
 /** Uses the other agents on the shop's classes, and then visits it. */

@@ -122,6 +122,13 @@ public final class Code {
       return variable;
     }
 
+    /** Loads it for the last time. The interpreter would keep its object alive until the return. */
+    public InsnList take() {
+      return isReference(type)
+          ? listOf(load(), new InsnNode(Opcodes.ACONST_NULL), store())
+          : listOf(load());
+    }
+
     public void addTo(FrameNode frame) {
       List<Object> locals = new ArrayList<>(frame.local);
       int wide = 0;

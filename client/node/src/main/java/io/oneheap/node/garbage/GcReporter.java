@@ -1,6 +1,5 @@
 package io.oneheap.node.garbage;
 
-import java.lang.ref.SoftReference;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.LocalCollector;
 import io.oneheap.node.link.Membership;
@@ -10,6 +9,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
+import java.lang.ref.SoftReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

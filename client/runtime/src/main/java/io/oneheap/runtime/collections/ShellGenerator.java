@@ -14,7 +14,6 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.V17;
 
-import io.oneheap.runtime.spi.HandleHolder;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -22,6 +21,7 @@ import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.early.Early;
 import io.oneheap.runtime.sharing.Maker;
 import io.oneheap.runtime.sharing.ThreadLocks;
+import io.oneheap.runtime.spi.HandleHolder;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;

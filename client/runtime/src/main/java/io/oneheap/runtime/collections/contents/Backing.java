@@ -1,7 +1,7 @@
 package io.oneheap.runtime.collections.contents;
 
-import io.oneheap.runtime.spi.HandleHolder;
 import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.spi.HandleHolder;
 import org.jspecify.annotations.Nullable;
 
 /** What a shared {@link Shell} forwards to. It has a public method for each of the shell's. */
