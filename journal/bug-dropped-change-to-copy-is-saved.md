@@ -30,4 +30,5 @@ it writes under a spare one, while the request can neither use its copies nor le
 If the request has itself changed that copy and has unsaved writes, no batch can hold the copy without splitting one of the two. That block is refused after 5 s, as is one whose session stays on another node.
 Tests: `aBlockSavesItsCopyThough…` and `aBlockIsRefusedIf…`.
 
-**Left.** The writes that the barrier does not hear of. And, by reading, a copy that two threads of one node change at once: the first to save takes the other's half-done change along.
+**Left.** The writes that the barrier does not hear of. And a copy that a request changes, or sets, while another thread of its node is in a block that has changed it: the request's save takes the half-done change along.
+`aRequestThatChangesACopySavesNoHalf…` shows it. A request that only reads leaves the copy to the block. Waiting for the block or refusing the request was not tried: the block may be waiting for the request's lock, and the two often share a copy rightly.

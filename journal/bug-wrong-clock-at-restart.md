@@ -1,4 +1,4 @@
-# One wrong wall clock decided the time with no node (fixed, but for a case that no clock can decide)
+# One wrong wall clock decided the time with no node (partly fixed)
 
 **How it showed.** The clock's keeper was an hour behind and served nobody. After a restart of all nodes, half-hour
 sessions were gone. With a keeper that was ahead, expired ones returned. A wrong clock on the first node to start did the same.
@@ -15,7 +15,10 @@ The median of the nodes alone came first, and could not outvote the starting nod
 
 **Cost.** One small save a minute for each node, one more for the keeper, and three numbers in a welcome.
 
-**Left, with no fix possible.** Only one node ran, its clock and the active's disagreed, and since then the active has changed and the clocks agree.
+**Left.** Only one node ran, its clock and the active's disagreed, and since then the active has changed and the clocks agree.
 "The node was an hour ahead, and five hours have passed" and "the server was an hour behind, and four have passed" leave the same
 readings in the heap and on every clock. A refusal has no remedy, since the wrong clock is gone, and one at the earlier time would stop
 nodes that serve rightly. The server is believed. `aServerThatWasBehind…` shows the other history.
+
+That proves no fix only for a stripe of one server. In a stripe of three, the mirrors' clocks could have told the two histories apart at the time, and nothing asks them.
+The pings between servers could carry their dates, and the welcome the median of the three. That is a change to the wire format, and has not been built.

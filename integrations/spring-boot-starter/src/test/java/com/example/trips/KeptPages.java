@@ -202,6 +202,20 @@ class KeptPages {
     later(gate, () -> heap.atomically(List.of(train), body));
   }
 
+  @GetMapping("/takeSlowly")
+  void takeSlowly(HttpSession session, String gate) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    later(
+        gate,
+        () -> {
+          synchronized (train) {
+            trip.take(train, "1A");
+            pause(gate);
+          }
+        });
+  }
+
   /** The request keeps the session while another thread takes a seat. */
   @GetMapping("/takeAndWait")
   String takeAndWait(HttpSession session, String gate, String on, String first) {

@@ -142,6 +142,28 @@ class KeptCopiesIT extends OnTripSite {
   }
 
   @Test
+  void aRequestThatReadsACopySavesNoHalfOfAWorkersBlock() {
+    assertThat(savedInMidBlockAfter("/show")).isEqualTo("10 ");
+    assertThat(user.get(b, "/show")).isEqualTo("9 1A");
+  }
+
+  @Test
+  @ExpectedToFail("A copy is saved whole, with the changes of both threads")
+  void aRequestThatChangesACopySavesNoHalfOfAWorkersBlock() {
+    assertThat(savedInMidBlockAfter("/add?seat=2B")).isIn("10 ", "10 2B");
+  }
+
+  private String savedInMidBlockAfter(String path) {
+    paused("/takeSlowly").join();
+    a.get("/release?gate=" + gate);
+    await(() -> a.events("at " + gate) == 2);
+    send(a, path).join();
+    String saved = a.get("/saved?id=" + id);
+    outcome();
+    return saved;
+  }
+
+  @Test
   void aWorkersBlockThatChangesAnOutdatedCopySavesNothing() {
     paused("/takeKept?declined=false").join();
     user.get(b, "/add?seat=2B");

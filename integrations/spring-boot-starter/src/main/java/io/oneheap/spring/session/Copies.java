@@ -56,6 +56,9 @@ final class Copies {
   /** How each object was when this request got it. One that the program brought is not here. */
   private final Map<Loan, State> asLent = new ConcurrentHashMap<>();
 
+  /** The objects that a barrier has heard this request change. */
+  private final Set<Origin> changed = ConcurrentHashMap.newKeySet(0);
+
   private final AtomicInteger saves = new AtomicInteger();
 
   Copies(
@@ -81,6 +84,19 @@ final class Copies {
 
   boolean willBeSavedBy(Thread dispatcher) {
     return request != null && request.willSaveOn(dispatcher);
+  }
+
+  void noteChange(Origin origin) {
+    changed.add(origin);
+  }
+
+  /** Returns whether only another thread has changed it, in a block that will save or drop that. */
+  private boolean isAnothers(Loan loan) {
+    return loan.isHeldBack() && !changed.contains(loan.origin);
+  }
+
+  private boolean needsSaving(Loan loan) {
+    return loan.needsSaving() && !isAnothers(loan);
   }
 
   /** Forgets an object whose changes are dropped, and fails the request. */
@@ -342,7 +358,7 @@ final class Copies {
   }
 
   private boolean isOwnChange(Loan loan) {
-    return isOwn(loan) && loan.hasChanged();
+    return isOwn(loan) && loan.hasChanged() && !isAnothers(loan);
   }
 
   private boolean isOwn(Loan loan) {
@@ -361,7 +377,7 @@ final class Copies {
   }
 
   boolean needSaving() {
-    return loans.stream().anyMatch(Loan::needsSaving);
+    return loans.stream().anyMatch(this::needsSaving);
   }
 
   /** Saves the changes that were made in place. One that fails does not hold up the others. */
@@ -369,7 +385,7 @@ final class Copies {
     RuntimeException first = null;
     for (Loan loan : loans) {
       try {
-        if (loans.contains(loan) && loan.needsSaving()) {
+        if (loans.contains(loan) && needsSaving(loan)) {
           save(loan.graph.loans());
         }
       } catch (RuntimeException e) {
@@ -545,7 +561,7 @@ final class Copies {
       State state = before.getOrDefault(loan, asLent.get(loan));
       if (state == null) {
         drop(loan);
-      } else {
+      } else if (!isAnothers(loan)) {
         loan.moveTo(state.graph());
         loan.origin.version = state.version();
         restored &= state.graph().watch().restore();

@@ -75,6 +75,9 @@ final class CopyWrites {
     Copies user = loan == null ? null : loan.user();
     Visit visit = store.visits().currentOrParent();
     boolean isOwn = user != null && visit != null && user.areOf(visit);
+    if (user != null && isOwn) {
+      user.noteChange(barrier.origin);
+    }
     StoredSession session = barrier.cachedSession();
     if (session != null && store.locks().noteChange(session, barrier.origin.copy) && isOwn) {
       return;
