@@ -89,10 +89,15 @@ final class ObjectCheck implements Edit.Finder {
     }
     strand.reads.forEachTask(this::addTask);
     for (Strand parent : strand.parents.strands()) {
-      Read read = parent.reads.own.first(handle.id());
-      if (read != null) {
-        readers.add(new Reader(read, parent.reads));
-      }
+      addForParent(parent, parent.reads.own);
+      parent.reads.forEachTask(list -> addForParent(parent, list)); // It may have passed those on.
+    }
+  }
+
+  private void addForParent(Strand parent, ReadList list) {
+    Read read = list.first(handle.id());
+    if (read != null) {
+      readers.add(new Reader(read, parent.reads));
     }
   }
 
@@ -106,7 +111,13 @@ final class ObjectCheck implements Edit.Finder {
 
   /** Returns false if no slot can have changed since it was read. */
   boolean hasWork() {
-    return !readers.isEmpty() || strand.reads.shippedReads.of(handle.id()) != null;
+    return !readers.isEmpty()
+        || shippedBy(strand) != null
+        || strand.parents.any(parent -> shippedBy(parent) != null);
+  }
+
+  private ShippedReads.@Nullable Read shippedBy(Strand caller) {
+    return caller.reads.shippedReads.of(handle.id());
   }
 
   @Override
@@ -127,18 +138,25 @@ final class ObjectCheck implements Edit.Finder {
         return new Conflict(slot, null, presumed);
       }
     }
-    ShippedReads.Read shipped = strand.reads.shippedReads.of(handle.id());
-    return shipped == null ? null : findAfter(shipped, slot, basis);
+    Conflict found = findAfterCall(strand, slot, basis);
+    for (Strand parent : strand.parents.strands()) {
+      found = found != null ? found : findAfterCall(parent, slot, basis);
+    }
+    return found;
   }
 
   /** The stripe judges the saved changes that a call's read may have missed. */
-  private @Nullable Conflict findAfter(ShippedReads.Read read, int slot, Edit.Basis basis) {
+  private @Nullable Conflict findAfterCall(Strand caller, int slot, Edit.Basis basis) {
+    ShippedReads.Read read = shippedBy(caller);
+    if (read == null) {
+      return null;
+    }
     List<Long> locks = HeldLock.ids(basis.locks(), lock -> true);
-    Horizon written = strand.reads.shippedWrites.lastAnswer(handle.id(), slot);
+    Horizon written = caller.reads.shippedWrites.lastAnswer(handle.id(), slot);
     boolean mayBeOwn =
-        (written != null && slot == Edit.ANY_SLOT) || recent.isChangedBy(strand, handle, slot);
+        (written != null && slot == Edit.ANY_SLOT) || recent.isChangedBy(caller, handle, slot);
     List<Long> excusing =
-        mayBeOwn ? locks : locks.stream().filter(lock -> !read.isSpannedBy(strand, lock)).toList();
+        mayBeOwn ? locks : locks.stream().filter(lock -> !read.isSpannedBy(caller, lock)).toList();
     if (written != null && !mayBeOwn) {
       askIfChanged(slot, written.stamp(), excusing);
     } else {
@@ -152,7 +170,7 @@ final class ObjectCheck implements Edit.Finder {
     Predicate<Change> allowed =
         change ->
             change.batch() == null
-                || strand.reads.knows(change.batch())
+                || caller.reads.knows(change.batch())
                 || Premises.shareALock(change.batch().writeLocks, locks);
     Change unsaved = handle.hasOverlays ? copies.overlays(handle).unseen(slot, allowed) : null;
     return unsaved == null ? null : new Conflict(slot, unsaved.batch(), false);

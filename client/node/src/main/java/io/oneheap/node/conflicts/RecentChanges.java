@@ -103,9 +103,11 @@ public final class RecentChanges {
   public void beforeRead(Strand strand) {
     if (strand.reads.isEarlyDue()) {
       strand.reads.beginEarly(time);
-      if (!strand.reads.early.isListed) {
-        strand.reads.early.isListed = true;
-        early.add(strand.reads.early);
+      for (EarlyReads reads : strand.reads.early.withKeeper()) {
+        if (!reads.isListed) {
+          reads.isListed = true;
+          early.add(reads);
+        }
       }
     }
   }

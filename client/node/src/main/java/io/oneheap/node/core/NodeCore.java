@@ -108,11 +108,18 @@ public final class NodeCore {
   }
 
   public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
+    beforeRead(strand); // Its tasks may have read for it.
     return node.objects.set(strand, handle, slot, value);
   }
 
   public boolean splice(Strand strand, Handle handle, int index, int removed, int inserted) {
+    beforeRead(strand);
     return node.objects.splice(strand, handle, index, removed, inserted);
+  }
+
+  /** Has the node note the strand's reads from now on, if it holds an unshared lock. */
+  public void beforeRead(Strand strand) {
+    node.recent.beforeRead(strand);
   }
 
   /** See {@link ObjectAccess#requireSeen}. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class EarlyReads {
   private static final long OFF = -1;
 
-  /** The runtime sets the thread's own. */
+  /** The thread's own, if the strand is a thread's. */
   public UnsharedLocks locks = new UnsharedLocks();
 
   public final SeenValues values = new SeenValues();
@@ -46,15 +47,45 @@ public final class EarlyReads {
     return locks.any() && stretch != locks.stretch;
   }
 
+  /** Returns whether the thread has yet to begin, though others may have read for it. */
+  public boolean isBehindTasks() {
+    return isDue() && locks.lent() != null;
+  }
+
+  /** Returns what a task that is handed over now holds too, or null. */
+  public @Nullable LentLocks lend() {
+    if (!locks.any()) {
+      return null;
+    }
+    LentLocks lent = locks.lent();
+    if (lent == null) {
+      lent = new LentLocks(locks, isOn() ? values.places : new SeenPlaces());
+      locks.lent(lent);
+    }
+    return lent;
+  }
+
   void begin(long now) {
-    end();
-    stretch = locks.stretch;
+    LentLocks lent = locks.lent();
+    begin(now, locks.stretch, lent == null ? new SeenPlaces() : lent.places);
+  }
+
+  void begin(long now, long number, SeenPlaces places) {
+    forget();
+    values.places = places;
+    stretch = number;
     start = now;
+  }
+
+  /** Returns all that the node must date changes for, now that this has begun. */
+  public List<EarlyReads> withKeeper() {
+    LentLocks lent = locks.lent();
+    return lent == null ? List.of(this) : List.of(this, lent.keeperFrom(start));
   }
 
   public void end() {
     forget();
-    values.clear();
+    values.places = new SeenPlaces();
     stretch = OFF;
   }
 
@@ -98,6 +129,6 @@ public final class EarlyReads {
     if (all != null) {
       read.addAll(all.keySet());
     }
-    values.addIdsTo(read);
+    values.places.addIdsTo(read);
   }
 }

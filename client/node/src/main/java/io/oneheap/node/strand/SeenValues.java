@@ -5,11 +5,6 @@ import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +27,6 @@ public final class SeenValues {
 
   /** The place of an atomic's values for which the thread has chosen to add to it. */
   public static final long GUARD = -4;
-
-  private static final int MAX_DROPPED = 2 * ReadList.MAX_OBJECTS;
 
   /**
    * The digests from {@code least} to {@code most} would have done as well. That is just the one
@@ -61,14 +54,8 @@ public final class SeenValues {
   /** A collection's word that its next writes replace what one place holds now. */
   public record Overwrite(long id, long place, long digest) {}
 
-  /** By object and place. The object that was read last comes last. */
-  private final Long2ObjectLinkedOpenHashMap<Long2ObjectMap<Seen>> objects =
-      new Long2ObjectLinkedOpenHashMap<>(0);
-
-  private int count;
-
-  /** The objects whose places were dropped for want of room, up to a limit of their own. */
-  private final LongLinkedOpenHashSet dropped = new LongLinkedOpenHashSet(0);
+  /** The thread shares these with the tasks that it hands over under its lock. */
+  volatile SeenPlaces places = new SeenPlaces();
 
   /** Only the strand's own thread uses this. */
   public @Nullable Overwrite overwrite;
@@ -89,54 +76,24 @@ public final class SeenValues {
     return pin != null && pin.id == id && pin.place == place;
   }
 
-  public synchronized void put(long id, long place, Seen seen) {
-    Long2ObjectMap<Seen> places = objects.getAndMoveToLast(id);
-    if (places == null) {
-      places = new Long2ObjectOpenHashMap<>(1);
-      objects.put(id, places);
-    }
-    count += places.put(place, seen) == null ? 1 : 0;
-    while (count > ReadList.MAX_OBJECTS) {
-      if (dropped.add(objects.firstLongKey()) && dropped.size() > MAX_DROPPED) {
-        dropped.removeFirstLong();
-      }
-      count -= objects.removeFirst().size();
-    }
+  public void put(long id, long place, Seen seen) {
+    places.put(id, place, seen);
   }
 
-  public synchronized @Nullable Seen get(long id, long place) {
-    Long2ObjectMap<Seen> places = objects.get(id);
-    return places == null ? null : places.get(place);
+  public @Nullable Seen get(long id, long place) {
+    return places.get(id, place);
   }
 
-  public synchronized boolean hasDropped(long id) {
-    return dropped.contains(id);
+  public boolean hasDropped(long id) {
+    return places.hasDropped(id);
   }
 
-  public synchronized void forget(long id) {
-    Long2ObjectMap<Seen> places = objects.remove(id);
-    count -= places == null ? 0 : places.size();
+  public void forget(long id) {
+    places.forget(id);
   }
 
-  public synchronized void forget(long id, long place) {
-    Long2ObjectMap<Seen> places = objects.get(id);
-    count -= places == null || places.remove(place) == null ? 0 : 1;
-    if (places != null && places.isEmpty()) {
-      objects.remove(id);
-    }
-  }
-
-  synchronized void clear() {
-    objects.clear();
-    objects.trim();
-    count = 0;
-    dropped.clear();
-    dropped.trim();
-  }
-
-  synchronized void addIdsTo(LongSet read) {
-    read.addAll(objects.keySet());
-    read.addAll(dropped);
+  public void forget(long id, long place) {
+    places.forget(id, place);
   }
 
   public static long digest(Slots version, int slot) {

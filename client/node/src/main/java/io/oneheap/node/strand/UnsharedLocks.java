@@ -17,6 +17,9 @@ public final class UnsharedLocks {
 
   private record Chain(Held held, @Nullable Chain outer) {}
 
+  private static final ThreadLocal<UnsharedLocks> CURRENT =
+      ThreadLocal.withInitial(UnsharedLocks::new);
+
   // Woven code ends a static synchronized method by clearing this, as it ends a call.
   private final boolean[] inClass = {false};
 
@@ -25,6 +28,41 @@ public final class UnsharedLocks {
 
   /** Numbers the stretches for which the thread has held one with no break. */
   long stretch;
+
+  // What this thread has lent or borrowed, and in which of its own stretches.
+  private @Nullable LentLocks lent;
+  private long lentIn;
+
+  public static UnsharedLocks current() {
+    return CURRENT.get();
+  }
+
+  @Nullable LentLocks lent() {
+    return lentIn == stretch ? lent : null;
+  }
+
+  void lent(LentLocks locks) {
+    lent = locks;
+    lentIn = stretch;
+  }
+
+  /** Begins a task. Returns false if the thread has locks of its own, or those are left. */
+  public boolean borrow(LentLocks locks) {
+    if (any() || locks.isLeft()) {
+      return false;
+    }
+    took(locks);
+    lent(locks);
+    return true;
+  }
+
+  /** Ends that task. */
+  public void giveBack() {
+    if (lent != null) {
+      left(lent);
+      lent = null;
+    }
+  }
 
   public boolean any() {
     return inClass[0] || count > 0 || (others != null && countOthers() > 0);
@@ -92,6 +130,7 @@ public final class UnsharedLocks {
   private void beginIfOutermost() {
     if (!any()) {
       stretch++;
+      lent = null;
     }
   }
 }

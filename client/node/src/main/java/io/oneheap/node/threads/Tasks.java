@@ -2,13 +2,16 @@ package io.oneheap.node.threads;
 
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.strand.Borrowings;
+import io.oneheap.node.strand.LentLocks;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.Parent;
 import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Parents.Link;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.strand.Viewpoint;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,7 @@ public final class Tasks {
 
   private final TaskTable<List<Link>> handedOver = new TaskTable<>();
   private final TaskTable<Fork> forked = new TaskTable<>();
+  private final TaskTable<LentLocks> underLocks = new TaskTable<>();
   private final AtomicInteger openParents = new AtomicInteger();
   private final CoreRunner runner;
   private final ThreadLocal<Strand> current;
@@ -38,6 +42,24 @@ public final class Tasks {
   /** Lets a task, or a thread that is about to start, inherit from the current thread. */
   public void handOver(Object task) {
     handOver(current.get(), task);
+    lendLocks(task);
+  }
+
+  private void lendLocks(Object task) {
+    LentLocks lent =
+        task instanceof Runnable || task instanceof ForkJoinTask
+            ? current.get().reads.early.lend()
+            : null;
+    if (lent != null) {
+      underLocks.merge(task, lent, (earlier, later) -> later);
+    }
+  }
+
+  /** Has a thread begin to note its reads, if it must first take up those of other threads. */
+  public void joinNotes(Strand strand) {
+    if (strand.reads.early.isBehindTasks()) {
+      runner.run(() -> runner.core().beforeRead(strand));
+    }
   }
 
   /**
@@ -70,6 +92,7 @@ public final class Tasks {
   public void fork(Object task) {
     Strand strand = current.get();
     handOver(strand, task);
+    lendLocks(task);
     Viewpoint view = strand.viewpoint();
     if (view.isInMoment() || view.forks.caller != null) {
       Moment moment =
@@ -138,6 +161,11 @@ public final class Tasks {
   /** Gives a thread's new strand what the thread inherited when it was started. */
   Strand forStartedThread(Strand strand) {
     strand.holds.endWithThread = true;
+    strand.reads.early.locks = UnsharedLocks.current();
+    LentLocks lent = underLocks.remove(Thread.currentThread());
+    if (lent != null) {
+      strand.reads.early.locks.borrow(lent);
+    }
     signals.hear(strand, System.identityHashCode(Thread.currentThread()));
     inherit(strand, linksOf(Thread.currentThread()), null);
     return strand;
@@ -145,6 +173,20 @@ public final class Tasks {
 
   /** Runs a task on a pool's thread, which keeps nothing from whoever happened to start it. */
   public void runInPool(Runnable task) {
+    UnsharedLocks locks = UnsharedLocks.current();
+    locks.giveBack();
+    LentLocks lent = underLocks.remove(task);
+    if (lent != null) {
+      locks.borrow(lent);
+    }
+    try {
+      runForParents(task);
+    } finally {
+      locks.giveBack();
+    }
+  }
+
+  private void runForParents(Runnable task) {
     if (!signals.isQuiet()) {
       current.get().heard.all().clear();
       hearAt(task);
@@ -168,6 +210,20 @@ public final class Tasks {
    * of another. Returns what to run when the task ends, if anything.
    */
   public @Nullable Runnable begin(Object task) {
+    LentLocks lent = underLocks.remove(task);
+    Runnable end = beginForParents(task);
+    if (lent == null || !UnsharedLocks.current().borrow(lent)) {
+      return end;
+    }
+    return () -> {
+      UnsharedLocks.current().giveBack();
+      if (end != null) {
+        end.run();
+      }
+    };
+  }
+
+  private @Nullable Runnable beginForParents(Object task) {
     hearAt(task);
     List<Link> links = linksOf(task);
     Fork fork = forked.remove(task);

@@ -24,7 +24,9 @@ public final class Places {
   private Places() {}
 
   public static boolean areNoted() {
-    return Shared.node().strand().reads.early.isOn();
+    Strand strand = Shared.node().strand();
+    Shared.node().tasks().joinNotes(strand);
+    return strand.reads.early.isOn();
   }
 
   /** Follows the read of a field, of an array's element or of an atomic. Returns the version. */

@@ -6,13 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Each thread's {@link UnsharedLocks}. Not for programs. */
 public final class ThreadLocks {
-  private static final ThreadLocal<UnsharedLocks> CURRENT =
-      ThreadLocal.withInitial(UnsharedLocks::new);
-
   private ThreadLocks() {}
 
   public static UnsharedLocks current() {
-    return CURRENT.get();
+    return UnsharedLocks.current();
   }
 
   /** Returns the function for an unshared concurrent map's {@code compute}, which locks its key. */

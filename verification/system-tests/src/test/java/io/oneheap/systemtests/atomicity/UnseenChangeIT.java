@@ -229,6 +229,21 @@ class UnseenChangeIT {
   }
 
   @Test
+  void aTasksReadCountsAsALaterTasks() {
+    assertRefused(
+        (show, rival) -> {
+          Seat seat = show.seat;
+          int sold = CompletableFuture.supplyAsync(() -> seat.sold).join();
+          rival.run();
+          Runnable write = () -> underInner(show, () -> seat.sold = sold + 1);
+          if (CompletableFuture.runAsync(write).handle((done, e) -> e).join() != null) {
+            throw new BatchRefusedException("The task never saw the change");
+          }
+        },
+        show -> show.seat.sold++);
+  }
+
+  @Test
   void aSectionMayOverwriteWhatItsTasksWroteInTurn() {
     assertSaved(
         (show, rival) -> {

@@ -12,6 +12,8 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
@@ -119,14 +121,32 @@ class ShippedReadsIT {
     synchronized (show.cart) {
       int sold =
           switch (getter) {
-            case "plain" -> show.sold();
+            case "plain", "plain for a task" -> show.sold();
             case "writing" -> show.visit();
             default -> show.soldMarked();
           };
       HAS_READ.release();
       GO_ON.acquire();
       show.cart.seats++;
-      show.sold = sold + 1;
+      if (getter.endsWith("for a task")) {
+        sellInTask(show, sold + 1);
+      } else {
+        show.sold = sold + 1;
+      }
+    }
+  }
+
+  private static void sellInTask(Show show, int sold) {
+    Runnable sale =
+        () -> {
+          synchronized (show.others.get(0)) {
+            show.sold = sold;
+          }
+        };
+    try {
+      CompletableFuture.runAsync(sale).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof BatchRefusedException refusal ? refusal : e;
     }
   }
 
@@ -151,6 +171,8 @@ class ShippedReadsIT {
         "plain",
         "writing",
         "marked",
+        "plain for a task",
+        "marked for a task",
         "plain under a read lock",
         "marked under a read lock"
       })
