@@ -8,8 +8,8 @@ Partly fixed: for the application's synchronizers, and for all the JDK's futures
 
 **Fix.** There are two kinds of signal.
 
-- A latch, barrier, phaser, exchanger or future that the application signals makes the waiter a task. The writer then ships no more sections until it leaves its lock.
-- A monitor, an explicit lock, a condition, a semaphore, a volatile field, an atomic, a concurrent collection, or the completion of any future only notes the section at that object. A thread that passes there later, and reads a slot which the section has written,
+- A latch, barrier, phaser, exchanger, future or empty semaphore that the application signals makes the waiter a task. The writer then ships no more sections until it leaves its lock.
+- A monitor, an explicit lock, a condition, a semaphore that is a limiter, a volatile field, an atomic, a concurrent collection, or the completion of any future only notes the section at that object. A thread that passes there later, and reads a slot which the section has written,
   waits until that is saved. It stops after 1 s, or if it holds the writer up, and then reads what is saved.
 
 **Not chosen.** Tasks for the second kind too: every request passes a controller's monitor, so none would ship, and unlocked readers would see half a batch beside any counter.

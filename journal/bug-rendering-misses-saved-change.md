@@ -39,7 +39,7 @@ The counts are of renderings that showed part of a batch, beside a writer on ano
 | "Let a rendering's locks count as earlier only while it is sealed" | The same, unless the rendering began with a shared object and has met none of shipping's guards, so that nothing can have told it | Those shapes tore 0 of 89, 46 and 220, but 92 of 286 with an unshared object at the top. And a getter that met a guard after an old read under its lock had to throw |
 
 A model acting as a tester showed what that exception costs, with no fault. A `toString` that formatted a date threw once for each class and node, and a logged list lost the payment of the block around it.
-Thrown in an enum's initializer, it broke that class until the JVM ended. With no exception the old value reaches the cache, and a getter's callees are not known before they run.
+Thrown in an enum's initializer, it broke that class until the JVM ended. An inner lock could also end the moment beneath an outer one, so a synchronized `toString` saw its own fields change, and the seal missed library code that Jackson calls. With no exception the old value reaches the cache, and a getter's callees are not known before they run.
 
 **Cost.** One round trip to all leased stripes, for a rendering that may take a lock or read volatile state, and one more for each lock that follows such a point. A stripe that is away holds it up for a lease at most.
 

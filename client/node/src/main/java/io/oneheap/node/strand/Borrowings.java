@@ -1,31 +1,30 @@
 package io.oneheap.node.strand;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 
 /**
- * Counts the items that one thread has taken from each unshared queue. One that it puts back is a
- * pool's resource, and no work for the next taker. Only that thread uses this.
+ * The latest items that one thread has taken from unshared queues and semaphores. One that it puts
+ * back is a pool's resource, and no work for the next taker. Only that thread uses this.
  */
 public final class Borrowings {
-  private static final int MAX_QUEUES = 64;
+  private static final int MAX_ITEMS = 64;
 
-  /** By the queue's identity hash. */
-  private final Int2LongOpenHashMap counts = new Int2LongOpenHashMap(0);
+  /** Pairs of identity hashes, oldest first. */
+  private final LongLinkedOpenHashSet taken = new LongLinkedOpenHashSet(0);
 
-  public void took(Object queue) {
-    if (counts.size() > MAX_QUEUES) {
-      counts.clear();
+  public void took(Object source, Object item) {
+    if (taken.size() == MAX_ITEMS) {
+      taken.removeFirstLong();
     }
-    counts.addTo(System.identityHashCode(queue), 1);
+    taken.addAndMoveToLast(keyOf(source, item));
   }
 
-  /** Notes that the thread puts an item in, and returns whether that gives one back. */
-  public boolean givesBack(Object queue) {
-    int hash = System.identityHashCode(queue);
-    boolean owes = counts.containsKey(hash);
-    if (owes && counts.addTo(hash, -1) == 1) {
-      counts.remove(hash);
-    }
-    return owes;
+  public boolean hasTaken(Object source, Object item) {
+    return !taken.isEmpty() && taken.contains(keyOf(source, item));
+  }
+
+  private static long keyOf(Object source, Object item) {
+    return (long) System.identityHashCode(source) << Integer.SIZE
+        | Integer.toUnsignedLong(System.identityHashCode(item));
   }
 }

@@ -7,6 +7,7 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** What executors call as a task passes from one thread to another. Not for programs. */
@@ -39,8 +40,8 @@ public final class TaskHooks {
     if (tasks == null || item == null || servesOthers(item)) {
       return;
     }
-    boolean givesBack = tasks.borrowings().givesBack(queue);
-    if (tasks.signals.mayTell() && (givesBack || isLibrarys(queue))) {
+    if (tasks.signals.mayTell()
+        && (tasks.borrowings().hasTaken(queue, item) || isLibrarys(queue))) {
       tasks.signals.tell(System.identityHashCode(item));
       Errands.handOver(item);
     } else {
@@ -84,11 +85,35 @@ public final class TaskHooks {
     }
   }
 
+  /**
+   * Precedes the release of an unshared semaphore. That is a signal if it has no permits, and the
+   * thread has taken none. Otherwise it is a limiter, whose next taker only waits, as at a pool.
+   */
+  public static void release(Semaphore semaphore) {
+    Tasks tasks = joined;
+    if (tasks == null || !tasks.signals.mayTell()) {
+      return;
+    }
+    SignalHooks.writing(semaphore);
+    if (!tasks.borrowings().hasTaken(semaphore, semaphore) && semaphore.availablePermits() <= 0) {
+      tasks.tell(semaphore);
+    }
+  }
+
+  /** Follows taking permits from one. */
+  public static void acquired(Semaphore semaphore) {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      tasks.borrowings().took(semaphore, semaphore);
+      tasks.hear(semaphore);
+    }
+  }
+
   /** Called as a thread takes an item from a queue. */
   public static void take(@Nullable Object item, Object queue) {
     Tasks tasks = joined;
     if (tasks != null && item != null && !servesOthers(item)) {
-      tasks.borrowings().took(queue);
+      tasks.borrowings().took(queue, item);
       tasks.take(item);
     }
   }

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.state.Handle;
-import io.oneheap.runtime.calls.SignalHooks;
+import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +34,14 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
     return permits.changeIf(() -> permits.value() >= count, () -> permits.add(-count));
   }
 
+  /** Follows a try for permits, and returns whether it has got them. */
+  private boolean noted(@Nullable Long taken) {
+    if (taken != null && handle == null) {
+      TaskHooks.acquired(this);
+    }
+    return taken != null;
+  }
+
   private static void requireNotNegative(int count) {
     if (count < 0) {
       throw new IllegalArgumentException("A negative number of permits: " + count);
@@ -48,7 +56,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   @Override
   public void acquire(int count) throws InterruptedException {
     requireNotNegative(count);
-    line.await(() -> take(count), Waiters.FOREVER);
+    noted(line.await(() -> take(count), Waiters.FOREVER));
   }
 
   @Override
@@ -82,7 +90,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
 
   @Override
   public boolean tryAcquire(int count) {
-    return take(count) != null;
+    return noted(take(count));
   }
 
   @Override
@@ -93,7 +101,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   @Override
   public boolean tryAcquire(int count, long time, TimeUnit unit) throws InterruptedException {
     requireNotNegative(count);
-    return line.await(() -> take(count), unit.toNanos(time)) != null;
+    return noted(line.await(() -> take(count), unit.toNanos(time)));
   }
 
   @Override
@@ -103,7 +111,9 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
 
   @Override
   public void release(int count) {
-    SignalHooks.writing(this); // A method reference has no woven call.
+    if (handle == null) {
+      TaskHooks.release(this);
+    }
     requireNotNegative(count);
     permits.changeIf(
         () -> count > 0,
@@ -124,7 +134,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   public int drainPermits() {
     Long drained =
         permits.changeIf(() -> permits.value() != 0, () -> permits.add(-permits.value()));
-    return drained == null ? 0 : drained.intValue();
+    return drained != null && noted(drained) ? drained.intValue() : 0;
   }
 
   @Override

@@ -97,7 +97,8 @@ final class Orderings {
     AtomicInteger counter = new AtomicInteger();
     ReadWriteLock lock = new ReentrantReadWriteLock();
     Pool pool = new Pool();
-    Semaphore permits = new Semaphore(0);
+    Semaphore permits = new Semaphore(1);
+    permits.acquireUninterruptibly(); // As a limiter, whose permit the writer gives back.
     Map<String, Integer> map = new ConcurrentHashMap<>();
     Set<Way> set = ConcurrentHashMap.newKeySet();
     List<Way> list = new CopyOnWriteArrayList<>();

@@ -180,6 +180,22 @@ class QueuedWorkIT {
   }
 
   @Test
+  void soDoesOneWhoseItemAnotherWorkerOfThatQueueHasMade() {
+    node.run(
+        heap -> {
+          Show show = heap.root("follow-up", Show::new);
+          Ends ends = Line.LINKED.ends.get();
+          ends.put.put(new Job(() -> {}));
+          ends.take.call();
+          ends.startWorker(1);
+          synchronized (show) {
+            show.sold = 1;
+            assertThat(ends.send(() -> show.sold).get()).isOne();
+          }
+        });
+  }
+
+  @Test
   void aWorkerMayTakeTheLockUnderWhichItsItemWasQueued() {
     node.run(
         heap -> {

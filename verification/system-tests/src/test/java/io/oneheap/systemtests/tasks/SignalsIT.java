@@ -17,9 +17,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread is told of a write from inside the writer's block. */
 class SignalsIT {
@@ -42,21 +44,29 @@ class SignalsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"latch", "subclass", "future", "barrier", "phaser", "exchanger"})
+  @ValueSource(
+      strings = {"latch", "subclass", "semaphore", "future", "barrier", "phaser", "exchanger"})
   void itReadsThatWrite(String kind) {
     tell(kind, true);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"semaphore", "condition"})
-  void itWaitsUntilThatWriteIsSaved(String kind) {
-    tell(kind, false);
+  @Test
+  void atAConditionItWaitsUntilThatWriteIsSaved() {
+    tell("condition", false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "handover-inside-lock: a condition may be a limiter's, so it shows no draft",
+      withExceptions = AssertionError.class)
+  void theWriterMayWaitForItThereToo() {
+    tell("condition", true);
   }
 
   private static void tell(String kind, boolean writerAwaitsTheRead) {
     node.run(
         heap -> {
-          Order order = heap.root(kind, Order::new);
+          Order order = heap.root(kind + writerAwaitsTheRead, Order::new);
           Signal signal = signal(kind);
           CountDownLatch waiting = new CountDownLatch(1);
           List<Boolean> told = new Vector<>();
