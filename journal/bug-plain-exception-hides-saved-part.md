@@ -5,4 +5,6 @@
 - **Cause:** the class was chosen where the exception was made, by that thread's section alone. A snapshot that gave up did not ask at all. A task's save was not counted for a parent that was in `wait`.
 - **Fix:** as one of OneHeap's exceptions unwinds a block's last lock, it is replaced by the class that tells of the saved part. The snapshot asks. A block that waits after it has started a task counts as partly saved, since the wait ends their link; counting the task's saves through that link was tried, and missed them.
 - **Test:** `RethrownRefusalsIT`.
-- **Cost:** such a block throws `PartlySavedException` or `LaterBatchRefusedException` also in place of an `ExecutionException` around the plain one, as it already did when it had unsaved writes.
+- **Broken by a second model,** and mended. The first fix replaced any exception that wrapped OneHeap's, the program's own too (`own-exception-is-replaced`). Now that stays, with the truth as a suppressed one, and a future's wrapper keeps its class.
+  An outermost atomic body did not tell of its tasks' saves. And in the named packages `catch (RuntimeException e) { lock.unlock(); throw e; }` was never seen as unwinding at all, since a guard for shipping hid the clause's start.
+- **Left:** `late-fork-saves-after-plain-exception`. **Cost:** none.

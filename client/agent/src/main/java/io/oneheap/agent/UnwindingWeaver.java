@@ -183,7 +183,7 @@ final class UnwindingWeaver {
   private void noteIfRethrow(TryCatchBlockNode range) {
     if (range.type == null
         || cleanups.containsKey(range.handler)
-        || !(Code.firstReal(range.handler) instanceof VarInsnNode store)
+        || !(firstOfClause(range.handler) instanceof VarInsnNode store)
         || store.getOpcode() != ASTORE) {
       return;
     }
@@ -211,6 +211,16 @@ final class UnwindingWeaver {
       inScope |= opcode == ALOAD && ((VarInsnNode) next).var == store.var;
       unlocking |= next instanceof MethodInsnNode call && isUnlock(call.name, call.desc);
     }
+  }
+
+  /** Passes over the guard that a catch clause begins with in the named packages. */
+  private static @Nullable AbstractInsnNode firstOfClause(LabelNode handler) {
+    AbstractInsnNode first = Code.firstReal(handler);
+    return first != null
+            && first.getOpcode() == DUP
+            && first.getNext() instanceof MethodInsnNode guard
+        ? Code.firstReal(guard.getNext())
+        : first;
   }
 
   /** Returns each catch clause whose try block should unlock, with the start of that block. */

@@ -24,9 +24,7 @@ public final class Hold {
   /** When the strand took it, on the {@link ChangeClock}. */
   public long takenAt;
 
-  /**
-   * Once an atomic body has left a read-write lock's write half: the lock that writers also hold.
-   */
+  /** For a read-write lock that an atomic body writes under: the lock that writers also hold. */
   public @Nullable Handle writersGate;
 
   /** Whether a rendering took the lock and stayed in its moment. */

@@ -1,5 +1,6 @@
 package io.oneheap.node.threads;
 
+import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.state.Handle;
@@ -47,6 +48,8 @@ public final class Blocks {
       T result = LooseHolders.run(sorted, body::get);
       completed = true;
       return result;
+    } catch (HeapException e) {
+      throw Failures.in(strand.section, e); // A task of the body may have saved.
     } finally {
       endAtomically(strand, sorted, held, begun, completed);
     }

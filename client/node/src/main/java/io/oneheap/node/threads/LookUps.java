@@ -78,6 +78,11 @@ public final class LookUps {
     }
   }
 
+  /** Tells whether the strand is a task of an atomic body that has written under this lock. */
+  public boolean isKeptByParent(Strand strand, Handle lock) {
+    return strand.isTask() && runner.call(() -> strand.parents.keep(lock));
+  }
+
   private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
     Slots version =
         runner.call(
@@ -89,7 +94,7 @@ public final class LookUps {
       return version;
     }
     Handle lock = runner.call(locks);
-    if (strand.isTask() && runner.call(() -> strand.parents.keep(lock))) {
+    if (isKeptByParent(strand, lock)) {
       // An atomic body keeps the lock until it ends, and may be waiting for this task.
       return node.read(strand, objects.apply(lock));
     }

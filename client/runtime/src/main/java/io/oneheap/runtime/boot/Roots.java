@@ -2,8 +2,10 @@ package io.oneheap.runtime.boot;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Blocks;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.LooseHolders;
 import io.oneheap.node.threads.Node;
@@ -120,12 +122,40 @@ final class Roots {
     return table.remove(strand.isInSnapshot() ? Shared.writer(describe(name)) : strand, name);
   }
 
-  /** Returns the root of the caller's snapshot, or replaces one that its atomic body removed. */
+  /**
+   * Returns the root of the caller's snapshot, or replaces one that its atomic body has removed. A
+   * static initializer is no part of either, since its field outlasts them.
+   */
   private @Nullable Object asTheCallerSeesIt(String name, Supplier<?> initial) {
     Strand strand = node.strand();
-    boolean hasRemoved = strand.isAtomic() && strand.holds(table.bucket(name));
-    Object seen = hasRemoved || strand.isInSnapshot() ? table.get(strand, name) : null;
-    return seen == null && hasRemoved ? store(strand, name, supply(name, initial)) : seen;
+    if (strand.isInSnapshot()) {
+      return isInitializerInBlock() ? null : table.get(strand, name);
+    } else if (!strand.isAtomic() && !strand.isTask()) {
+      return null;
+    }
+    Handle bucket = table.bucket(name);
+    boolean hasRemoved = strand.isAtomic() && strand.holds(bucket);
+    if (!hasRemoved && !node.lookUps.isKeptByParent(strand, bucket)) {
+      return null;
+    }
+    Object seen = table.get(strand, name);
+    if (isInitializerInBlock() || (seen == null && !hasRemoved)) {
+      throw new UnshareableException(
+          "An open body of heap.atomically has removed "
+              + describe(name)
+              + ", and may yet be undone. So only its own thread can make that root, and no static"
+              + " initializer can name it. Name it before or after the body.");
+    }
+    return seen != null ? seen : store(strand, name, supply(name, initial));
+  }
+
+  private static boolean isInitializerInBlock() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .takeWhile(frame -> !frame.getClassName().equals(Blocks.class.getName()))
+                    .anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
   }
 
   private static Object supply(String name, Supplier<?> initial) {

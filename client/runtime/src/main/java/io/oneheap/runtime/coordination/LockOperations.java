@@ -10,8 +10,9 @@ import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class LockOperations {
   public static <T extends @Nullable Object> T atomically(Collection<?> locks, Supplier<T> body) {
     Node node = Shared.node();
     List<Handle> first = new ArrayList<>();
-    List<Handle> behindGates = new ArrayList<>();
+    Map<Handle, Handle> gates = new HashMap<>(); // By the lock behind each.
     for (Object each : locks) {
       HeapLock lock = sharedLockOf(each);
       LockCore core = coreOf(each);
@@ -44,16 +45,22 @@ public final class LockOperations {
       } else {
         first.add(lock.outermost());
         if (!lock.outermost().equals(lock.handle())) {
-          behindGates.add(lock.handle());
+          gates.put(lock.handle(), lock.outermost());
         }
       }
     }
-    behindGates.sort(Comparator.comparingLong(Handle::id));
     Strand strand = node.strand();
+    Supplier<T> behindGates =
+        () -> {
+          gates.forEach((lock, gate) -> strand.holds.require(lock).writersGate = gate);
+          return body.get();
+        };
     return node.blocks.atomically(
         strand,
         first,
-        behindGates.isEmpty() ? body : () -> node.blocks.atomically(strand, behindGates, body));
+        gates.isEmpty()
+            ? body
+            : () -> node.blocks.atomically(strand, List.copyOf(gates.keySet()), behindGates));
   }
 
   public static long fencingToken(Object held) {

@@ -11,6 +11,8 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.JoinedHeap;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,7 @@ public final class Unwinding {
    * Ends that clause. Outer code may yet catch the exception, and go on with its writes.
    *
    * <p>A task's exception knows nothing of what the block that rethrows it has saved. If the clause
-   * has left that block's last lock, this throws one that does.
+   * has left that block's last lock, this tells of that.
    */
   public static void endCleanup(Throwable thrown) {
     HeapException refusal = refusalIn(thrown);
@@ -56,10 +58,30 @@ public final class Unwinding {
       if (told != null && refusal.equals(told.getCause())) {
         strand.section.correction = null;
         if (!strand.section.hasSaved) {
-          throw told;
+          correct(thrown, told);
         }
       }
     }
+  }
+
+  /** The program's own exception stays, and a future's wrapper keeps its class. */
+  private static void correct(Throwable thrown, HeapException told) {
+    if (thrown instanceof HeapException) {
+      throw told;
+    } else if (thrown.getClass() == CompletionException.class
+        && thrown.getCause() instanceof HeapException) {
+      throw new CompletionException(told);
+    } else if (thrown.getClass() == ExecutionException.class
+        && thrown.getCause() instanceof HeapException) {
+      throw Unwinding.<RuntimeException>unchecked(new ExecutionException(told));
+    }
+    thrown.addSuppressed(told);
+  }
+
+  /** Throws any exception, as woven code may. */
+  @SuppressWarnings("unchecked")
+  public static <E extends Throwable> RuntimeException unchecked(Throwable thrown) throws E {
+    throw (E) thrown;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.types.Kinds;
 import java.util.concurrent.ConcurrentMap;
@@ -51,14 +52,9 @@ public final class Operations {
     try {
       return Offers.offer(lock, site, inputs);
     } catch (Throwable e) {
-      throw Operations.<RuntimeException>unchecked(e);
+      throw Unwinding.<RuntimeException>unchecked(
+          e); // A function that Kotlin compiled may throw anything.
     }
-  }
-
-  /** A function that Kotlin compiled may throw anything. */
-  @SuppressWarnings("unchecked")
-  private static <E extends Throwable> RuntimeException unchecked(Throwable thrown) throws E {
-    throw (E) thrown;
   }
 
   @SuppressWarnings("unchecked")

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A block is saved whole or not at all, and its explicit locks are freed however it ends. */
 class WholeBlocksIT {
@@ -64,18 +66,23 @@ class WholeBlocksIT {
     assertBalances("reads", "90+10");
   }
 
-  @Test
-  void aDowngradeInAnAtomicBodyLetsReadersInOnceItEnds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDowngradeInAnAtomicBodyLetsReadersInOnceItEnds(boolean isListed) {
     one.run(
         heap -> {
-          Ledger ledger = heap.root("downgraded", Ledger::new);
+          Ledger ledger = heap.root("downgraded " + isListed, Ledger::new);
           heap.atomically(
-              List.of(ledger),
+              List.of(isListed ? ledger.readWrite.writeLock() : ledger),
               () -> {
-                ledger.readWrite.writeLock().lock();
+                if (!isListed) {
+                  ledger.readWrite.writeLock().lock();
+                }
                 ledger.from -= 10;
                 ledger.readWrite.readLock().lock();
-                ledger.readWrite.writeLock().unlock();
+                if (!isListed) {
+                  ledger.readWrite.writeLock().unlock();
+                }
               });
           FutureTask<Boolean> reader =
               new FutureTask<>(
@@ -95,7 +102,7 @@ class WholeBlocksIT {
           assertThat(ledger.readWrite.writeLock().tryLock()).isTrue();
           ledger.readWrite.writeLock().unlock();
         });
-    assertBalances("downgraded", "90+0");
+    assertBalances("downgraded " + isListed, "90+0");
   }
 
   @Test

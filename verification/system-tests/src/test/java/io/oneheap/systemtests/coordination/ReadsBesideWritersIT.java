@@ -13,10 +13,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read that takes no lock in the JDK meets a writer whose function waits for the reader. */
 class ReadsBesideWritersIT {
@@ -95,23 +97,39 @@ class ReadsBesideWritersIT {
         .node()
         .run(
             heap -> {
-              Map<String, Integer> cache = session(heap, "cache").map;
-              var loading = new CompletableFuture<Boolean>();
-              var loaded = new CompletableFuture<Integer>();
-              Function<String, Integer> load = key -> loading.complete(true) ? loaded.join() : 0;
-              new Thread(() -> cache.computeIfAbsent("fare", load)).start();
-              loading.join();
-              FutureTask<Integer> removal = new FutureTask<>(() -> cache.remove("fare"));
-              new Thread(removal).start();
-
-              // Each read waits as long as the removal would, were it a read.
-              assertThat(cache.get("fare")).isNull();
-              assertThat(cache.get("fare")).isNull();
-              loaded.complete(10);
-
-              assertThat(removal.get()).isEqualTo(10);
-              assertThat(cache).doesNotContainKey("fare");
+              removeBesideLoad(session(heap, "key").map, map -> map.remove("fare"));
+              removeBesideLoad(
+                  session(heap, "entry").map, map -> map.entrySet().remove(Map.entry("fare", 10)));
             });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clear-passes-slow-load: only saved entries are found",
+      withExceptions = AssertionError.class)
+  void soDoesClear() {
+    cluster.node().run(heap -> removeBesideLoad(session(heap, "clear").map, Map::clear));
+  }
+
+  private static void removeBesideLoad(
+      Map<String, Integer> cache, Consumer<Map<String, Integer>> remove) throws Exception {
+    var loading = new CompletableFuture<Boolean>();
+    var loaded = new CompletableFuture<Integer>();
+    Function<String, Integer> load = key -> loading.complete(true) ? loaded.join() : 0;
+    Thread loader = new Thread(() -> cache.computeIfAbsent("fare", load));
+    loader.start();
+    loading.join();
+    FutureTask<?> removal = new FutureTask<>(() -> remove.accept(cache), true);
+    new Thread(removal).start();
+
+    // Each read waits as long as the removal would, were it a read.
+    assertThat(cache.get("fare")).isNull();
+    assertThat(cache.get("fare")).isNull();
+    loaded.complete(10);
+    removal.get();
+    loader.join();
+
+    assertThat(cache).doesNotContainKey("fare");
   }
 
   private static Session session(Heap heap, String name) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
+import io.oneheap.UnshareableException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Removing a root is a write, and follows the rules of one. */
@@ -57,6 +59,29 @@ class RemovingRootsIT extends TwoNodes {
           assertThat(heap.statistics().batches()).isEqualTo(batches + 1);
         });
     bob.run(heap -> assertThat(tray(heap, "replaced", 0).orders).isEqualTo(3));
+  }
+
+  static class Keeper {
+    static final Tray TRAY = tray(Heap.connect(), "kept", 2);
+  }
+
+  @Test
+  void aTaskSeesTheReplacement_andNeitherItNorAnInitializerGetsTheRemovedRoot() {
+    alice.run(
+        heap -> {
+          Tray old = tray(heap, "kept", 1);
+          Supplier<Tray> inTask =
+              () -> CompletableFuture.supplyAsync(() -> tray(heap, "kept", 2)).join();
+          heap.atomically(
+              List.of(old),
+              () -> {
+                heap.removeRoot("kept");
+                assertThatThrownBy(inTask::get).hasCauseInstanceOf(UnshareableException.class);
+                assertThatThrownBy(() -> Keeper.TRAY.hashCode())
+                    .hasCauseInstanceOf(UnshareableException.class);
+                assertThat(tray(heap, "kept", 3)).isSameAs(inTask.get());
+              });
+        });
   }
 
   @Test

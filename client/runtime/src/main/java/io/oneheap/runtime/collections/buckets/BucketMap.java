@@ -180,6 +180,11 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   }
 
   @Override
+  protected boolean removeEntry(@Nullable Object key, @Nullable Object value) {
+    return key != null && remove(key, value);
+  }
+
+  @Override
   public boolean removeKey(@Nullable Object key) {
     return remove(key) != null;
   }

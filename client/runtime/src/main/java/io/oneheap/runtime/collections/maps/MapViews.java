@@ -271,8 +271,7 @@ public final class MapViews {
     @Override
     public boolean remove(@Nullable Object element) {
       return element instanceof Map.Entry<?, ?> entry
-          && map.removal(map.containsEntry(entry.getKey(), entry.getValue()))
-          && map.remove(entry.getKey(), entry.getValue());
+          && map.removeEntry(entry.getKey(), entry.getValue());
     }
 
     @Override

@@ -154,6 +154,11 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
     return removed;
   }
 
+  /** Carries out {@code entrySet().remove}. */
+  protected boolean removeEntry(@Nullable Object key, @Nullable Object value) {
+    return removal(containsEntry(key, value)) && remove(key, value);
+  }
+
   /** Carries out {@code entrySet().add}, which few maps allow. */
   public boolean addEntry(Map.Entry<K, V> entry) {
     throw new UnsupportedOperationException();
