@@ -5,4 +5,4 @@
 - **Cause:** only nodes' sessions asked whether the stripe had lost its data, and a restore dropped the record of which stripes were in use.
 - **Fix:** the file is its own evidence. `backup`, `verify` and `restore` refuse one in which a stripe has had no node, though another has seen it in use.
 - **Test:** `KeptDirectoryTest.aBackupOfItIsRefused`.
-- **Cost:** `verify` and `backup` read each stripe's state, without its objects, a second time. `status` still warns of such a stripe and exits with 0.
+- **Cost:** `verify` and `backup` read each stripe's state, without its objects, a second time.

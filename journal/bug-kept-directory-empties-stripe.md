@@ -9,4 +9,4 @@ stripe's active, and serves nobody if one names it. A stripe that the first node
 
 **Test.** `KeptDirectoryTest`.
 
-**Limit.** A copy that was taken after a node had joined is a rolled-back stripe, which only a node that saw more can tell.
+**Limit.** A copy that was taken after a node had joined is a rolled-back stripe, which [old-stripe-frees-healthy-data](bug-old-stripe-frees-healthy-data.md) covers.

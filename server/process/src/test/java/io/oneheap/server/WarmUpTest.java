@@ -71,6 +71,7 @@ class WarmUpTest {
         new ServerStatus.Log(0, 0, ""),
         new ServerStatus.Contents(0, 0, 0, 0, 0),
         new ServerStatus.Counters(batches, 0, 0, 0, 0, 0, 0, 0, 0),
+        false,
         List.of());
   }
 }

@@ -100,7 +100,9 @@ final class RunningHeap {
     return new Actives(addresses, security, limit);
   }
 
-  /** Says so if an active does not hold the stripe that the first one expects there. */
+  /**
+   * Says so if an active does not hold the stripe that the first one expects there, or all of it.
+   */
   Optional<String> misfit() {
     long first = 0;
     for (int stripe = 0; stripe < stripes(); stripe++) {
@@ -111,6 +113,8 @@ final class RunningHeap {
             StripeId.mismatch(active.status().heap(), StripeId.sibling(first, stripe));
         if (problem.isPresent()) {
           return Optional.of(active.address() + " " + problem.get() + ".");
+        } else if (active.status().lacksData()) {
+          return Optional.of("Stripe " + stripe + " " + ServerStatus.LACKS_DATA);
         }
       }
     }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     sortOptions = false,
-    description = "Shows each server's role and contents. Fails if a stripe has no active.")
+    description = "Shows each server's role and contents. Fails if a stripe cannot serve.")
 final class StatusCommand extends Subcommand {
   private static final String DOWN = "down";
 

@@ -10,9 +10,12 @@ import java.util.OptionalLong;
  * @param link rises with each connection that the caller opens in this view; 0 in an answer
  * @param inUse a bit for each stripe that is known to have had a node. Only the answer of a server
  *     that has applied its whole log has it.
+ * @param progress that of the stripe which was called: in a call the furthest that the caller has
+ *     seen, and in an answer its own
  */
-public record Hello(long stripeId, long view, boolean active, long link, OptionalLong inUse) {
+public record Hello(
+    long stripeId, long view, boolean active, long link, OptionalLong inUse, Progress progress) {
   public Hello(long stripeId, long view, boolean active, long link) {
-    this(stripeId, view, active, link, OptionalLong.empty());
+    this(stripeId, view, active, link, OptionalLong.empty(), Progress.NONE);
   }
 }

@@ -14,6 +14,8 @@ import java.util.List;
  * @param heap its {@link io.oneheap.protocol.net.StripeId}, or 0 if the server has none yet
  * @param stripe its stripe's index in {@code topology}
  * @param self its index in {@link #servers}
+ * @param lacksData whether it is an active that serves no node, because another stripe has seen
+ *     data that its own stripe does not have
  * @param warnings what an operator should look into, such as a failing disk
  */
 public record ServerStatus(
@@ -28,7 +30,11 @@ public record ServerStatus(
     Log log,
     Contents contents,
     Counters counters,
+    boolean lacksData,
     List<String> warnings) {
+  /** What to tell an operator about {@link #lacksData}. */
+  public static final String LACKS_DATA =
+      "lacks data that another stripe has seen it save, so it serves no node. Start its servers on their latest directories. If those are lost, restore the whole heap from a backup, or accept the loss with `oneheap recover`.";
 
   /**
    * How far the server's log has got.
@@ -83,7 +89,7 @@ public record ServerStatus(
     out.writeVar(counters.batches).writeVar(counters.grants).writeVar(counters.recalls);
     out.writeVar(counters.nodeBytesSent).writeVar(counters.nodeBytesReceived);
     out.writeVar(counters.peerBytesSent).writeVar(counters.peerBytesReceived);
-    out.writeVar(counters.garbageCycles).writeVar(counters.freedObjects);
+    out.writeVar(counters.garbageCycles).writeVar(counters.freedObjects).writeBoolean(lacksData);
     Reply.writeList(out, warnings, (warning, to) -> to.writeText(warning));
   }
 
@@ -109,6 +115,7 @@ public record ServerStatus(
             in.readVar(),
             in.readVar(),
             in.readVar()),
+        in.readBoolean(),
         Reply.readList(in, Input::readText));
   }
 }

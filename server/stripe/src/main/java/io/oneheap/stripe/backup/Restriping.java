@@ -80,15 +80,20 @@ public final class Restriping {
     Backup head = BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
     long inUse = sources.stream().mapToLong(SavedState::stripesInUse).reduce(0, (a, b) -> a | b);
     for (int stripe = 0; stripe < sources.size(); stripe++) {
-      if ((inUse >>> stripe & 1) != 0 && sources.get(stripe).roster().isEmpty()) {
+      if (((inUse >>> stripe & 1) != 0 && sources.get(stripe).roster().isEmpty())
+          || isBehind(stripe)) {
         throw new IOException(
             "This backup lacks the data of stripe "
                 + stripe
-                + ", which was empty though another had seen it in use. Start that stripe on its"
-                + " own directories and back up again, or restore an earlier backup.");
+                + ", which had less than another had seen it save. Start that stripe on its"
+                + " latest directories and back up again, or restore an earlier backup.");
       }
     }
     return head;
+  }
+
+  private boolean isBehind(int stripe) {
+    return sources.stream().anyMatch(other -> !sources.get(stripe).includes(other.seenOf(stripe)));
   }
 
   private void read(Path file, BackupFile.Gauge gauge, Instant now) throws IOException {

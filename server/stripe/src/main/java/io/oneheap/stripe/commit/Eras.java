@@ -2,6 +2,7 @@ package io.oneheap.stripe.commit;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.message.Progress;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ public final class Eras {
 
   private final Long2ObjectLinkedOpenHashMap<End> ended = new Long2ObjectLinkedOpenHashMap<>();
 
+  /** The last change of the eras that have ended. */
+  private Progress lastChange = Progress.NONE;
+
   /** Names an era. Its number is not enough, since an old copy of the data may count to it too. */
   public static long name(long number, Instant now) {
     long millis = now.getEpochSecond() * 1000 + now.getNano() / 1_000_000;
@@ -42,10 +46,16 @@ public final class Eras {
   }
 
   void add(long era, End end) {
+    lastChange = progress(era, end.lastStamp);
     ended.put(era, end);
     if (ended.size() > KEPT) {
       ended.removeFirst();
     }
+  }
+
+  /** Returns the progress of a stripe that is at this stamp, in an era after those on record. */
+  Progress progress(long era, long lastStamp) {
+    return lastStamp == lastChange.stamp() ? lastChange : new Progress(era, lastStamp);
   }
 
   @Nullable End endOf(long era) {

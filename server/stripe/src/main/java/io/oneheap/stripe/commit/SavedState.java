@@ -8,6 +8,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
@@ -16,6 +17,8 @@ import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.ServerSettings;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -67,6 +70,7 @@ public final class SavedState implements Records.Visitor {
   private final boolean isFirstStripe;
   private final LongList foreseen = new LongArrayList();
   private final Long2ObjectMap<UnconfirmedBatches> trails = new Long2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<Progress> seen = new Int2ObjectAVLTreeMap<>();
   private final LockHistory lockHistory;
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
@@ -150,11 +154,28 @@ public final class SavedState implements Records.Visitor {
   }
 
   /** Returns whether all that a node has seen, by its check-in, is part of this history. */
-  public boolean includes(CheckIn seen) {
-    boolean byStampsAlone =
-        seen.era() == 0 || seen.era() == eraName || eras.isForgotten(seen.era());
-    Eras.End end = byStampsAlone ? new Eras.End(lastStamp, stampBound()) : eras.endOf(seen.era());
-    return end != null && end.covers(seen.lastChange(), seen.highestStamp());
+  public boolean includes(CheckIn node) {
+    return includes(node.era(), node.lastChange(), node.highestStamp());
+  }
+
+  /** Returns whether what another stripe has seen of this one is part of this history. */
+  public boolean includes(Progress progress) {
+    return includes(progress.era(), progress.stamp(), progress.stamp());
+  }
+
+  private boolean includes(long era, long lastChange, long highestStamp) {
+    boolean byStampsAlone = era == 0 || era == eraName || eras.isForgotten(era);
+    Eras.End end = byStampsAlone ? new Eras.End(lastStamp, stampBound()) : eras.endOf(era);
+    return end != null && end.covers(lastChange, highestStamp);
+  }
+
+  public Progress progress() {
+    return eras.progress(eraName, lastStamp);
+  }
+
+  /** Returns the furthest that another stripe is known to have got. */
+  public Progress seenOf(int stripe) {
+    return seen.getOrDefault(stripe, Progress.NONE);
   }
 
   /** Returns what is left of the {@code RejoinGrace}, or up to a second more. */
@@ -375,6 +396,7 @@ public final class SavedState implements Records.Visitor {
   @Override
   public void recovered(long stripeId, long clockEra) {
     stripesInUse = 0; // The operator has accepted that a stripe may have lost everything.
+    seen.clear();
     grace = new Grace(grace.leftNanos());
     tokenEra(LostNumbers.eraAfter(tokenEra(), clockEra, clockEra));
     if (StripeId.count(stripeId) > 1) {
@@ -436,6 +458,11 @@ public final class SavedState implements Records.Visitor {
     stripesInUse = stripes;
   }
 
+  @Override
+  public void seen(int stripe, Progress progress) {
+    seen.put(stripe, progress);
+  }
+
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   public StateMachine.Snapshot snapshot() {
     SnapshotChunks chunks = new SnapshotChunks(store);
@@ -445,6 +472,8 @@ public final class SavedState implements Records.Visitor {
     clocks.writeFixed(stripesInUse);
     grace.writeRest(clocks);
     eras.write(clocks);
+    Output others = chunks.begin(SnapshotChunks.SEEN);
+    seen.forEach((stripe, progress) -> progress.write(others.writeByte(stripe)));
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
     answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
     parts.write(chunks);
@@ -471,6 +500,7 @@ public final class SavedState implements Records.Visitor {
     eras = new Eras();
     grace = new Grace(0);
     stripesInUse = 0;
+    seen.clear();
     leaseNanos = ServerSettings.LEASE_NANOS;
   }
 
@@ -480,6 +510,7 @@ public final class SavedState implements Records.Visitor {
   }
 
   public void restore(Input chunk) {
+    boolean predatesInUse = Records.predatesInUse(chunk);
     int kind = Records.readKind(chunk);
     switch (kind) {
       case SnapshotChunks.CLOCKS -> {
@@ -497,7 +528,17 @@ public final class SavedState implements Records.Visitor {
         grace = Grace.readRest(graceNanos, chunk);
         eras.restore(chunk);
       }
-      case SnapshotChunks.ROSTER -> roster.restore(chunk);
+      case SnapshotChunks.SEEN -> {
+        while (chunk.hasRemaining()) {
+          seen(chunk.readByte(), Progress.read(chunk));
+        }
+      }
+      case SnapshotChunks.ROSTER -> {
+        roster.restore(chunk);
+        if (predatesInUse && !roster.isEmpty()) {
+          inUse(Records.EVERY_STRIPE);
+        }
+      }
       case SnapshotChunks.ANSWERS -> calls(chunk);
       case SnapshotChunks.PARTS -> parts.restore(chunk);
       case SnapshotChunks.TRAILS -> {

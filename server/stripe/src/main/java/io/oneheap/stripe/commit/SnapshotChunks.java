@@ -15,6 +15,7 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   static final int CLOCKS = 0;
   static final int ROSTER = 1;
   static final int OBJECTS = 2;
+  static final int SEEN = 3;
   static final int ANSWERS = 20;
   static final int TRAILS = 21;
   static final int PARTS = 22;

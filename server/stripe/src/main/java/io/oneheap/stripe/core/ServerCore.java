@@ -4,6 +4,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.Hello;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.message.ToPeer;
@@ -19,6 +20,7 @@ import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.link.AcceptedLinks;
 import io.oneheap.stripe.link.OtherStripes;
+import io.oneheap.stripe.link.Witnesses;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.SilenceTimer;
 import io.oneheap.stripe.member.Outboxes;
@@ -87,11 +89,13 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final SavedState saved;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
   private final AcceptedLinks links =
-      new AcceptedLinks(this::role, this::stripesInUse, this::peerSession);
+      new AcceptedLinks(this::hello, this::greetedBy, this::peerSession);
+  private final Witnesses witnesses = new Witnesses();
   private final ArrivingFrames arriving = new ArrivingFrames();
   private final Replica replica;
   private @Nullable ActiveView active;
   private OptionalLong announcedInUse = OptionalLong.empty();
+  private long announcedEra;
   private Supplier<List<String>> otherWarnings = List::of;
   private Role role;
   private long tickedAtNanos;
@@ -197,6 +201,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     tickedAtNanos = nowNanos;
     tickCallers(elapsedNanos);
     links.tick(elapsedNanos);
+    witnesses.tick(elapsedNanos);
     replica.workload().count(counters.batches, counters.nodeBytesSent + counters.nodeBytesReceived);
     replica.tick();
     if (active != null) {
@@ -215,6 +220,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     do {
       replica.flush();
     } while (active != null && active.settle());
+    if (witnesses.areAwaited() && replica.status().phase() == ReplicaStatus.Phase.MIRROR) {
+      witnesses.stopAwaiting(); // Its active has waited for them, so a failover need not.
+    }
     announceRole();
     if (active != null) {
       active.afterFlush();
@@ -250,6 +258,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             settings.capacityBytes(),
             active == null ? 0 : active.grants()),
         counters.toStatus(),
+        lacksData(),
         warnings(log));
   }
 
@@ -292,10 +301,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     if (active != null && active.awaited() > 0) {
       warnings.add("Some locks wait for " + active.awaited() + " nodes to check in or expire.");
     }
-    if (active != null && active.inUse.hasLostItsData()) {
-      warnings.add(
-          "This stripe has no data, but another has seen it in use, so it serves no node. Start its"
-              + " servers on their own directories, or restore the whole heap from a backup.");
+    if (lacksData()) {
+      warnings.add("This stripe " + ServerStatus.LACKS_DATA);
     }
     if (active != null) {
       warnings.addAll(active.linkWarnings());
@@ -384,12 +391,24 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     replica.workload().setComplaints(complaining, nodesHeard);
   }
 
-  private Role role() {
-    return role;
+  private Hello hello() {
+    return new Hello(role.heap(), role.view(), role.active(), 0, stripesInUse(), saved.progress());
+  }
+
+  private void greetedBy(Hello caller) {
+    witnesses.heard(caller);
+    announceRole();
+  }
+
+  private boolean lacksData() {
+    return active != null
+        && (active.inUse.hasLostItsData()
+            || witnesses.count(replica.heap(), seen -> !saved.includes(seen)) > 0);
   }
 
   private @Nullable ActiveView forNodes() {
-    return active != null && active.inUse.mayServe() ? active : null;
+    boolean isTrusted = witnesses.haveHadTheirSay(replica.heap()) && !lacksData();
+    return isTrusted && active != null && active.inUse.mayServe() ? active : null;
   }
 
   private OptionalLong stripesInUse() {
@@ -410,8 +429,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   private void announceRole() {
-    if (!announcedInUse.equals(stripesInUse())) {
+    // The others hear of an era's first change at once, and of the rest with each hello.
+    long era = active == null ? 0 : saved.progress().era();
+    if (!announcedInUse.equals(stripesInUse()) || announcedEra != era) {
       announcedInUse = stripesInUse();
+      announcedEra = era;
       links.roleChanged();
     }
     boolean isActive = forNodes() != null;

@@ -2,7 +2,6 @@ package io.oneheap.stripe.link;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.Hello;
-import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.message.ToPeerCodec;
 import io.oneheap.protocol.net.Connection;
@@ -11,7 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,8 @@ public final class AcceptedLinks {
       Comparator.comparingLong(Hello::view).thenComparingLong(Hello::link);
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
-  private final Supplier<Role> role;
-  private final Supplier<OptionalLong> inUse;
+  private final Supplier<Hello> self;
+  private final Consumer<Hello> greeted;
   private final IntFunction<@Nullable ToPeer> receiver;
   private final Map<Connection, Hello> callers = new LinkedHashMap<>();
   private final Map<Long, Newest> newestById = new LinkedHashMap<>();
@@ -44,12 +43,12 @@ public final class AcceptedLinks {
 
   /**
    * {@code receiver} gives what takes a stripe's messages, or null unless this server is active.
-   * {@code inUse} is for {@link Hello#inUse}.
+   * {@code greeted} hears each hello before {@code self} gives the answer.
    */
   public AcceptedLinks(
-      Supplier<Role> role, Supplier<OptionalLong> inUse, IntFunction<@Nullable ToPeer> receiver) {
-    this.inUse = inUse;
-    this.role = role;
+      Supplier<Hello> self, Consumer<Hello> greeted, IntFunction<@Nullable ToPeer> receiver) {
+    this.self = self;
+    this.greeted = greeted;
     this.receiver = receiver;
   }
 
@@ -58,6 +57,7 @@ public final class AcceptedLinks {
     Input in = new Input(frame);
     if (ToPeerCodec.isHello(in)) {
       Hello hello = ToPeerCodec.readHello(in);
+      greeted.accept(hello);
       callers.put(connection, hello);
       Newest newest = newestById.get(hello.stripeId());
       if (newest != null && AGE.compare(hello, newest.link) >= 0) {
@@ -67,7 +67,7 @@ public final class AcceptedLinks {
       return;
     }
     Hello caller = callers.get(connection);
-    if (caller == null || !isSibling(caller)) {
+    if (caller == null || !areSiblings(self.get().stripeId(), caller.stripeId())) {
       return;
     }
     Newest newest = newestById.computeIfAbsent(caller.stripeId(), first -> new Newest(caller));
@@ -110,11 +110,10 @@ public final class AcceptedLinks {
     callers.remove(connection);
   }
 
-  private boolean isSibling(Hello caller) {
-    long own = role.get().heap();
-    return caller.stripeId() != own
-        && StripeId.heap(caller.stripeId()) == StripeId.heap(own)
-        && StripeId.stripe(caller.stripeId()) < StripeId.count(own);
+  static boolean areSiblings(long own, long other) {
+    return other != own
+        && StripeId.heap(other) == StripeId.heap(own)
+        && StripeId.stripe(other) < StripeId.count(own);
   }
 
   private void answer(Connection connection) {
@@ -122,8 +121,6 @@ public final class AcceptedLinks {
       connection.close();
       return;
     }
-    Role now = role.get();
-    connection.send(
-        ToPeerCodec.frame(new Hello(now.heap(), now.view(), now.active(), 0, inUse.get())));
+    connection.send(ToPeerCodec.frame(self.get()));
   }
 }

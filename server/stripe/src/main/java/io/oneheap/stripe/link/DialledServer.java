@@ -29,7 +29,7 @@ final class DialledServer implements Connection.Listener {
   private final SilenceTimer silence = new SilenceTimer();
   private @Nullable Connection connection;
   private @Nullable ToPeerCodec out;
-  private byte[] hello = {};
+  private long link;
   private long retryNanos = FIRST_RETRY_NANOS;
   private long lastQueuedBytes;
 
@@ -96,7 +96,7 @@ final class DialledServer implements Connection.Listener {
     if (opened == connection) {
       opened.send(Greeting.STRIPE.frame());
       out = new ToPeerCodec(opened);
-      hello = ToPeerCodec.frame(owner.newHello());
+      link = owner.newLink();
       sayHello();
     }
   }
@@ -127,7 +127,7 @@ final class DialledServer implements Connection.Listener {
   private void sayHello() {
     waitNanos = HELLO_NANOS;
     if (connection != null && out != null) {
-      connection.send(hello);
+      connection.send(ToPeerCodec.frame(owner.hello(stripe, link)));
     }
   }
 }

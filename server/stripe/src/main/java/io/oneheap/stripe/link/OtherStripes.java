@@ -1,14 +1,17 @@
 package io.oneheap.stripe.link;
 
 import io.oneheap.protocol.message.Hello;
+import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ public final class OtherStripes {
   private final @Nullable DialledServer[] actives;
   private final long[] views;
   private final long[] unreachedNanos;
+  private final Progress[] seen;
   private final BitSet answered = new BitSet();
   private long links;
   private long inUse;
@@ -48,6 +52,8 @@ public final class OtherStripes {
     this.actives = new DialledServer[topology.count()];
     this.views = new long[topology.count()];
     this.unreachedNanos = new long[topology.count()];
+    this.seen = new Progress[topology.count()];
+    Arrays.fill(seen, Progress.NONE);
     for (int stripe = 0; stripe < topology.count(); stripe++) {
       if (stripe != StripeId.stripe(stripeId)) {
         for (Address address : topology.servers(stripe)) {
@@ -71,6 +77,17 @@ public final class OtherStripes {
   /** Returns a bit for each stripe that the others know to have had a node. */
   public long inUse() {
     return inUse;
+  }
+
+  /** Returns the furthest that a stripe is known to have got. Each hello shows it that. */
+  public Progress seenOf(int stripe) {
+    return seen[stripe];
+  }
+
+  public void saw(int stripe, Progress progress) {
+    if (progress.stamp() > seen[stripe].stamp()) {
+      seen[stripe] = progress;
+    }
   }
 
   /** Returns whether each has shown that it belongs to this heap, and said what is in use. */
@@ -135,9 +152,13 @@ public final class OtherStripes {
     servers.forEach(DialledServer::hangUp);
   }
 
-  /** Returns the hello for a connection that has just opened. */
-  Hello newHello() {
-    return new Hello(stripeId, view, true, ++links);
+  /** Numbers a connection that has just opened. */
+  long newLink() {
+    return ++links;
+  }
+
+  Hello hello(int stripe, long link) {
+    return new Hello(stripeId, view, true, link, OptionalLong.empty(), seen[stripe]);
   }
 
   void heard(DialledServer server, Hello hello) {
@@ -150,6 +171,9 @@ public final class OtherStripes {
       inUse |= hello.inUse().getAsLong();
     }
     boolean serves = hello.stripeId() == wanted && hello.active();
+    if (serves) { // So it has all that the hello on this link showed it.
+      saw(stripe, hello.progress());
+    }
     DialledServer known = actives[stripe];
     if (server == known) {
       if (!serves || hello.view() != views[stripe]) {

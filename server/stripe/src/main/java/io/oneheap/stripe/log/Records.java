@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.message.Progress;
 import org.jspecify.annotations.Nullable;
 
 /** The records in a stripe's log. Each begins with the format's version and its kind. */
@@ -17,10 +18,13 @@ public final class Records {
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
-   * 4 added past eras, the history of locks, the stripes in use, standing doubts, blocked batches
-   * and the mark of a recovery.
+   * 4 added past eras, the history of locks, the stripes in use and their progress, standing
+   * doubts, blocked batches and the mark of a recovery.
    */
   private static final int OLDEST_VERSION = 1;
+
+  /** See {@link #predatesInUse}. */
+  public static final long EVERY_STRIPE = -1;
 
   private static final int NO_OP = 0;
   private static final int JOIN = 1;
@@ -36,6 +40,7 @@ public final class Records {
   private static final int PROMISE = 11;
   private static final int IN_USE = 12;
   private static final int RECOVERED = 13;
+  private static final int SEEN = 14;
   private static final int CALLS = 20;
   private static final int BATCH = 21;
   private static final int PART = 22;
@@ -148,6 +153,9 @@ public final class Records {
     /** Has a bit for each other stripe that is known to have had a node. */
     void inUse(long stripes);
 
+    /** Another stripe has got this far. */
+    void seen(int stripe, Progress progress);
+
     /** See {@link Records#recovered}. */
     void recovered(long stripeId, long clockEra);
 
@@ -241,6 +249,10 @@ public final class Records {
     begin(out, IN_USE).writeFixed(stripes);
   }
 
+  public static void seen(Output out, int stripe, Progress progress) {
+    progress.write(begin(out, SEEN).writeByte(stripe));
+  }
+
   /**
    * Marks where the log of a survivor ends, after which records may have been lost.
    *
@@ -256,10 +268,16 @@ public final class Records {
   }
 
   public static void read(Input in, Visitor to) {
+    boolean predatesInUse = predatesInUse(in);
     int kind = readKind(in);
     switch (kind) {
       case NO_OP -> {}
-      case JOIN -> to.join(in.readFixed(), in.readText());
+      case JOIN -> {
+        to.join(in.readFixed(), in.readText());
+        if (predatesInUse) {
+          to.inUse(EVERY_STRIPE);
+        }
+      }
       case BATCH, RANGED_BATCH, BLOCKED_BATCH ->
           to.batch(readBatch(in, kind), kind == BLOCKED_BATCH);
       case PART -> to.part(Part.read(in), in.readBoolean(), Batch.read(in));
@@ -280,6 +298,7 @@ public final class Records {
       case LEASE -> to.lease(in.readVar());
       case CEILING -> to.ceiling(in.readVar());
       case IN_USE -> to.inUse(in.readFixed());
+      case SEEN -> to.seen(in.readByte(), Progress.read(in));
       case RECOVERED -> to.recovered(in.readFixed(), in.readVar());
       case CALLS -> to.calls(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
@@ -310,6 +329,14 @@ public final class Records {
   /** Starts a record, or a snapshot's chunk. */
   public static Output begin(Output out, int kind) {
     return out.writeByte(VERSION).writeByte(kind);
+  }
+
+  /**
+   * Returns whether a record or chunk is of a release that did not save which stripes were in use.
+   * A node joins them all, so one that it shows is taken to have used every stripe.
+   */
+  public static boolean predatesInUse(Input in) {
+    return in.duplicate().readByte() < 4;
   }
 
   /** Reads what {@link #begin} wrote. */

@@ -143,7 +143,8 @@ public final class ActiveView implements SavedState.Observer {
     this.formers = new FormerIncarnations(saved, calls);
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
-    this.inUse = new StripesInUse(saved, log, others, settings.stripe());
+    this.inUse =
+        new StripesInUse(saved, log, others, settings.stripe(), settings.topology().count());
     meters.activated();
   }
 

@@ -1,28 +1,35 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.protocol.message.Progress;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.link.OtherStripes;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
 
 /**
- * Saves which of the other stripes have had a node, so that it can tell one that has forgotten. A
- * stripe that was created anew, or started from a copy of its first directory, would otherwise show
- * its share of the heap as empty.
+ * Saves which of the other stripes have had a node, and how far each has got, so that it can tell
+ * one that has forgotten. A stripe that started from older directories would otherwise show an old
+ * share of the heap, and have the others free all that only its newer objects refer to.
  */
 public final class StripesInUse {
   private final SavedState saved;
   private final Appender log;
   private final OtherStripes others;
   private final long own;
+  private final Progress[] loggedProgress;
   private long logged;
 
-  StripesInUse(SavedState saved, Appender log, OtherStripes others, int stripe) {
+  StripesInUse(SavedState saved, Appender log, OtherStripes others, int stripe, int stripes) {
     this.saved = saved;
     this.log = log;
     this.others = others;
     this.own = 1L << stripe;
     this.logged = saved.stripesInUse();
+    this.loggedProgress = new Progress[stripes];
+    for (int other = 0; other < stripes; other++) {
+      loggedProgress[other] = saved.seenOf(other);
+      others.saw(other, loggedProgress[other]);
+    }
   }
 
   void tick() {
@@ -30,6 +37,16 @@ public final class StripesInUse {
     if (heard != logged) {
       logged = heard;
       log.append(out -> Records.inUse(out, heard));
+    }
+    for (int other = 0; other < loggedProgress.length; other++) {
+      logProgress(other, others.seenOf(other));
+    }
+  }
+
+  private void logProgress(int stripe, Progress progress) {
+    if (progress.stamp() > loggedProgress[stripe].stamp()) {
+      loggedProgress[stripe] = progress;
+      log.append(out -> Records.seen(out, stripe, progress));
     }
   }
 

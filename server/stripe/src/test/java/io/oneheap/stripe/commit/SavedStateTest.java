@@ -11,6 +11,7 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SavedStateTest {
   private final SavedState state = empty();
@@ -151,6 +154,33 @@ class SavedStateTest {
     apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1));
 
     assertThat(copy.stripesInUse()).isZero();
+  }
+
+  @Test
+  void anotherStripesProgressIsKeptUntilARecovery() {
+    apply(state, out -> Records.seen(out, 2, new Progress(7, 9)));
+    SavedState copy = restored(state.snapshot());
+    assertThat(copy.seenOf(2)).isEqualTo(new Progress(7, 9));
+
+    apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1));
+
+    assertThat(copy.seenOf(2)).isEqualTo(Progress.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, -1", "4, 0"})
+  void aNodeOfFormat3IsTakenToHaveUsedEveryStripe(byte format, long inUse) {
+    Output join = new Output();
+    Records.join(join, 99, "early");
+    join.array()[0] = format;
+    state.apply(join.toInput(), null);
+    assertThat(state.stripesInUse()).isEqualTo(inUse);
+
+    Output roster = new Output().writeByte(format).writeByte(SnapshotChunks.ROSTER);
+    state.roster().write(() -> roster);
+    state.reset();
+    state.restore(roster.toInput());
+    assertThat(state.stripesInUse()).isEqualTo(inUse);
   }
 
   @Test

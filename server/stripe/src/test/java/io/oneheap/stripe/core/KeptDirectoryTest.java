@@ -32,7 +32,7 @@ class KeptDirectoryTest {
 
     assertThat(serves(heap.stripe(1))).isFalse();
     assertThat(heap.stripe(1).status().warnings())
-        .anyMatch(line -> line.contains("seen it in use"));
+        .anyMatch(line -> line.contains("another stripe has seen it save"));
   }
 
   @Test

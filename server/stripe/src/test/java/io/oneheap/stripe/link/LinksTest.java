@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.message.Hello;
-import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.message.ToPeerCodec;
 import io.oneheap.protocol.net.Connection;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** Each end of a link between stripes, with the test in place of the other. */
@@ -39,10 +37,7 @@ class LinksTest {
             return wires.get(address.port());
           });
   private final AcceptedLinks accepted =
-      new AcceptedLinks(
-          () -> new Role(OWN, 1, true, 0, 0, TOPOLOGY, Role.ANY_BATCH),
-          OptionalLong::empty,
-          this::receiver);
+      new AcceptedLinks(() -> new Hello(OWN, 1, true, 0), caller -> {}, this::receiver);
 
   LinksTest() {
     others.whenReached(reached::add);

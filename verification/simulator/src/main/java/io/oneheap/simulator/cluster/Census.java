@@ -39,6 +39,8 @@ public final class Census {
           "Neighbours.references",
           "AcceptedLinks.callers",
           "AcceptedLinks.newestById",
+          "Witnesses.seenById",
+          "SavedState.seen",
           "Reports.byStripe",
           "ForeignMarks.liveMaps",
           "SavedParts.commits",

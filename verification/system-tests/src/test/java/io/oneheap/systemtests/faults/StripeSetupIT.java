@@ -11,6 +11,7 @@ import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.ServerDisks;
 import io.oneheap.junit.TestNode;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -90,6 +91,39 @@ class StripeSetupIT {
         .isTrue();
     servers.killAll();
     assertThatThrownBy(() -> servers.restartFrom(0)).hasMessageContaining("Nothing was changed");
+  }
+
+  @Test
+  void statusFailsForAStripeOnAnOlderDirectory_untilTheLossIsAccepted() throws IOException {
+    LocalCluster servers = cluster.servers();
+    LocalServer behind = servers.server(1);
+    TestNode earlier = cluster.node();
+    earlier.run(heap -> Tally.of(heap, ON_STRIPE_1).add(1));
+    behind.kill();
+    Path copy = folder.resolve("copy");
+    RollbackIT.copy(behind.directory(), copy);
+    behind.start();
+    earlier.run(heap -> Tally.of(heap, ON_STRIPE_1).add(1));
+    earlier.process().kill();
+    behind.wipe();
+    RollbackIT.copy(copy, behind.directory());
+    behind.start();
+
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> behind.status().filter(ServerStatus::lacksData).isPresent()))
+        .isTrue();
+    Program.Outcome status =
+        Program.oneheap(folder, "status", "--servers", servers.addresses()).finish();
+    assertThat(status.exitCode()).isOne();
+    assertThat(status.err()).contains("Stripe 1 lacks data", "latest directories");
+
+    servers.killAll();
+    servers.restartFrom(0);
+    servers.startAll();
+    servers.awaitServing();
+    assertThat(cluster.node().<Long>call(heap -> Tally.of(heap, ON_STRIPE_1).read())).isOne();
   }
 
   /** Fails if the node is served, since it would then take the lost root for a new one. */

@@ -1,0 +1,13 @@
+# A stripe on older directories had the others free live data (fixed)
+
+- **Found** by a model acting as a tester of the operator's tools.
+- **Showed:** one of two stripes ran for 30 s on directories from before a move. A garbage cycle freed the other stripe's entries of the maps that it lacked. Back on its latest directories, 28 of 400 entries were gone.
+- **Cause:** only nodes remembered how far a stripe had got. The other stripes saved one bit.
+- **Fix:** each active saves the era and stamp of every other stripe's last change, and shows them in its hello. A stripe whose history lacks them answers that it does not serve, so it is left out of cycles, and turns nodes away.
+  `status`, `backup`, `verify` and `restore` fail. `recover` clears what was saved.
+  The era is that of the last change, not the current one. So a detour on which nothing was written never makes the right directories look wrong.
+- **Test:** `OlderDirectoryTest`, and `StripeSetupIT.statusFailsForAStripeOnAnOlderDirectory_untilTheLossIsAccepted`.
+- **Cost:** a record of about 20 bytes every 0.4 s for each other stripe that is busy. A server that starts as the active waits up to 3 s for a stripe that is down.
+  Copies of running servers' disks, taken at different times for different stripes, now need `recover`.
+- **Not chosen:** waiting for every other stripe without a limit. After a power cut, one stripe that stayed down would then keep all the others from serving.
+- **Limit:** nobody can tell while every stripe that saw more is down, or if the copy lacks only the last 0.4 s of an era. The last release saved no progress, so its copies are told only if they are empty.
