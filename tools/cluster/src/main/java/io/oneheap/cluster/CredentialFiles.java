@@ -2,11 +2,13 @@ package io.oneheap.cluster;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
 
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
+import io.oneheap.settings.SettingsException;
 import io.oneheap.transport.Credentials;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -105,8 +107,35 @@ public record CredentialFiles(Path directory) {
         .toList();
   }
 
+  /** Refuses an old copy of its file, which would have the roles trust what was revoked. */
   private Credentials authority() {
-    return Credentials.read(directory.resolve(AUTHORITY));
+    Credentials authority = Credentials.read(directory.resolve(AUTHORITY));
+    for (Party party : Party.values()) {
+      if (isBehind(authority, party)) {
+        throw new ClusterException(
+            ("Nothing was changed: %s and %s in %s are from different steps of a rotation. Put the"
+                    + " latest %1$s there. If it is the latest, delete %2$s and run `oneheap rotate"
+                    + " certificates`.")
+                .formatted(AUTHORITY, party.fileName(), directory));
+      }
+    }
+    return authority;
+  }
+
+  /**
+   * Each file lists the newest authority first, and the authority's is written before the roles'.
+   * So it has a role's newest one, and no older one that the role has dropped.
+   */
+  private boolean isBehind(Credentials authority, Party party) {
+    List<X509Certificate> trusted;
+    try {
+      trusted = read(party).authorities();
+    } catch (SettingsException missingOrUnusable) {
+      return false; // Renewing replaces it.
+    }
+    List<X509Certificate> known = authority.authorities();
+    int newest = known.indexOf(trusted.get(0));
+    return newest < 0 || !trusted.containsAll(known.subList(newest, known.size()));
   }
 
   private Credentials read(Party party) {
@@ -141,20 +170,36 @@ public record CredentialFiles(Path directory) {
           pem.writeObject(new PemObject("CERTIFICATE", certificate.getEncoded()));
         }
       }
-      var access = PosixFilePermissions.fromString(key == null ? "rw-r--r--" : "rw-------");
-      Path draft =
-          Files.createTempFile(
-              Files.createDirectories(directory),
-              name,
-              null,
-              PosixFilePermissions.asFileAttribute(access));
-      Files.writeString(draft, text.toString(), WRITE, SYNC);
-      if (Files.exists(file)) {
+      Files.createDirectories(directory);
+      replace(
+          Files.exists(file) ? file.toRealPath() : file,
+          text.toString(),
+          key == null ? "rw-r--r--" : "rw-------");
+    } catch (IOException | CertificateEncodingException e) {
+      throw new ClusterException("Could not write " + file, e);
+    }
+  }
+
+  /** The draft lies in a private directory, so nobody can open it before its access is right. */
+  private static void replace(Path file, String text, String access) throws IOException {
+    Path folder = Files.createTempDirectory(file.toAbsolutePath().getParent(), "draft");
+    Path draft = folder.resolve(file.getFileName());
+    try {
+      boolean exists = Files.exists(file);
+      if (exists) {
+        Files.copy(file, draft, StandardCopyOption.COPY_ATTRIBUTES); // This keeps an access list.
+      } else {
+        Files.createFile(draft);
+      }
+      Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(access));
+      Files.writeString(draft, text, WRITE, TRUNCATE_EXISTING, SYNC);
+      if (exists) {
         keepAccess(file, draft);
       }
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException | CertificateEncodingException e) {
-      throw new ClusterException("Could not write " + file, e);
+    } finally {
+      Files.deleteIfExists(draft);
+      Files.delete(folder);
     }
   }
 
