@@ -6,3 +6,4 @@
 - **Test:** `UnevenRecoveryIT`, and `TypeTableGapsTest`.
 - **Cost:** data format 4. After a recovery of several stripes the table has 24 KB more, new types' numbers take two bytes, and a class that gains a field 64 more an object.
 - **Option:** finding the exact numbers by reading every stripe. That needs each stripe's state in the command's memory, and a body's length does not tell fields from elements.
+- **Limit:** a field that was first shared in the lost time reads as its default on every stripe, since only the type table had its name. Every write to it was made in that time, so this is part of the loss that `recover` asks the operator to accept.

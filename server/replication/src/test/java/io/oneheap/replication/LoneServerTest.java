@@ -119,7 +119,8 @@ class LoneServerTest {
         .hasMessageContaining("is damaged at");
 
     try (FileDirectory directory = FileDirectory.open(path)) {
-      DataDirectory.restartFromSurvivor(directory, 7);
+      assertThat(DataDirectory.restartFromSurvivor(directory, 7).report())
+          .contains("log was damaged", "at least");
     }
 
     for (int start = 0; start < 2; start++) {

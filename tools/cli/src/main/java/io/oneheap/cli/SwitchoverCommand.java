@@ -69,6 +69,7 @@ final class SwitchoverCommand extends Subcommand {
     } else if (from != null) {
       print("No active is on " + from + ".");
     }
+    Await.nextSecond();
     return true;
   }
 

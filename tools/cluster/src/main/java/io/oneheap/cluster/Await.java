@@ -1,6 +1,7 @@
 package io.oneheap.cluster;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -34,6 +35,15 @@ public final class Await {
     } catch (InterruptedException e) {
       throw interrupted(e);
     }
+  }
+
+  /**
+   * Returns the time, once the calendar's next second has begun. Fencing tokens rise across a
+   * restore only if their eras have not outrun the seconds, so a command that opens one waits.
+   */
+  public static Instant nextSecond() {
+    sleep(Duration.ofMillis(1001 - System.currentTimeMillis() % 1000));
+    return Instant.now();
   }
 
   static ClusterException interrupted(InterruptedException cause) {

@@ -106,7 +106,8 @@ public final class ServerDisks {
       if (stripes > 1) {
         note.add(StripeId.heap(first), StripeId.of(random, 0, stripes));
       }
-      List<Survivor> survivors = restartFrom(paths, random, ServerDisks::markOfRecovery);
+      Instant now = Await.nextSecond();
+      List<Survivor> survivors = restartFrom(paths, random, id -> markOfRecovery(id, now));
       note.delete();
       return survivors;
     } catch (IOException e) {
@@ -114,9 +115,9 @@ public final class ServerDisks {
     }
   }
 
-  private static Input[] markOfRecovery(long stripeId) {
+  private static Input[] markOfRecovery(long stripeId, Instant now) {
     Output record = new Output();
-    Records.recovered(record, stripeId, Tokens.eraAt(Instant.now()));
+    Records.recovered(record, stripeId, Tokens.eraAt(now));
     return new Input[] {record.toInput()};
   }
 
@@ -170,7 +171,10 @@ public final class ServerDisks {
       return;
     }
     Restriping.restore(
-        backup, gauge, Instant.now(), open.stream().<Consumer<Input>>map(one -> one::add).toList());
+        backup,
+        gauge,
+        Await.nextSecond(),
+        open.stream().<Consumer<Input>>map(one -> one::add).toList());
     for (RestoredDirectory directory : open) {
       directory.complete();
     }

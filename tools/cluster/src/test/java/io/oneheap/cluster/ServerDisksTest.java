@@ -5,11 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.replication.block.Block;
+import io.oneheap.replication.block.RecordReader;
 import io.oneheap.replication.disk.FileDirectory;
+import io.oneheap.replication.storage.DirectoryContents;
 import io.oneheap.replication.storage.Survivor;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.commit.LostNumbers;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.locks.Tokens;
+import io.oneheap.stripe.metrics.Counters;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +57,27 @@ class ServerDisksTest {
         .hasSize(1)
         .doesNotContain(before);
     assertThat(data.resolve("recovering")).doesNotExist();
+  }
+
+  @Test
+  void aRestoreRisesAboveRecoveriesInQuickSuccession() throws IOException {
+    long backup = Tokens.eraAt(Instant.now());
+    ServerDisks.init(data, 1);
+    for (int i = 0; i < 3; i++) {
+      ServerDisks.restartFrom(data);
+    }
+
+    SavedState state =
+        new SavedState(new ObjectStore(ByteBuffer::allocate), id -> true, new Counters());
+    try (FileDirectory directory = FileDirectory.open(data)) {
+      DirectoryContents log = DirectoryContents.load(directory);
+      var reader = new RecordReader(next -> {}, (position, record) -> state.apply(record, null));
+      long end = log.history().end().position();
+      log.segments().readBlocks(directory, 0, end, Block.MAX_BYTES).forEach(reader::read);
+    }
+
+    long restored = LostNumbers.eraAfter(backup, backup, Tokens.eraAt(Instant.now()) + 1);
+    assertThat(state.tokenEra()).isGreaterThan(backup).isLessThan(restored);
   }
 
   @Test

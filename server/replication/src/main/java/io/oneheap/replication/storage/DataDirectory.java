@@ -60,7 +60,9 @@ public final class DataDirectory {
       newEnd = append(directory, contents, ++view, records);
     }
     Identity.first(newHeap, view, DiskTrust.SOLE, newEnd).create(directory);
-    return new Survivor(old.heap(), newHeap, end.view(), contents.saved(), end.position());
+    long savedOnce = Math.max(contents.savedBeyond(), old.notes().log().saved());
+    return new Survivor(
+        old.heap(), newHeap, end.view(), contents.saved(), end.position(), savedOnce);
   }
 
   /** Adds a view that has only these records, and returns where the log then ends. */

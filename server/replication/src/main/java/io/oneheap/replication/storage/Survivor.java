@@ -10,14 +10,21 @@ import io.oneheap.protocol.net.StripeId;
  * @param view the view of the last record kept
  * @param saved the position up to which the survivor knows that its log was saved
  * @param end where its log ends; records after {@code saved} are kept, acknowledged or not
+ * @param savedOnce how far its files show that the log was saved, even if damage ends it sooner
  */
-public record Survivor(long oldHeap, long newHeap, long view, long saved, long end) {
+public record Survivor(
+    long oldHeap, long newHeap, long view, long saved, long end, long savedOnce) {
   /** Says what is kept and what may be lost, for an operator. */
   public String report() {
+    String damage =
+        savedOnce <= end
+            ? ""
+            : " This server's log was damaged there: at least %d more bytes had been saved, and are lost."
+                .formatted(savedOnce - end);
     return ("Heap %016x is now heap %016x. It keeps this server's log up to position %d, of view %d;"
-            + " the last %d bytes may hold changes that were never acknowledged. Any change that"
+            + " the last %d bytes may hold changes that were never acknowledged.%s Any change that"
             + " the other two servers saved without this one is lost. Start them with empty"
             + " directories, and restart every node.")
-        .formatted(StripeId.heap(oldHeap), StripeId.heap(newHeap), end, view, end - saved);
+        .formatted(StripeId.heap(oldHeap), StripeId.heap(newHeap), end, view, end - saved, damage);
   }
 }
