@@ -2,6 +2,7 @@ package io.oneheap.replication.base;
 
 import io.oneheap.replication.disk.Directory;
 import io.oneheap.replication.disk.Disk;
+import io.oneheap.replication.disk.LostFileException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -41,6 +42,9 @@ public final class DiskQueue {
 
   // Java has no exception of its own for EMFILE and ENFILE.
   private static String describe(IOException e) {
+    if (e instanceof LostFileException) {
+      return String.valueOf(e.getMessage());
+    }
     return e.toString().contains("Too many open files")
         ? "The server has run out of file descriptors: "
             + e

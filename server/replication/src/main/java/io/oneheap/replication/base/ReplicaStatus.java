@@ -16,7 +16,7 @@ import java.util.List;
  * @param catchUpTotalBytes what it has to load or fetch to catch up, or 0 if nothing
  * @param mirrorsInStep on the active, how many mirrors count as a copy and keep up
  * @param mirrorsApart on the active, whether its two mirrors do not reach each other
- * @param freeDiskBytes the free space when last measured
+ * @param freeDiskBytes the free space when last measured, or 0 if the directory is unusable
  * @param lowDisk whether that is too little for comfort
  * @param troubles what is wrong with the disk or the peers, in sentences for an operator
  */

@@ -32,5 +32,6 @@ public interface Directory {
   /** Makes every creation, rename and deletion so far durable. */
   void forceNames() throws IOException;
 
+  /** Also checks the directory. Once a file has vanished, this throws, and so does every force. */
   long freeBytes() throws IOException;
 }

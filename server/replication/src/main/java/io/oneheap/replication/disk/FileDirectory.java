@@ -19,7 +19,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real directory, locked against other servers until it is closed. Thread-safe. */
 public final class FileDirectory implements Directory, Closeable {
@@ -32,6 +35,15 @@ public final class FileDirectory implements Directory, Closeable {
   private final Path path;
   private final FileChannel lock;
   private final Map<String, FileChannel> channels = new HashMap<>(); // Guarded by this.
+
+  /** The files that have been opened, by their present names. Changed under this, as they open. */
+  private final Set<String> expected = ConcurrentHashMap.newKeySet();
+
+  /** Renames and deletions share it, so that the search for missing files meets none halfway. */
+  private final ReadWriteLock names = new ReentrantReadWriteLock();
+
+  /** A file that somebody else has deleted. Writes to it would still succeed, and reach no disk. */
+  private volatile @Nullable String lost;
 
   private FileDirectory(Path path, FileChannel lock) {
     this.path = path;
@@ -143,19 +155,37 @@ public final class FileDirectory implements Directory, Closeable {
 
   @Override
   public void force(String file) throws IOException {
+    requireWhole();
     channel(file).force(false); // fdatasync, which covers a change of size.
   }
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    names.readLock().lock();
+    try {
+      Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+      synchronized (this) {
+        expected.remove(from);
+        expected.add(to);
+      }
+    } finally {
+      names.readLock().unlock();
+    }
     closeChannel(from);
     closeChannel(to);
   }
 
   @Override
   public void delete(String file) throws IOException {
-    Files.deleteIfExists(path.resolve(file));
+    names.readLock().lock();
+    try {
+      Files.deleteIfExists(path.resolve(file));
+      synchronized (this) {
+        expected.remove(file);
+      }
+    } finally {
+      names.readLock().unlock();
+    }
     closeChannel(file);
   }
 
@@ -171,8 +201,31 @@ public final class FileDirectory implements Directory, Closeable {
   }
 
   @Override
-  public long freeBytes() {
+  public long freeBytes() throws IOException {
+    lookForMissingFiles();
+    requireWhole();
     return path.toFile().getUsableSpace(); // A FileStore would need a spare file descriptor.
+  }
+
+  private void lookForMissingFiles() {
+    if (lost == null && names.writeLock().tryLock()) {
+      try {
+        lost =
+            expected.stream()
+                .filter(file -> Files.notExists(path.resolve(file)))
+                .findAny()
+                .orElse(null);
+      } finally {
+        names.writeLock().unlock();
+      }
+    }
+  }
+
+  private void requireWhole() throws IOException {
+    String file = lost;
+    if (file != null) {
+      throw new LostFileException(path.resolve(file));
+    }
   }
 
   @Override
@@ -202,6 +255,7 @@ public final class FileDirectory implements Directory, Closeable {
       PrivateFiles.restrict(path.resolve(file));
       channel = FileChannel.open(path.resolve(file), READ, WRITE);
       channels.put(file, channel);
+      expected.add(file);
     }
     return channel;
   }

@@ -48,6 +48,7 @@ public final class ReplicaStorage {
   private double checkpointSlack;
   private boolean mending;
   private long freeBytes;
+  private boolean measureFailed;
   private long nextMeasureNanos;
 
   public ReplicaStorage(ReplicaContext context, DirectoryContents contents, long freeBytes) {
@@ -132,8 +133,9 @@ public final class ReplicaStorage {
     keepFrom = position;
   }
 
+  /** Returns 0 while the directory is unusable. */
   public long freeBytes() {
-    return freeBytes;
+    return measureFailed ? 0 : freeBytes;
   }
 
   public boolean isLow() {
@@ -237,9 +239,13 @@ public final class ReplicaStorage {
           Directory::freeBytes,
           bytes -> {
             freeBytes = bytes;
+            measureFailed = false;
             again.run();
           },
-          again);
+          () -> {
+            measureFailed = true;
+            again.run();
+          });
     }
     RecentWarnings warnings = context.warnings();
     if (isLow()) {

@@ -54,6 +54,24 @@ class FileDiskTest {
   }
 
   @Test
+  void nothingCountsAsForcedOnceAFileWasDeletedByAnother() throws IOException {
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      for (String file : List.of("log", "draft", "old")) {
+        directory.create(file);
+        directory.force(file);
+      }
+      directory.rename("draft", "snapshot");
+      directory.delete("old");
+      assertThat(directory.freeBytes()).isPositive();
+
+      Files.delete(path.resolve("snapshot"));
+
+      assertThatThrownBy(directory::freeBytes).hasMessageContaining("snapshot was deleted");
+      assertThatThrownBy(() -> directory.force("log")).hasMessageContaining("snapshot was deleted");
+    }
+  }
+
+  @Test
   void whatRootRecoversInAServersDirectoryBelongsToThatServer() throws IOException {
     assumeTrue(
         Files.getAttribute(path, "unix:uid").equals(0) || System.getenv("CI") != null,

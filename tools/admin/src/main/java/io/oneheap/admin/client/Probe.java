@@ -3,6 +3,7 @@ package io.oneheap.admin.client;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.protocol.operator.Vitals;
+import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -61,6 +62,10 @@ public enum Probe {
         String state = other.map(status -> "is " + part(status)).orElse("does not answer");
         return new Verdict(false, "Server " + stripe.servers().get(i) + " " + state + ".");
       }
+      if (i != stripe.self() && all.get(i).filter(Probe::hasRoom).isEmpty()) {
+        return new Verdict(
+            false, "The disk of server " + stripe.servers().get(i) + " is full or unusable.");
+      }
     }
     if (all.get(stripe.self()).filter(Vitals::mirrorsApart).isPresent()) {
       return new Verdict(false, "The other two servers do not reach each other.");
@@ -76,6 +81,11 @@ public enum Probe {
                     one -> one.status().isActive() && one.mirrorsInStep() >= copies.size() - 1);
     return new Verdict(
         inStep, inStep ? "The other two servers are in step." : "A mirror is not yet in step.");
+  }
+
+  /** A full disk goes on saving only until the log's present file ends. */
+  private static boolean hasRoom(Vitals server) {
+    return server.freeDiskBytes() >= ReplicaSettings.DEFAULTS.segmentBytes();
   }
 
   private static String part(ServerStatus status) {

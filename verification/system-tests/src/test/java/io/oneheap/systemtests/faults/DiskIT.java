@@ -2,6 +2,7 @@ package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.admin.client.Probe;
 import io.oneheap.chaos.faults.Disks;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalCluster;
@@ -9,11 +10,14 @@ import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.TestNode;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -48,6 +52,26 @@ class DiskIT {
 
     assertThat(statusOf(blank).role()).isEqualTo("mirror");
     assertHeldBy(blank, 10, traffic.stop());
+  }
+
+  @Test
+  void aMirrorWhoseFilesAreDeletedIsNoCopyUntilItHasRestarted() throws IOException {
+    node.run(heap -> Freight.load(heap, 0, 10));
+    LocalServer emptied = servers.mirrors().get(0);
+    LocalServer other = servers.mirrors().get(1);
+    Supplier<Probe.Verdict> mayStop =
+        () -> Probe.SAFE_TO_STOP.check(other.address(), servers.security());
+    for (Path file : Disks.files(emptied.directory())) {
+      Files.deleteIfExists(file);
+    }
+
+    assertThat(Await.within(PATIENCE, () -> mayStop.get().reason().contains("disk"))).isTrue();
+    assertThat(statusOf(emptied).warnings()).anyMatch(line -> line.contains("was deleted"));
+    node.run(heap -> Freight.load(heap, 10, 11));
+
+    emptied.kill();
+    emptied.start();
+    assertThat(Await.within(PATIENCE, () -> mayStop.get().ok())).isTrue();
   }
 
   @Test

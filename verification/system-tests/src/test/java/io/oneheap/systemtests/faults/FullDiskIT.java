@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.admin.client.Probe;
 import io.oneheap.chaos.faults.Disks;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalCluster;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,18 @@ class FullDiskIT {
     cluster.servers().startAll();
     cluster.servers().awaitServing();
     cluster.node().run(heap -> Freight.verify(heap, saved + 2));
+  }
+
+  @Test
+  void noServerIsSafeToStopWhileAnothersDiskIsFull() {
+    LocalCluster servers = cluster.servers();
+    Supplier<Probe.Verdict> mayStop =
+        () -> Probe.SAFE_TO_STOP.check(servers.server(2).address(), servers.security());
+    assertThat(Await.within(PATIENCE, () -> mayStop.get().ok())).isTrue();
+
+    assertThatThrownBy(() -> fill(small.resolve("ballast"))).hasMessageContaining("No space left");
+
+    assertThat(Await.within(PATIENCE, () -> mayStop.get().reason().contains("disk"))).isTrue();
   }
 
   private static void fill(Path file) throws IOException {

@@ -1,0 +1,15 @@
+package io.oneheap.replication.disk;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A directory has lost a file while it was open, and so is no longer a copy of its stripe. */
+public final class LostFileException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  LostFileException(Path file) {
+    super(
+        file
+            + " was deleted or moved while the server ran, so this server saves nothing more. Put back what was moved and restart it. It copies the rest from the other servers.");
+  }
+}
