@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeptInstances {
   /** A node may meet far more objects than it could hold. */
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** Those that are to be kept once they are shared. */
   private static final WeakIdentityMap<Boolean> WATCHED = new WeakIdentityMap<>(gone -> {});
