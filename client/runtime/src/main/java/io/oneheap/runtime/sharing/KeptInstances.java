@@ -1,6 +1,5 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Shareable;
@@ -94,8 +93,7 @@ public final class KeptInstances {
       long bytes = Handle.WEIGHT_BYTES + localBytes;
       if (all.bytes.get() + bytes > MOST_BYTES) {
         warnOnce();
-        throw new UnshareableException(
-            "This node has no room to keep more local fields. Raise -Xmx, or share the fields.");
+        return;
       }
       kept = new Kept(handle, bytes);
       kept.hold(instance, handle);
