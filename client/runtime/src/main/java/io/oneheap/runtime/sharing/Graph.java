@@ -160,10 +160,7 @@ final class Graph {
 
   private @Nullable Object plan(
       @Nullable Object value, @Nullable Member referrer, int index, int depth, boolean inNumbered) {
-    if (value != null && depth == 0 && ValueInstances.coverText(value)) {
-      return new PendingValue(
-          value, ValueInstances.KIND, new Object[] {ValueInstances.numberOf(value), value});
-    } else if (value == null || Shared.storesAsItIs(value)) {
+    if (value == null || Shared.storesAsItIs(value)) {
       return value;
     }
     Handle handle = Shared.handleOf(value);

@@ -123,7 +123,7 @@ public final class Shared {
    * @throws UnshareableException if any part cannot be shared
    */
   public static @Nullable Object encode(@Nullable Object value, int partition, String where) {
-    if (!ValueInstances.coverText(value) && storesAsItIs(value)) {
+    if (storesAsItIs(value)) {
       return value;
     }
     Handle handle = handleOf(value);

@@ -42,13 +42,6 @@ public final class ValueInstances implements ValueKind, Catalog {
         && OwnCode.comparesByIdentity(value.getClass());
   }
 
-  /** Tells whether a value is a string other than a literal. */
-  static boolean coverText(@Nullable Object value) {
-    return value instanceof String text
-        && !Sentinels.contain(text)
-        && (Object) new String(text).intern() != value;
-  }
-
   static long numberOf(Object value) {
     Long known = NUMBERS.get(value);
     if (known != null) {
@@ -78,7 +71,7 @@ public final class ValueInstances implements ValueKind, Catalog {
   @Override
   public Object make(@Nullable Object[] parts) {
     Long number = (Long) requireNonNull(parts[0]);
-    Object fresh = parts[1] instanceof String text ? new String(text) : requireNonNull(parts[1]);
+    Object fresh = requireNonNull(parts[1]);
     if (NUMBERS.putIfAbsent(fresh, number) != null) {
       return fresh; // Its class keeps one instance for each value by itself.
     }
