@@ -44,7 +44,8 @@ public final class Sharing {
         if (section != null) {
           section.sharing(member.instance);
         }
-        member.handle(node.create(ids.take(member.instance), Kinds.typeOf(member.kind)));
+        long id = ids.take(member.instance);
+        member.handle(node.create(id, NewIds.typeOf(member.instance, member.kind, id)));
       }
       @Nullable Object[] encoded = graph.encodeRoots();
       if (graph.members().isEmpty()) {
