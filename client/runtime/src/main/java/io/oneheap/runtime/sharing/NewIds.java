@@ -48,14 +48,6 @@ final class NewIds {
         && OwnCode.hashesByIdentity(instance.getClass());
   }
 
-  /** An instance whose hash does not follow from its id has that in the name of its type. */
-  static int typeOf(Object instance, Kind kind, long id) {
-    int hash = System.identityHashCode(instance);
-    return goesById(instance) && hash != Shared.identityHashFor(id)
-        ? Kinds.typeWithHash(kind, hash)
-        : Kinds.typeOf(kind);
-  }
-
   private static boolean goesById(Object instance) {
     return (instance instanceof Shareable
             || instance instanceof BitSet

@@ -262,7 +262,7 @@ public final class Shared {
     Slots version = read(handle);
     Kind kind = Kinds.kindOf(handle.type());
     Object shell = kind.newShell(version);
-    int kept = Math.max(kind.identityHashIn(version), Kinds.hashIn(handle.type()));
+    int kept = kind.identityHashIn(version);
     int hash = kept != 0 ? kept : identityHashFor(handle.id());
     HashHeaders.offer(shell, hash);
     if (!(shell instanceof Shareable shareable)) {

@@ -44,8 +44,7 @@ public final class Sharing {
         if (section != null) {
           section.sharing(member.instance);
         }
-        long id = ids.take(member.instance);
-        member.handle(node.create(id, NewIds.typeOf(member.instance, member.kind, id)));
+        member.handle(node.create(ids.take(member.instance), Kinds.typeOf(member.kind)));
       }
       @Nullable Object[] encoded = graph.encodeRoots();
       if (graph.members().isEmpty()) {

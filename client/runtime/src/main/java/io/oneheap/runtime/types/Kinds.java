@@ -31,8 +31,6 @@ public final class Kinds {
   private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();
 
-  private static final Map<Integer, Integer> HASHES_BY_TYPE = new ConcurrentHashMap<>();
-
   /** Sorted, so that all nodes choose the same of two that fit a class. */
   private static final Map<String, RegisteredValue<?>> REGISTERED = new ConcurrentSkipListMap<>();
 
@@ -95,15 +93,6 @@ public final class Kinds {
         : typeNamed(kind.name());
   }
 
-  public static int typeWithHash(Kind kind, int hash) {
-    return typeNamed(kind.name() + "@" + hash);
-  }
-
-  /** Returns 0 for a type that has none. */
-  public static int hashIn(int type) {
-    return HASHES_BY_TYPE.getOrDefault(type, 0);
-  }
-
   public static int typeOf(ValueKind kind) {
     return typeNamed(kind.name());
   }
@@ -142,11 +131,7 @@ public final class Kinds {
   private static Object ofType(int type) {
     Object kind = KINDS_BY_TYPE.get(type);
     if (kind == null) {
-      String[] name = JoinedHeap.get().types().nameOf(type).split("@", 2);
-      if (name.length == 2) {
-        HASHES_BY_TYPE.put(type, Integer.valueOf(name[1]));
-      }
-      kind = named(name[0]);
+      kind = named(JoinedHeap.get().types().nameOf(type));
       if (kind instanceof KindWithFields withFields) {
         withFields.register();
       }
