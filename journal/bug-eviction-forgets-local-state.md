@@ -11,6 +11,12 @@ Fixed, up to a bound.
 
 What is left:
 
-- **The bound**, an eighth of the JVM's heap. A heap may be larger than any node, so some bound there must be. A refusal at the bound was weighed and not built. It would stop a loader that gives each of millions of objects a transient logger, which is right today, and a busy node whose kept objects are garbage that no cycle has reached yet.
+- **The bound**, an eighth of the JVM's heap. A heap may be larger than any node, so some bound there must be. Both other choices were built, and tried on a loader that gives each of 300,000 rows a transient listener, with `-Xmx64m`. It ends in 10 s today, and its first rows keep theirs.
+
+  | Commit | The loader |
+  |---|---|
+  | "Try throwing at the bound on local state" | Throws after 26,000 rows |
+  | "Try keeping local state with no bound" | Dies of `OutOfMemoryError` after 253,000 |
+
 - **An unlinked object that the program reaches only through a `ConcurrentHashMap`, or through an object that was evicted before,** is let go. Only the JVM's collector knows which unlinked objects the program holds, and it can follow only references that are on the node. Fetching the rest would keep all garbage alive, since the stripe marks whatever it sends.
 - **A `WeakReference` with no queue to an array** does not keep it, since that is how `ArraysIT` sees arrays go.

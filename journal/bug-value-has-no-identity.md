@@ -8,8 +8,8 @@ This also tells of `library-sees-two-strings`.
   - `WireLeaf` keeps what it has decoded, and a copy with a boxed field no longer changes in place.
   - `HeapStrings` interns a string when a program first reads or stores it.
   - `HeapValues` keeps one weak instance for each other value, and prefers the JDK's constants.
-  - `HeapBoxes` treats equal boxes as one for `==` and monitors. JLS 5.1.7 lets boxing cache any number, so that is one JVM's behaviour. A box made with `new` stays distinct. `wait` or `notify` on such a box through `Method.invoke` may be refused.
-  - A static final string that was worked out is interned as its class initializes, or else is `==` to the one that the node has already read.
+  - `HeapBoxes` treats equal boxes as one for monitors and, if both have been in the heap, for `==`. JLS 5.1.7 lets boxing cache any number, so that is one JVM's behaviour. A box made with `new` stays distinct. `wait` or `notify` on such a box through `Method.invoke` may be refused.
+  - A static string that was worked out is interned as its class initializes, or else is `==` to the interned one.
   - `Sentinels` sends a static final `new String` or box with its field's name.
 - **Test:** `ValueIdentityIT`.
 - **Cost:** an `intern` for each string that is stored, or first read; a weak entry for each other value, and for each duplicate string that is stored. What is read survives with its copy, so young collections move more. A copy kept as bytes is weighed as if it were all decoded too, so a cache holds fewer.
@@ -23,7 +23,11 @@ A library also tells apart the equal boxes of two slots, or of two fetches. `Val
 
 The program's own static final values are in [another entry](bug-static-constant-loses-identity.md).
 
-The fix that is left is to store a number with every instance, as lambdas have. It was not built: it adds 12 bytes and two weak entries to each string and box, and cannot help what is already stored.
+Storing a number with each instance, as lambdas have, was built for strings in "Try storing a number with each string", and removed. That test passed with it.
+But a stored static string that has an equal literal was no longer `==` to itself on another node, which the last release got right. 200,000 short strings took 5.2 MB and not 2.6 MB, and 10.4 s and not 5.9 s to store, in one run each on a busy machine.
+It was not taken further: it changes how nearly every string is stored, and cannot help those that are stored already.
+
+The other way, `==` is true for two equal values that have both been in the heap, and for one that equals a constant of the JDK's, such as `BigDecimal.ZERO`. [Another entry](bug-equal-values-taken-for-one.md) tells how far that was narrowed.
 
 ## Not chosen
 
