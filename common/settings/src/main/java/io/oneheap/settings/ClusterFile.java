@@ -30,7 +30,7 @@ final class ClusterFile {
     int number = 0;
     for (String written : text(file).lines().toList()) {
       String where = file + ", line " + ++number;
-      String line = written.strip();
+      String line = written.replaceAll("\\h", " ").strip();
       Matcher parts = LINE.matcher(line);
       if (parts.matches()) {
         lines.add(new Line(where, parts.group(1), parts.group(2)));

@@ -7,9 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public final class SavedText {
   private SavedText() {}
 
-  /** Takes UTF-8, or UTF-16 with its mark. Marks and all kinds of blank become plain spaces. */
+  /** Takes UTF-8, or UTF-16 with its byte order mark, and drops such marks. */
   public static String decode(byte[] bytes) {
     boolean hasWideMark = bytes.length > 0 && (bytes[0] & 0xFE) == 0xFE;
-    return new String(bytes, hasWideMark ? UTF_16 : UTF_8).replaceAll("[\\h\\uFEFF]", " ");
+    return new String(bytes, hasWideMark ? UTF_16 : UTF_8).replace("\uFEFF", "");
   }
 }

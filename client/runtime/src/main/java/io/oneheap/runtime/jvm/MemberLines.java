@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class MemberLines {
   private MemberLines() {}
 
-  /** Returns each line's name and value, without a comment or quotes. A name may come twice. */
+  /**
+   * Returns each line's name and value. A name may come twice. A comment stays part of its value,
+   * since a heap may hold data under that very text.
+   */
   public static List<Map.Entry<String, String>> read(URL file) throws IOException {
     List<Map.Entry<String, String>> lines = new ArrayList<>();
     Properties parser =
@@ -24,8 +27,7 @@ public final class MemberLines {
 
           @Override
           public synchronized @Nullable Object put(Object name, Object value) {
-            String bare = value.toString().replaceFirst("(^|\\s)#.*", "").strip();
-            lines.add(Map.entry(name.toString(), bare.replaceFirst("^([\"'])(.*)\\1$", "$2")));
+            lines.add(Map.entry(name.toString(), value.toString().strip()));
             return null;
           }
         };

@@ -82,11 +82,10 @@ public final class Renames {
           && namesEarlierClass(key, type)) {
         // Obeying it would hide what a version that ignored it has written since.
         throw flaw(key + " has the class's old name. Write it as " + prefix + member);
-      } else if (type.isEnum()
-          && !heapNames.containsKey(prefix + member)
-          && key.replace('$', '.').equals((prefix + member).replace('$', '.'))) {
-        throw flaw(key + " needs a $ before a nested class. Write it as " + prefix + member);
       }
+    }
+    if (type.isEnum()) {
+      names.forEach(name -> requireExactLine(prefix + name));
     }
     Map<String, String> translated = new HashMap<>();
     for (String name : names) {
@@ -97,6 +96,19 @@ public final class Renames {
       translated.put(name, heapName);
     }
     return translated;
+  }
+
+  /** The heap has no list of an enum's constants, so a mistake would just miss its stored keys. */
+  private void requireExactLine(String constant) {
+    String first = heapNames.get(constant);
+    if (first != null && !first.chars().allMatch(Character::isJavaIdentifierPart)) {
+      throw flaw(constant + " needs its first name alone, with no class, quotes or comment");
+    }
+    for (String key : heapNames.keySet()) {
+      if (first == null && key.replaceAll("[$#]", ".").equals(constant.replaceAll("[$#]", "."))) {
+        throw flaw(key + " is not how a constant is named. Write it as " + constant);
+      }
+    }
   }
 
   /** Returns the first name of any member that has a line, or else null. */

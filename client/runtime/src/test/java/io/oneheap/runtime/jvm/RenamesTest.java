@@ -25,27 +25,37 @@ class RenamesTest {
     CANCELLED
   }
 
+  record Basket(int total) {}
+
   @TempDir Path classes;
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "\uFEFF%s = CANCELED\r\n",
-        "%s = CANCELED  # the spelling",
-        "%s\u00a0=\t\"CANCELED\"\u00a0"
-      })
-  void aLineIsReadAsPeopleWriteIt(String form) throws IOException {
-    assertThat(firstName(form.formatted(NAME), UTF_8)).isEqualTo("CANCELED");
+  @Test
+  void aByteOrderMarkIsNoPartOfTheFirstLine() throws IOException {
+    assertThat(firstName("\uFEFF" + NAME + " = CANCELED\r\n", UTF_8)).isEqualTo("CANCELED");
   }
 
   @Test
-  void soIsAFileFromPowerShell() throws IOException {
+  void aFileFromPowerShellIsRead() throws IOException {
     assertThat(firstName("\uFEFF" + NAME + " = CANCELED", UTF_16LE)).isEqualTo("CANCELED");
   }
 
   @Test
-  void aDotBeforeANestedEnumIsRefused() {
-    assertThatThrownBy(() -> firstName(NAME.replace('$', '.') + " = CANCELED", UTF_8))
+  void aFieldKeepsTheNameThatItsCommentGaveIt() throws IOException {
+    String line = Basket.class.getName() + "#total = sum  # since 2.0";
+    assertThat(read(line, UTF_8).ofMember(Basket.class, "total")).isEqualTo("sum  # since 2.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CANCELED  # the spelling", "\"CANCELED\"", "Status#CANCELED"})
+  void aConstantsFirstNameIsRefusedUnlessItIsAlone(String value) {
+    assertThatThrownBy(() -> firstName(NAME + " = " + value, UTF_8))
+        .hasMessageContaining("needs its first name alone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'$', '#'})
+  void aDotInItsNameIsRefused(char meant) {
+    assertThatThrownBy(() -> firstName(NAME.replace(meant, '.') + " = CANCELED", UTF_8))
         .hasMessageContaining("Write it as " + NAME);
   }
 
@@ -56,11 +66,14 @@ class RenamesTest {
   }
 
   private String firstName(String text, Charset encoding) throws IOException {
+    return read(text, encoding).ofMembers(Status.class, List.of("CANCELLED")).get("CANCELLED");
+  }
+
+  private Renames read(String text, Charset encoding) throws IOException {
     Files.createDirectory(classes.resolve("META-INF"));
     Files.writeString(classes.resolve(Renames.FILE), text, encoding);
     try (var loader = new URLClassLoader(new URL[] {classes.toUri().toURL()}, null)) {
-      Renames renames = new Renames(List.of(loader));
-      return renames.ofMembers(Status.class, List.of("CANCELLED")).get("CANCELLED");
+      return new Renames(List.of(loader));
     }
   }
 }
