@@ -26,7 +26,7 @@ No third value exists, a rendering cannot be run twice, and an exception would f
 
 **What remains.** A change that is saved while the rendering runs is still missed:
 
-- by a lock, if only a library's lock, a `Vector`, a clock or native code tells of it;
+- by a lock or volatile state, if only a library's lock, a `Vector`, a clock or native code tells of it;
 - by a getter that uses unshared state *under* the lock. It can put an old value in a cache that the writer has just cleared, and the cache then stays wrong;
 - by reads after the lock, such as of a list that a synchronized getter returns, unless a read under the lock has moved the moment.
 
@@ -43,4 +43,4 @@ Thrown in an enum's initializer, it broke that class until the JVM ended. An inn
 
 **Cost.** One round trip to all leased stripes, for a rendering that may take a lock or read volatile state, and one more for each lock that follows such a point. A stripe that is away holds it up for a lease at most.
 
-**Tests.** `OneMomentIT.aRenderingsLockShowsAChangeThatWasSavedWhileItRan`, `OrderingsIT`, `RenderingScenariosTest`. `RenderingLocksIT` keeps the tester's two programs. Two of its tests, and `OrderingsIT.soDoesARenderingThatIsToldThroughALibrarysMonitor`, are expected to fail.
+**Tests.** `OneMomentIT.aRenderingsLockShowsAChangeThatWasSavedWhileItRan`, `OrderingsIT`, `RenderingScenariosTest`. `RenderingLocksIT` keeps the tester's two programs. Two of its tests, `OrderingsIT.soDoesARenderingThatIsToldThroughALibrarysMonitor` and `andSeesItInAnAtomic` are expected to fail.

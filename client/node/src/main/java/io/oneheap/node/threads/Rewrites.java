@@ -28,7 +28,7 @@ public final class Rewrites {
     if (!strand.holdsWriteLock() || strand.isInSnapshot()) {
       return;
     }
-    Slots version = node.read(strand, handle);
+    Slots version = node.read(strand, handle, shape -> -1); // The caller has read those slots.
     int end = Math.min(to, version.length());
     if (strand.reads.early.isOn() && LocalLockCheck.hasFixedSlots(handle)) {
       for (int slot = Math.max(from, 0); slot < end; slot++) {

@@ -89,6 +89,28 @@ class ToldCallersIT {
 
   @Test
   @ExpectedToFail(
+      value = "handover-inside-lock: a reader that is no task never sees a draft",
+      withExceptions = AssertionError.class)
+  void theWriterMayWaitForSuchASection() {
+    awaitInTheBlock(Call.SHIPPED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "handover-inside-lock: a reader that is no task never sees a draft",
+      withExceptions = AssertionError.class)
+  void theWriterMayWaitForSuchADelegatedCall() {
+    awaitInTheBlock(Call.DELEGATED);
+  }
+
+  private static void awaitInTheBlock(Call call) {
+    awaitServed(call, () -> callPlainly(call));
+
+    assertThat(callOnceTold(call, true)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "handover-inside-lock: the holder knows nothing of what the caller was told",
       withExceptions = AssertionError.class)
   void soDoesOneThatFindsItThroughTheHeap() {
@@ -110,6 +132,10 @@ class ToldCallersIT {
   }
 
   private static int callOnceTold(Call call) {
+    return callOnceTold(call, false);
+  }
+
+  private static int callOnceTold(Call call, boolean writerAwaitsIt) {
     return caller.call(
         heap -> {
           Show show = heap.root(call.name(), Show::new);
@@ -127,7 +153,7 @@ class ToldCallersIT {
           synchronized (show.cart) {
             show.cart.seats = 1;
             isTold.set(true);
-            while (!result.isDone() && !isReading(told)) {
+            while (!result.isDone() && (writerAwaitsIt || !isReading(told))) {
               Thread.yield();
             }
           }

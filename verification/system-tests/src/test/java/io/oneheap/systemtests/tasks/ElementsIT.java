@@ -6,6 +6,7 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +34,7 @@ class ElementsIT {
     final List<Integer> list = new ArrayList<>(List.of(0, 0));
     final Map<Integer, Integer> hashed = new HashMap<>(Map.of(0, 0, 1, 0));
     final Map<Integer, Integer> sorted = new TreeMap<>(hashed);
+    final Map<Integer, Integer> linked = new LinkedHashMap<>(hashed);
   }
 
   enum Store {
@@ -40,7 +42,8 @@ class ElementsIT {
     BOXES,
     LIST,
     HASHED,
-    SORTED;
+    SORTED,
+    LINKED;
 
     int sold(Hall hall, int row) {
       return switch (this) {
@@ -48,7 +51,8 @@ class ElementsIT {
         case BOXES -> hall.boxes[row];
         case LIST -> row < hall.list.size() ? hall.list.get(row) : -1;
         case HASHED -> hall.hashed.containsKey(2) ? -1 : hall.hashed.get(row);
-        case SORTED -> hall.sorted.get(row);
+        case SORTED -> hall.sorted.computeIfAbsent(row, absent -> -1);
+        case LINKED -> hall.linked.get(row);
       };
     }
 
@@ -60,6 +64,7 @@ class ElementsIT {
         case LIST -> hall.list.set(row, next);
         case HASHED -> hall.hashed.merge(row, 1, Integer::sum);
         case SORTED -> hall.sorted.put(row, next);
+        case LINKED -> hall.linked.put(row, next);
       }
     }
 

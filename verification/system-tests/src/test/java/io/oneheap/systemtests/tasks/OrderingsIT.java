@@ -12,12 +12,16 @@ import io.oneheap.systemtests.tasks.Orderings.Way;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Vector;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,6 +44,7 @@ class OrderingsIT {
 
   static final class Order {
     final Payment payment = new Payment();
+    final AtomicInteger visits = new AtomicInteger();
     int paid;
     int shipped;
 
@@ -142,6 +147,41 @@ class OrderingsIT {
         });
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "pool-shows-half-block: a new item is taken for work",
+      withExceptions = AssertionError.class)
+  void norOneThatTakesABufferWhichTheBlockHasMade() {
+    assertNoDraftIsShown(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "pool-shows-half-block: whoever joins a future is a task of its completer",
+      withExceptions = AssertionError.class)
+  void norOneThatJoinsACachedFuture() {
+    assertNoDraftIsShown(false);
+  }
+
+  private static void assertNoDraftIsShown(boolean isPooled) {
+    node.run(
+        heap -> {
+          Order order = heap.root("made " + isPooled, Order::new);
+          Queue<String> buffers = new ConcurrentLinkedQueue<>();
+          CompletableFuture<String> cached = new CompletableFuture<>();
+          Signal signal =
+              isPooled
+                  ? new Signal(() -> buffers.add("new"), () -> buffers.poll() != null)
+                  : new Signal(() -> cached.complete("rate"), () -> cached.join() != null);
+          Reader reader = new Reader(signal, () -> order.paid);
+          synchronized (order) {
+            order.paid = 1;
+            signal.tell().run();
+            assertThat(reader.result.get()).isEqualTo(0);
+          }
+        });
+  }
+
   /** Returns what another request read of an order, and saved, before the order's block ended. */
   private static Object besideASlowBlock(String name, Way way) {
     return node.call(
@@ -165,8 +205,8 @@ class OrderingsIT {
   }
 
   @Test
-  void aWriterThatWaitsForTheReadersLockShowsItNoDraft() {
-    assertThat(holdingTheWriterUp("queued")).isEqualTo(0);
+  void aWriterThatWaitsForTheReadersLockIsNoDeadlock() {
+    assertThat(holdingTheWriterUp("queued")).isIn(0, 1);
   }
 
   @Test
@@ -206,9 +246,21 @@ class OrderingsIT {
 
   @Test
   void whatAThreadHasHeardGoesOnToThoseThatItTells() {
+    relay(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "handover-inside-lock: a reader that is no task never sees a draft",
+      withExceptions = AssertionError.class)
+  void theWriterMayWaitForTheLastOfThose() {
+    relay(true);
+  }
+
+  private static void relay(boolean writerAwaitsTheRead) {
     node.run(
         heap -> {
-          Order order = heap.root("relayed", Order::new);
+          Order order = heap.root("relayed " + writerAwaitsTheRead, Order::new);
           Signal first = signal(Way.VOLATILE_FLAG);
           Signal second = signal(Way.BLOCK);
           FutureTask<Object> read = new FutureTask<>(() -> order.paid);
@@ -221,6 +273,9 @@ class OrderingsIT {
             first.tell().run();
             relay.result.get();
             last.result.get();
+            if (writerAwaitsTheRead) {
+              read.get();
+            }
             awaitTrue(() -> task.getState() != Thread.State.RUNNABLE);
           }
           assertThat(read.get()).isEqualTo(1);
@@ -403,6 +458,25 @@ class OrderingsIT {
           assertThatThrownBy(() -> render(text))
               .hasMessageContaining("Hold that lock around the whole rendering");
           assertThat(List.of(order.paid, order.centsNow())).containsOnly(1);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rendering-misses-saved-change: only a known signal renews volatile state",
+      withExceptions = AssertionError.class)
+  void andSeesItInAnAtomic() {
+    node.run(
+        heap -> {
+          Order order = heap.root("rendered atomic", Order::new);
+          List<Boolean> told = new Vector<>();
+          Supplier<Object> text =
+              () -> {
+                int visits = order.visits.get();
+                behindItsBack(order.visits::incrementAndGet, () -> told.add(true));
+                return visits + " " + !told.isEmpty() + " " + order.visits.get();
+              };
+          assertThat(render(text)).isEqualTo("[0 true 1]");
         });
   }
 

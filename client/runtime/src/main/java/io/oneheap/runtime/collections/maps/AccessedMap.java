@@ -50,7 +50,7 @@ public final class AccessedMap<K extends @Nullable Object, V extends @Nullable O
   }
 
   private @Nullable V accessed(@Nullable Object key, @Nullable V result) {
-    if (keepsAccessOrder(contents.read()) && containsKey(key)) {
+    if (keepsAccessOrder(contents.readShape()) && containsKey(key)) {
       Shared.writer("the order of a LinkedHashMap, which in access order even get changes");
       makeNewest(key);
     }
