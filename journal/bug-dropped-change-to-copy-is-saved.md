@@ -22,13 +22,12 @@ It costs a look at the copies for each batch, and a second packing of those that
 a task's `atomically` could undo another thread's change in silence, so `TaskCopies` refuses instead. Tests: `aBlockInARequestsTask…`, `…ThatThrowsInATask…`.
 A request that has changed a copy and then waits for a task that writes is held up once, for 250 ms.
 
-**Any other thread.** A queue's worker has no tie to a request. But [the barrier](bug-late-change-to-copy-is-lost.md#the-barrier) tells which copies a thread has changed in a block, and `CopySave` has those join its batch.
-A body of `atomically` that throws there drops them, and says so. Tests: `aBlockOnAQueuesWorker…` and `KeptCopiesIT.aWorkers…`.
+**Left.** A thread that the request did not start, such as a queue's worker (`aBlockOnAQueuesWorker…`). And a task that cannot get the session within 250 ms:
+it holds the program's lock, so waiting on could deadlock, and refusing would stop every request that waits for a task. `aBlockSavesItsCopyThough…` shows that.
+A request on the worker's node also saves a change that the worker's block has half made, even if the request only reads, and even if a body of `atomically` then throws.
+A model acting as a tester found that, and `aRequestSavesNoHalf…` shows it.
 
-**A request that waits for the block.** It has the session's lock, so the block could not write the copy. Refusing would have stopped every such request. Now the block borrows the lock after 250 ms:
-it writes under a spare one, while the request can neither use its copies nor leave the session. The request takes that spare lock before it next writes a copy, or the heap would refuse it for overwriting a change unseen.
-If the request has itself changed that copy and has unsaved writes, no batch can hold the copy without splitting one of the two. That block is refused after 5 s, as is one whose session stays on another node.
-Tests: `aBlockSavesItsCopyThough…` and `aBlockIsRefusedIf…`.
-
-**Left.** The writes that the barrier does not hear of. And a copy that a request changes, or sets, while another thread of its node is in a block that has changed it: the request's save takes the half-done change along.
-`aRequestThatChangesACopySavesNoHalf…` shows it. A request that only reads leaves the copy to the block. Waiting for the block or refusing the request was not tried: the block may be waiting for the request's lock, and the two often share a copy rightly.
+**An attempt that was undone.** [The barrier](bug-late-change-to-copy-is-lost.md#a-barrier-was-built-and-undone) told which copies a thread had changed, so they joined its batch on any thread, and a request that only read left them alone.
+A block that its request waited for wrote under a spare lock, which the request took before its own next write. All three tests passed. But it rested on the barrier, which broke plain programs,
+and went with it. It also refused a block after 5 s if the waiting request had changed the same copy. Without a barrier, nothing tells a block's change from the request's, so a refusal would stop every request that changes a copy and waits for a task.
+A barrier that only notes the writes made under a shared lock was not tried. Nor was passing the request on with a queue's item: nothing marks the end of the work on an item.

@@ -16,26 +16,31 @@ with half of the thread's work saved. Such a save now tries again, for up to 10 
 **Cost.** For sessions with a changeable copy of the program's: a recall waits for one local look, the lock no longer goes back ahead of
 its recall, and there are about 120 looks in half an idle hour.
 
-## The barrier
+**Left.** A change in place to an object that was kept while another node changed the attribute, or that races with that node's request.
+A long poll that has since taken the object over saves it only with its own output, which widens that race: saving for it could tear its blocks.
+It is also lost if the node dies or evicts the session before the next look, or loses its lease in that save. `aChangeInPlaceToAnOutdatedObject…` shows the first.
+Looking cannot refuse a write that has already returned. Only a barrier on each write could.
 
-Looking could not refuse a write that had already returned. So a change was still lost if another request changed the attribute too, if a long poll had taken the object over, or if the node died first.
+## A barrier was built, and undone
 
-**Fix.** The agent tells `WatchedWrites` after each write to a field or an array of the application, and after each call that changes a collection, a `StringBuilder` or a library's object.
-Views, iterators and entries lead to their collection. Each copy that a request has had gets a `Barrier`, which outlives the node's cache. `CopyWrites` then saves the change before the thread goes on, or throws.
-A write under the copy's own monitor is saved as the thread leaves that, or other nodes would see half of a synchronized method.
+It is in the commits "Save or refuse each write to a kept copy as it is made", "Hear of a library's changes to a kept copy's collections" and "Leave a copy to the block that is changing it".
+The agent told of each write to the application's fields and arrays, and of each call that changes a collection, a `StringBuilder` or a library's object. Such a write then saved the copy before its thread went on, or threw.
+Under a shared lock or the copy's own monitor, that waited for the block's end.
 
-**Test.** `KeptCopiesIT`, of which 37 of the first 44 cases failed without it, and `CopiesIT.aChangeInPlaceToAnOutdatedObject…`.
+It did end the loss. Of 44 cases with 18 kinds of write, 37 failed without it and none with it. Under 35 s of concurrent requests and workers on two nodes, none of 2,609 confirmed changes was lost.
+It missed the JDK's own writes, as by a `Formatter`. An uncached Spring Boot start took about 6% more processor time for the hooks in libraries alone.
 
-**Cost.** Each such write packs and saves the whole copy, so a loop should run in `withLock`. That also goes for a thread that an asynchronous request has not started, such as a queue's worker.
-Every other write and call tests a flag. Once a node has lent a copy, it also looks up the object's class, and reads its header if a copy has had one of that class. That was not timed.
-Hooking the libraries' calls too made an uncached Spring Boot start take 6% more processor time (22.2 s against 20.9 s, the means of four runs on a busy machine), and the cache of woven libraries 13% larger.
+But a model acting as a tester found that it broke plain programs, with no fault:
 
-**Left.** These writes are still found only by looking:
+| The program | Without the barrier | With it |
+|---|---|---|
+| A cart holds an object of the node's own catalog, and another node changes the cart | Works | Every later write to that object throws, for all visitors |
+| A worker calls `add`, which makes two writes, and then `setAttribute`, while another node adds too | 147 calls, all whole | The lock leaves between the writes. After 87 calls the count was 173 for 195 items, 21 of them twice |
+| A worker adds 10,000 rows, and then sets the attribute | 26 ms | 3,194 rows after 25 s |
+| A worker changes the copy, and then signals a request that waits on another node | 8 ms | Both stall for 20 s |
+| A worker fills the copy inside `heap.snapshot` | Saved | Throws |
+| A worker reads, changes and sets the attribute under the session's mutex | Works | Always throws, though the change is saved |
 
-- those of the JDK's own code, as when a `Formatter` fills a `StringBuilder`. `aChangeThatTheJdkMakes…` shows it. Hooks inside the JDK's collections were not tried: the hook itself runs on them;
-- a library's writes to its own fields and arrays, unless the application's call has a name like `set…`, `add…` or `put…`;
-- those of a method with no room for the hooks.
-
-Nothing watches what Spring Security's attributes hold, once their request is over. Its objects are replaced and not changed, and one user's may be in many sessions, where a refusal could stop a login.
-A node also takes a session for ended if it has evicted it and another node has changed its id.
-A write outside any block is left to a request on this node that has the object and has held the session for 250 ms, since that may be waiting for the writer. It then shares that request's fate.
+The last two could be mended. The first four come from the design. One write does not tell whose object it is, or where the program's change ends. Saving later than the write
+is looking again, and cannot refuse. Refusing only writes to objects that are known to be outdated keeps the first failure, and misses those that the node has not yet heard of.
+Those faults are commoner than the loss, so the barrier was removed. `CopiesIT.anObjectOfTheNodes…`, `aWorkersFirstWrite…` and `aWorkerMayChange…` keep such programs working.

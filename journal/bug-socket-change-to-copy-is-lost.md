@@ -12,6 +12,7 @@ changeable object of a copy. Spring's own attributes and immutable copies pass.
 
 **Cost.** A socket that only ignores or reads such an attribute is refused too.
 
-**Other sockets.** A JSR 356 endpoint gets the `HttpSession` itself, and may keep an attribute's object. Each change to that is now saved before the handler goes on, or throws:
-see [the late change](bug-late-change-to-copy-is-lost.md#the-barrier), `CopiesIT.aJakartaSocket…` and `KeptCopiesIT.aSocketThatKeeps…`. It has that bug's remainder.
-The handshake is still refused, since a kept object does not show later changes.
+**Other sockets.** A JSR 356 endpoint gets the `HttpSession` itself. What it takes from that is now watched, and saved before the lock
+leaves the node: see [the late change](bug-late-change-to-copy-is-lost.md), and `CopiesIT.aJakartaSocket…`.
+An endpoint that keeps the attribute's object instead still has that bug's remainder.
+[A barrier on each write](bug-late-change-to-copy-is-lost.md#a-barrier-was-built-and-undone) saved or refused such a socket's changes, but broke other programs and was undone.

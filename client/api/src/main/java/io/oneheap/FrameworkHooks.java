@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,38 +31,8 @@ public interface FrameworkHooks {
     /** A batch is about to leave. What this writes joins it, and a throw refuses it. */
     void publishing();
 
-    /** The thread's last lock is about to go, with nothing to publish. Otherwise as above. */
-    void leaving();
-
     /** A release is about to throw. This must not use the heap. */
     void failed(HeapException cause);
-  }
-
-  /** Shows any thread what one thread has done under the shared locks that it holds. */
-  interface Work {
-    /** Returns whether it rests on writes that are not saved. */
-    boolean isUnsaved();
-
-    /** Returns whether its locks or its writes are lost. */
-    boolean hasFailed();
-
-    /** Returns a number that grows with each write. */
-    long writes();
-  }
-
-  /** Tells of the program's writes to unshared objects. */
-  interface Watches {
-    /**
-     * Has each thread that has changed the object run {@code listener}, in place of any earlier
-     * one. That is kept for as long as the object, so it must not refer to it.
-     */
-    void watch(Object object, Runnable listener);
-
-    /** Does nothing if the object has another listener by now. */
-    void unwatch(Object object, Runnable listener);
-
-    /** Has this thread run {@code work} once it has left an unshared monitor that it holds. */
-    void afterMonitor(Object monitor, Runnable work);
   }
 
   /**
@@ -107,10 +78,8 @@ public interface FrameworkHooks {
    */
   void beforeRecall(Lock lock, Runnable work);
 
-  /** Returns the calling thread's. */
-  Work work();
-
-  boolean holdsSharedLock();
+  /** Returns a test, for any thread, of whether the calling thread has writes that are unsaved. */
+  BooleanSupplier unsavedWrites();
 
   /** Returns the number of the stripe that has a shared lock. */
   int stripeOf(Lock lock);
@@ -127,6 +96,4 @@ public interface FrameworkHooks {
   ServerClock serverClock(Object shared);
 
   Classes classes();
-
-  Watches watches();
 }

@@ -243,8 +243,6 @@ final class Accessors {
     if ((field.access & ACC_FINAL) == 0) {
       code.loadArgs();
       code.putField(self, field.name, type);
-      code.loadArg(0);
-      ChangeWeaver.hook().accept(code);
       recheck(code, type, number);
     }
     code.returnValue();

@@ -8,7 +8,6 @@ import io.oneheap.runtime.fields.NativeCalls;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.monitors.Unwinding;
-import io.oneheap.runtime.sharing.WatchedWrites;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandle;
@@ -74,7 +73,6 @@ public final class Agent {
     SubstituteNames.askedFor(Unwinding.class);
     Unwinding.ended(Unwinding.mark());
     NativeCalls.returning(null);
-    WatchedWrites.written(null);
     Listings.asWritten(new Object[] {Agent.class}, "getInterfaces");
   }
 

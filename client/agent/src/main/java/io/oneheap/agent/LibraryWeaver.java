@@ -34,9 +34,6 @@ final class LibraryWeaver {
 
   private final Set<String> tooLarge = new HashSet<>();
 
-  /** Those that may fit without {@link ChangeWeaver}'s hooks. */
-  private final Set<String> tooLargeToWatch = new HashSet<>();
-
   private final IdentityHashMap<MethodVisitor, Integer> chosen = new IdentityHashMap<>();
 
   private LibraryWeaver(ClassReader reader, int[] needs, Hierarchy hierarchy) {
@@ -71,10 +68,7 @@ final class LibraryWeaver {
         try {
           return writer.toByteArray();
         } catch (MethodTooLargeException e) {
-          String method = e.getMethodName() + e.getDescriptor();
-          if (!tooLargeToWatch.add(method)) {
-            tooLarge.add(method);
-          }
+          tooLarge.add(e.getMethodName() + e.getDescriptor());
         }
       }
     }
@@ -96,9 +90,6 @@ final class LibraryWeaver {
             // A static initialiser this large fills tables, before the class has met any object.
             boolean isTable = name.equals("<clinit>") && tooLarge.contains("<clinit>()V");
             int need = needs[index++];
-            if (tooLargeToWatch.contains(name + descriptor)) {
-              need &= ~Survey.CHANGES;
-            }
             if (need == 0 || isTable) {
               return writer.visitMethod(access, name, descriptor, signature, thrown);
             }
@@ -148,9 +139,6 @@ final class LibraryWeaver {
       NameWeaver.weave(node.name, method);
       ClockWeaver.weave(method);
       LockWeaver.weaveLibrary(node.name, method, (need & Survey.CALLS_BACK) != 0);
-    }
-    if ((need & Survey.CHANGES) != 0) {
-      ChangeWeaver.weave(method, hierarchy);
     }
   }
 

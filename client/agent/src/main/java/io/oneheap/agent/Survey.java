@@ -78,15 +78,12 @@ final class Survey {
 
   private static final int KNOWN = 64;
 
-  /** It changes one of the JDK's collections or texts. */
-  static final int CHANGES = 128;
-
   private final byte[] classFile;
   private final ClassReader reader;
   private final char[] buffer;
 
   /** What each field and method in the constant pool implies, once that is {@link #KNOWN}. */
-  private final short[] members;
+  private final byte[] members;
 
   private final Set<String> natives = new HashSet<>();
   private int lambdas;
@@ -95,7 +92,7 @@ final class Survey {
     this.classFile = classFile;
     this.reader = reader;
     this.buffer = new char[reader.getMaxStringLength()];
-    this.members = new short[reader.getItemCount()];
+    this.members = new byte[reader.getItemCount()];
   }
 
   /** Returns the class's native methods, by name and descriptor, after {@link #needsOfMethods}. */
@@ -146,8 +143,8 @@ final class Survey {
   }
 
   /**
-   * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ARRAYS}, {@link
-   * #UNWINDS} and {@link #CHANGES}.
+   * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ARRAYS} and
+   * {@link #UNWINDS}.
    */
   int[] needsOfMethods() {
     int at = methodsOf(reader);
@@ -296,7 +293,7 @@ final class Survey {
 
   private int ofMember(int index) {
     if (members[index] == 0) {
-      members[index] = (short) (mayMatter(index) ? ofDecodedMember(index) | KNOWN : KNOWN);
+      members[index] = (byte) (mayMatter(index) ? ofDecodedMember(index) | KNOWN : KNOWN);
     }
     return members[index] & ~KNOWN;
   }
@@ -363,7 +360,6 @@ final class Survey {
     String owner = reader.readClass(reader.getItem(index), buffer);
     boolean isNative = !natives.isEmpty() && natives.contains(name + descriptor);
     found |= LockWeaver.hooks(name, descriptor) ? HOOKED : 0;
-    found |= ChangeWeaver.changesJdkObject(owner, name) ? CHANGES : 0;
     found |= LockWeaver.callsBack(owner, name) ? CALLS_BACK : 0;
     return found | ofCall(owner, name, descriptor) | (isNative ? ARRAYS : 0);
   }

@@ -107,7 +107,7 @@ final class Weaver {
     return woven != null ? woven : guarded;
   }
 
-  /** A method reference may initialise a class, or change an object, wherever it is called. */
+  /** A method reference initialises its class when it is first called, wherever it was made. */
   private byte @Nullable [] guardLambda(
       @Nullable ClassLoader loader, String name, byte[] classFile) {
     if (loader == null || !Reach.of(packages, name, classFile).includes(Reach.CODE)) {
@@ -119,7 +119,6 @@ final class Weaver {
     boolean guarded = false;
     for (MethodNode method : node.methods) {
       guarded |= ShippingWeaver.guardOutsider(node, method, hierarchy);
-      guarded |= ChangeWeaver.weave(method, hierarchy);
     }
     if (!guarded) {
       return null;

@@ -1,6 +1,5 @@
 package io.oneheap.agent;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,37 +13,28 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Code that cannot be woven must never run as it was. */
 class RefusalTest {
   private static Object sampleWith(Consumer<MethodNode> change) throws Exception {
-    WeavingLoader loader = loaderWith("com.example", change);
+    WeavingLoader loader =
+        new WeavingLoader(
+            "com.example",
+            classFile -> {
+              ClassNode node = new ClassNode();
+              new ClassReader(classFile).accept(node, 0);
+              node.methods.stream().filter(each -> each.name.equals("getAsInt")).forEach(change);
+              ClassWriter writer = new ClassWriter(0);
+              node.accept(writer);
+              return writer.toByteArray();
+            });
     return loader.loadClass(Samples.class.getName()).getConstructor().newInstance();
-  }
-
-  private static WeavingLoader loaderWith(String named, Consumer<MethodNode> change) {
-    return new WeavingLoader(
-        "com.example",
-        named,
-        classFile -> {
-          ClassNode node = new ClassNode();
-          new ClassReader(classFile).accept(node, 0);
-          node.methods.stream().filter(each -> each.name.equals("getAsInt")).forEach(change);
-          ClassWriter writer = new ClassWriter(0);
-          node.accept(writer);
-          return writer.toByteArray();
-        });
   }
 
   private static void assertOnlyThatMethodThrows(Object sample, String reason) {
@@ -75,24 +65,6 @@ class RefusalTest {
               }
             });
     assertOnlyThatMethodThrows(sample, "64 KB");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"com.example", "org.elsewhere"})
-  void aMethodWithNoRoomToTellOfItsChangesIsNotRefused(String named) throws Exception {
-    String text = "java/lang/StringBuilder";
-    InsnList code = new InsnList();
-    code.add(new TypeInsnNode(Opcodes.NEW, text));
-    code.add(new InsnNode(Opcodes.DUP));
-    code.add(new MethodInsnNode(Opcodes.INVOKESPECIAL, text, "<init>", "()V"));
-    for (int i = 0; i < 12_000; i++) {
-      code.add(new InsnNode(Opcodes.ICONST_0));
-      code.add(new MethodInsnNode(Opcodes.INVOKEVIRTUAL, text, "append", "(I)L" + text + ";"));
-    }
-    code.add(new InsnNode(Opcodes.POP));
-    WeavingLoader loader = loaderWith(named, method -> method.instructions.insert(code));
-    assertThat(new String(loader.wovenClassFile(Samples.class.getName()), ISO_8859_1))
-        .doesNotContain("cannot weave");
   }
 
   @Test

@@ -7,13 +7,10 @@ import jakarta.websocket.Session;
 import jakarta.websocket.server.HandshakeRequest;
 import jakarta.websocket.server.ServerEndpoint;
 import jakarta.websocket.server.ServerEndpointConfig;
-import java.util.ConcurrentModificationException;
 
 /** A socket that is not Spring's. It keeps its session, and adds each message to the trip. */
 @ServerEndpoint(value = "/seats", configurator = SeatSocket.WithSession.class)
 public class SeatSocket {
-  private Trip kept;
-
   /** Hands the socket its session. */
   public static class WithSession extends ServerEndpointConfig.Configurator {
     @Override
@@ -26,14 +23,6 @@ public class SeatSocket {
   @OnMessage
   public String add(String seat, Session socket) {
     HttpSession session = (HttpSession) socket.getUserProperties().get("session");
-    if (seat.equals("keep")) {
-      kept = Trip.of(session);
-      return seat;
-    }
-    try {
-      return (kept != null ? kept : Trip.of(session)).seats.append(seat).toString();
-    } catch (ConcurrentModificationException e) {
-      return "refused";
-    }
+    return Trip.of(session).seats.append(seat).toString();
   }
 }

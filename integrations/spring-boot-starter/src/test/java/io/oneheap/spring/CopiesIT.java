@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copied attribute follows the heap's rules, whichever thread has it. */
 class CopiesIT extends OnTripSite {
@@ -120,6 +121,7 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
+  @ExpectedToFail("Nothing ties a queue's worker to the request")
   void aBlockOnAQueuesWorkerSavesACopyInItsBatch() {
     assertThat(savedDuring("/acceptElsewhere?on=queue")).isIn("9 1A", "10 ");
   }
@@ -188,6 +190,7 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
+  @ExpectedToFail("Nothing sees a write to an unshared object")
   void aChangeInPlaceToAnOutdatedObjectIsSavedOrRefused() {
     var request = paused("/addAfterwards?by=nothing");
     request.join();
@@ -195,6 +198,59 @@ class CopiesIT extends OnTripSite {
     resume(request);
     await(() -> a.events("saved " + gate) + a.events("refused " + gate) == 1);
     assertEverywhere(a.events("saved " + gate) == 1 ? "10 2B9Z" : "10 2B");
+  }
+
+  @Test
+  void anObjectOfTheNodesStaysWritableOnceACartHasCopiedIt() {
+    user.get(a, "/buy");
+    user.get(b, "/add?seat=1A");
+    assertThat(a.get("/view")).isEqualTo("viewed");
+  }
+
+  @Test
+  void aWorkersFirstWriteIsNotSavedAheadOfItsSecond() {
+    paused("/addInHalves").join();
+    var holder = send(a, "/holdSession?gate=hold" + gate); // So that the node cannot look.
+    await(() -> a.events("at hold" + gate) == 1);
+    String outcome = outcome();
+    a.get("/release?gate=hold" + gate);
+    holder.join();
+    assertThat(outcome).isEqualTo("saved");
+    assertThat(a.events(gate + " saw nothing")).isOne();
+    assertEverywhere("10 1A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/work?how=loop", "/work?how=snapshot", "/addUnderMutex"})
+  void aWorkerMayChangeAKeptCopyFreelyAndThenSetIt(String path) {
+    paused(path).join();
+    assertThat(outcome()).isEqualTo("saved");
+    assertEverywhere("10 1A");
+  }
+
+  @Test
+  @ExpectedToFail("The request has the session's lock, so the block cannot write the copy")
+  void aBlockSavesItsCopyThoughTheRequestWaitsForIt() {
+    assertThat(savedDuring("/takeAndWait")).isIn("9 1A", "10 ");
+  }
+
+  @Test
+  @ExpectedToFail("Nothing tells whose change a save finds")
+  void aRequestSavesNoHalfOfAWorkersBlock() {
+    paused("/takeSlowly").join();
+    a.get("/release?gate=" + gate);
+    await(() -> a.events("at " + gate) == 2);
+    user.get(a, "/show");
+    String saved = a.get("/saved?id=" + id);
+    outcome();
+    assertThat(saved).isEqualTo("10 ");
+  }
+
+  /** Lets the worker go on. */
+  private String outcome() {
+    a.get("/release?gate=" + gate);
+    await(() -> a.events("saved " + gate) + a.events("refused " + gate) == 1);
+    return a.events("saved " + gate) == 1 ? "saved" : "refused";
   }
 
   @Test

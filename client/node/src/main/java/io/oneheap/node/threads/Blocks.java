@@ -11,6 +11,7 @@ import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,17 @@ public final class Blocks {
         node.downgrade(strand, hold.lock.handle);
       }
     }
+  }
+
+  /** Returns a test, for any thread, of whether the strand rests on writes that are not saved. */
+  public BooleanSupplier unsavedWrites(Strand strand) {
+    return () ->
+        runner.call(
+            () ->
+                strand.hasDrafts()
+                    || strand.section.failure != null
+                    || strand.dependencies.newestUnsettled() != null
+                    || strand.dependencies.failure() != null);
   }
 
   /** Runs {@code body} on one saved state of the heap. If that state is lost, it runs again. */

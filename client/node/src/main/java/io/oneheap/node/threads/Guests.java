@@ -2,7 +2,6 @@ package io.oneheap.node.threads;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.FrameworkHooks.Releases;
-import io.oneheap.FrameworkHooks.Work;
 import io.oneheap.HeapException;
 import io.oneheap.node.locks.LastCalls;
 import io.oneheap.node.state.Handle;
@@ -36,9 +35,9 @@ public final class Guests {
 
   /** A listener's failure fails the section, so the release throws and publishes nothing. */
   void beforeRelease(Strand strand, Handle lock) {
-    if (isHeard(strand) && (strand.wouldPublish(lock) || isLast(strand, lock))) {
+    if (isHeard(strand) && strand.wouldPublish(lock)) {
       try {
-        listeners.forEach(strand.wouldPublish(lock) ? Releases::publishing : Releases::leaving);
+        listeners.forEach(Releases::publishing);
       } catch (RuntimeException | StackOverflowError e) {
         if (strand.section.failure == null) {
           HeapException refusal = new BatchRefusedException(e.toString());
@@ -47,10 +46,6 @@ public final class Guests {
         }
       }
     }
-  }
-
-  private static boolean isLast(Strand strand, Handle lock) {
-    return strand.shipped == null && strand.holds.count() == 1 && strand.depth(lock) == 1;
   }
 
   /** Returns the failure. */
@@ -64,33 +59,6 @@ public final class Guests {
   /** The runtime's own work on another strand is none of the program's. */
   private boolean isHeard(Strand strand) {
     return !listeners.isEmpty() && strand.equals(node.strand());
-  }
-
-  public Work workOf(Strand strand) {
-    return new Work() {
-      @Override
-      public boolean isUnsaved() {
-        return runner.call(
-            () ->
-                strand.hasDrafts()
-                    || strand.dependencies.newestUnsettled() != null
-                    || isFailed(strand));
-      }
-
-      @Override
-      public boolean hasFailed() {
-        return runner.call(() -> isFailed(strand));
-      }
-
-      @Override
-      public long writes() {
-        return strand.writes().count();
-      }
-    };
-  }
-
-  private static boolean isFailed(Strand strand) {
-    return strand.section.failure != null || strand.dependencies.failure() != null;
   }
 
   /** Has {@code work} run once, on another thread, before a recall takes the lock from here. */

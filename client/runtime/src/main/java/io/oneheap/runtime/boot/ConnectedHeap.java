@@ -11,11 +11,11 @@ import io.oneheap.runtime.calls.Errands;
 import io.oneheap.runtime.coordination.LockOperations;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
-import io.oneheap.runtime.sharing.WatchedWrites;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.RegisteredValue;
 import java.util.Collection;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -107,18 +107,8 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   }
 
   @Override
-  public Work work() {
-    return node.guests.workOf(node.strand());
-  }
-
-  @Override
-  public boolean holdsSharedLock() {
-    return node.strand().holds.count() > 0;
-  }
-
-  @Override
-  public Watches watches() {
-    return WatchedWrites.WATCHES;
+  public BooleanSupplier unsavedWrites() {
+    return node.blocks.unsavedWrites(node.strand());
   }
 
   @Override

@@ -11,13 +11,11 @@ import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Maker;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
-import io.oneheap.runtime.sharing.WatchedWrites;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.WovenFields;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,9 +92,6 @@ public final class ReflectiveAccess {
     } else if (scratch == target && target instanceof Shareable) {
       requireStillUnshared(field, target);
     }
-    if (scratch == target && !Modifier.isTransient(field.getModifiers())) {
-      WatchedWrites.written(target);
-    }
   }
 
   /** Another thread may have shared the object since {@link #scratchFor}, and missed the write. */
@@ -128,7 +123,6 @@ public final class ReflectiveAccess {
   public static void store(Object array, Object scratch, int index) {
     if (scratch == array) {
       ArrayCalls.written(array);
-      WatchedWrites.written(array);
     } else {
       ArrayCalls.arraycopy(scratch, 0, array, index, 1);
     }

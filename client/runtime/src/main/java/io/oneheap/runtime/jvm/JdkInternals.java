@@ -34,8 +34,6 @@ public final class JdkInternals {
       unsafe("shouldBeInitialized", methodType(boolean.class, Class.class));
   private static final MethodHandle OFFSET =
       unsafe("objectFieldOffset", methodType(long.class, Field.class));
-  private static final MethodHandle GET =
-      unsafe("getReference", methodType(Object.class, Object.class, long.class));
   private static final MethodHandle PUT =
       unsafe("putReference", methodType(void.class, Object.class, long.class, Object.class));
 
@@ -101,11 +99,6 @@ public final class JdkInternals {
 
   static boolean replaceHeader(Object object, long expected, long header) {
     return call(() -> (boolean) REPLACE_LONG.invokeExact(object, headerOffset, expected, header));
-  }
-
-  /** Reads a reference field of any class. */
-  public static @Nullable Object reference(Object instance, long offset) {
-    return JdkInternals.<@Nullable Object>call(() -> (Object) GET.invokeExact(instance, offset));
   }
 
   /** Sets a reference field to null. Reflection refuses to do that to a record. */

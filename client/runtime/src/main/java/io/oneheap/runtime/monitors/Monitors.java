@@ -11,7 +11,6 @@ import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
-import io.oneheap.runtime.sharing.WatchedWrites;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +90,6 @@ public final class Monitors {
       held.exited(monitor);
       if (!held.contains(monitor)) {
         SignalHooks.left(monitor);
-        WatchedWrites.left(monitor);
       }
     }
   }

@@ -55,7 +55,7 @@ public final class Watch {
     return root;
   }
 
-  public Stream<Object> objects() {
+  Stream<Object> objects() {
     return objects.stream().map(seen -> seen.object);
   }
 
@@ -105,19 +105,6 @@ public final class Watch {
   public boolean hasChangeable(Object object) {
     Seen seen = byObject.get(object);
     return seen != null && seen.shape.canChange();
-  }
-
-  /** Returns the objects that can change, and those of a library or a program that hold such. */
-  public Set<Object> changeableAndOwners() {
-    Set<Object> found = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (int i = objects.size() - 1; i >= 0; i--) { // Parts come after their owner.
-      Seen seen = objects.get(i);
-      if (seen.shape.canChange()
-          || (seen.shape.fields() != null && Arrays.stream(seen.parts).anyMatch(found::contains))) {
-        found.add(seen.object);
-      }
-    }
-    return found;
   }
 
   public boolean canChange() {

@@ -1,7 +1,5 @@
 package io.oneheap.spring.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.spring.copy.Copier;
@@ -48,7 +46,6 @@ final class Copies {
   private final StoredSession session;
   private final Map<String, Object> attributes;
   private final UnknownFields unknown;
-  private final @Nullable Visit request;
 
   /** Oldest first. An outdated one stays, so that a change to it is refused and not lost. */
   private final List<Loan> loans = new CopyOnWriteArrayList<>();
@@ -56,55 +53,14 @@ final class Copies {
   /** How each object was when this request got it. One that the program brought is not here. */
   private final Map<Loan, State> asLent = new ConcurrentHashMap<>();
 
-  /** The objects that a barrier has heard this request change. */
-  private final Set<Origin> changed = ConcurrentHashMap.newKeySet(0);
-
   private final AtomicInteger saves = new AtomicInteger();
 
   Copies(
-      Store store, StoredSession session, Map<String, Object> attributes, @Nullable Visit request) {
+      Store store, StoredSession session, Map<String, Object> attributes, UnknownFields unknown) {
     this.store = store;
     this.session = session;
     this.attributes = attributes;
-    this.unknown = request == null ? new UnknownFields() : request.unknown();
-    this.request = request;
-  }
-
-  boolean areInUse() {
-    return request != null && request.isOpen();
-  }
-
-  boolean areOf(Visit visit) {
-    return equals(visit.copiesOf(session));
-  }
-
-  boolean willBeSaved() {
-    return request != null && request.willSave();
-  }
-
-  boolean willBeSavedBy(Thread dispatcher) {
-    return request != null && request.willSaveOn(dispatcher);
-  }
-
-  void noteChange(Origin origin) {
-    changed.add(origin);
-  }
-
-  /** Returns whether only another thread has changed it, in a block that will save or drop that. */
-  private boolean isAnothers(Loan loan) {
-    return loan.isHeldBack() && !changed.contains(loan.origin);
-  }
-
-  private boolean needsSaving(Loan loan) {
-    return loan.needsSaving() && !isAnothers(loan);
-  }
-
-  /** Forgets an object whose changes are dropped, and fails the request. */
-  void fail(Loan loan, RuntimeException cause) {
-    drop(loan);
-    if (request != null) {
-      request.fail(cause);
-    }
+    this.unknown = unknown;
   }
 
   /**
@@ -140,7 +96,6 @@ final class Copies {
       if (isOwn(loan)) {
         loan.heir = null;
         left.add(loan);
-        watchWrites(loan); // The session may have another id by now.
       }
     }
     store.lateChanges().watch(store, session);
@@ -186,78 +141,12 @@ final class Copies {
     unknown.learn(loan.graph.unknown(), loan.graph.watch());
     loans.remove(loan);
     loans.add(loan);
-    watchWrites(loan);
-    if (areInUse()) {
-      loan.lendTo(this);
-    }
     if (loans.size() > MOST_OUTDATED) {
       List<Loan> outdated =
           loans.stream().filter(it -> !it.origin.isCurrent() && !it.hasChanged()).toList();
       if (outdated.size() > MOST_OUTDATED) {
         loans.remove(outdated.get(MOST_OUTDATED / 2));
         asLent.keySet().retainAll(loans);
-      }
-    }
-  }
-
-  /** An object that no request has had is only its caller's, who saves it. */
-  private void watchWrites(Loan loan) {
-    if (loan.origin.barrier == null && request != null && loan.isProgramsToChange()) {
-      loan.origin.barrier = new Barrier(store, loan);
-    }
-    Barrier barrier = loan.origin.barrier;
-    if (barrier != null) {
-      barrier.noteSession(session);
-      if (!loan.equals(barrier.loan())) {
-        barrier.cover(loan, loan.graph.watch());
-      }
-    }
-  }
-
-  /**
-   * Returns what writes the changes that a barrier has heard of.
-   *
-   * @param isBorrowed the lock's holder may have unsaved attributes, which this then does not read
-   * @throws ConcurrentModificationException if that would undo another request's
-   */
-  Runnable prepareWrite(Barrier barrier, @Nullable Loan known, boolean isBorrowed) {
-    Origin origin = barrier.origin;
-    Object value = barrier.value();
-    boolean isGood = !origin.dropped && origin.isCurrent();
-    boolean isWhole = known != null || (value != null && origin.isAll);
-    if (!(isBorrowed && isGood && isWhole) && namesOf(origin.copy).isEmpty()) {
-      barrier.lift();
-      return () -> {};
-    } else if (!isGood || !isWhole) {
-      throw isGood || origin.dropped ? leftOver(origin) : outdated(namesOf(origin.copy));
-    }
-    if (request == null && !isBorrowed) {
-      addLeftovers(); // The change may have linked one of them.
-    }
-    if (known != null) {
-      return () -> writeHeard(known);
-    }
-    return () -> {
-      Packed packed = packBesideWriter(requireNonNull(value));
-      Loan loan = new Loan(value, origin, new Graph(packed.watch(), List.of(), unknown, true));
-      save(new ArrayList<>(List.of(loan)), packed, null, true);
-      add(loan);
-      left().add(loan);
-    };
-  }
-
-  private void writeHeard(Loan loan) {
-    if (!loan.hasChanged()) {
-      return;
-    }
-    unknown.learn(loan.graph.unknown(), loan.graph.watch());
-    List<Loan> group = new ArrayList<>(loan.graph.loans());
-    group.removeIf(each -> !each.isGood());
-    try {
-      save(group, packBesideWriter(rootOf(group)), null, true);
-    } catch (UnshareableException e) {
-      if (!willBeSaved()) { // Or else it may be half built, and the request's save decides.
-        throw e;
       }
     }
   }
@@ -294,7 +183,9 @@ final class Copies {
   /** Takes over an object that another request had, which only packing can compare. */
   private void adopt(Object value, Origin origin) {
     if (origin.dropped || !origin.isAll) {
-      throw leftOver(origin);
+      throw new ConcurrentModificationException(
+          "This object of the session attribute %s is left from an earlier request or a failed save. Get the attribute again, and change that."
+              .formatted(namesOf(origin.copy)));
     }
     Packed packed = pack(value, false);
     Loan loan =
@@ -307,18 +198,6 @@ final class Copies {
       save(loan.graph.loans());
     }
     add(loan);
-  }
-
-  private ConcurrentModificationException leftOver(Origin origin) {
-    return new ConcurrentModificationException(
-        "This object of the session attribute %s is left from an earlier request or a failed save. Get the attribute again, and change that."
-            .formatted(namesOf(origin.copy)));
-  }
-
-  private static ConcurrentModificationException outdated(List<String> names) {
-    return new ConcurrentModificationException(
-        "The session attribute %s was changed without the session's lock, and another request has changed it too. Get it again, and change it in OneHeapSessionRepository.withLock."
-            .formatted(names));
   }
 
   /** Returns whether some copy has this object, which must then stay a copy to be one object. */
@@ -345,10 +224,6 @@ final class Copies {
       if (loan.isGood()) {
         save(loan.graph.loans());
       }
-      Barrier barrier = loan.origin.barrier;
-      if (barrier != null) {
-        barrier.lift();
-      }
     }
   }
 
@@ -358,7 +233,7 @@ final class Copies {
   }
 
   private boolean isOwnChange(Loan loan) {
-    return isOwn(loan) && loan.hasChanged() && !isAnothers(loan);
+    return isOwn(loan) && loan.hasChanged();
   }
 
   private boolean isOwn(Loan loan) {
@@ -377,7 +252,7 @@ final class Copies {
   }
 
   boolean needSaving() {
-    return loans.stream().anyMatch(this::needsSaving);
+    return loans.stream().anyMatch(Loan::needsSaving);
   }
 
   /** Saves the changes that were made in place. One that fails does not hold up the others. */
@@ -385,7 +260,7 @@ final class Copies {
     RuntimeException first = null;
     for (Loan loan : loans) {
       try {
-        if (loans.contains(loan) && needsSaving(loan)) {
+        if (loans.contains(loan) && loan.needsSaving()) {
           save(loan.graph.loans());
         }
       } catch (RuntimeException e) {
@@ -442,13 +317,12 @@ final class Copies {
       return;
     }
     saves.incrementAndGet();
-    group.forEach(loan -> store.locks().beforeSave(session, loan.origin.copy));
     group.forEach(loan -> loan.origin.copy.save(packed.tokens()));
     Graph graph = new Graph(packed.watch(), group, unknown, early);
     for (Loan loan : group) {
       loan.origin.version = packed.tokens();
       loan.origin.isAll = size == 1 && !unknown.areIn(graph.watch());
-      loan.moveTo(graph);
+      loan.graph = graph;
     }
   }
 
@@ -459,7 +333,9 @@ final class Copies {
     } else if (!group.contains(loan) && !names.stream().allMatch(it -> it.equals(replaced))) {
       if (!loan.isGood()) {
         drop(loan);
-        throw outdated(names);
+        throw new ConcurrentModificationException(
+            "The session attribute %s was changed without the session's lock, and another request has changed it too. Get it again, and change it in OneHeapSessionRepository.withLock."
+                .formatted(names));
       }
       group.add(loan);
     }
@@ -561,8 +437,8 @@ final class Copies {
       State state = before.getOrDefault(loan, asLent.get(loan));
       if (state == null) {
         drop(loan);
-      } else if (!isAnothers(loan)) {
-        loan.moveTo(state.graph());
+      } else {
+        loan.graph = state.graph();
         loan.origin.version = state.version();
         restored &= state.graph().watch().restore();
       }

@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.oneheap.HeapException;
 import io.oneheap.spring.stored.StoredSession;
 import jakarta.servlet.AsyncContext;
@@ -8,7 +9,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
@@ -190,7 +190,6 @@ final class Exchange {
 
   /** Completes an asynchronous request, as an error if it cannot be saved. */
   void complete(AsyncContext container) {
-    visit.close();
     isCompleting = true;
     try {
       gate.commit(
@@ -259,7 +258,6 @@ final class Exchange {
       OneHeapSession found = visit.open(stored, id);
       if (found != null) {
         found.access();
-        store.locks().ignoreWrites(stored);
         requestedId = id;
         session = new OneHeapHttpSession(found, id, false, context, this::invalidated);
         break;

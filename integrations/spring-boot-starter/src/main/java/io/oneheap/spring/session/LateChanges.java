@@ -9,9 +9,9 @@ import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 
 /**
- * Saves the changes to {@link Leftovers} that no {@link Barrier} hears of. For those it looks:
- * before the session's lock goes to another node, from time to time, and when the application
- * stops. Thread-safe.
+ * Saves the changes that a program makes to {@link Leftovers}. Nothing tells of those, so this
+ * looks: before the session's lock goes to another node, from time to time, and when the
+ * application stops. Thread-safe.
  */
 final class LateChanges {
   private static final Log LOG = LogFactory.getLog(LateChanges.class);

@@ -70,7 +70,6 @@ final class Leftovers {
   /** Reads no copy, so it sends nothing. */
   boolean haveChanged() {
     return loans.stream().anyMatch(loan -> loan.isProgramsToChange() && loan.hasChanged())
-        && loans.stream().noneMatch(Loan::isHeldBack)
         && bodies.get() == 0;
   }
 }

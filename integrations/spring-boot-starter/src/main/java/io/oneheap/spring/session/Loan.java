@@ -3,7 +3,6 @@ package io.oneheap.spring.session;
 import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.copy.Watch;
-import java.lang.ref.WeakReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +14,6 @@ final class Loan {
 
   /** The later request that has taken it over, until that leaves it in turn. */
   volatile @Nullable Copies heir;
-
-  private volatile WeakReference<@Nullable Copies> user = new WeakReference<>(null);
 
   /**
    * The objects that were packed or unpacked together.
@@ -32,31 +29,6 @@ final class Loan {
     this.value = value;
     this.origin = origin;
     this.graph = graph;
-  }
-
-  void lendTo(Copies request) {
-    user = new WeakReference<>(request);
-  }
-
-  /** Returns the copies of the request under way that has it, if there is one. */
-  @Nullable Copies user() {
-    Copies copies = user.get();
-    return copies != null && copies.areInUse() ? copies : null;
-  }
-
-  void moveTo(Graph next) {
-    Watch before = graph.watch;
-    graph = next;
-    Barrier barrier = origin.barrier;
-    if (barrier != null) {
-      barrier.cover(this, before);
-    }
-  }
-
-  /** Returns whether a block has changed it, and has yet to save or drop that. */
-  boolean isHeldBack() {
-    Barrier barrier = origin.barrier;
-    return barrier != null && barrier.isHeldBack();
   }
 
   State state() {

@@ -5,6 +5,7 @@ import static org.springframework.session.FindByIndexNameSessionRepository.PRINC
 
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
+import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.stored.StoredCopy;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
@@ -57,7 +58,8 @@ public final class OneHeapSession implements Session {
     this.attributes = attributes;
     this.visit = visit;
     Copies callers = visit == null ? null : visit.copiesOf(stored);
-    this.copies = callers != null ? callers : new Copies(store, stored, attributes, visit);
+    UnknownFields unknown = visit == null ? new UnknownFields() : visit.unknown();
+    this.copies = callers != null ? callers : new Copies(store, stored, attributes, unknown);
   }
 
   Copies copies() {
@@ -295,7 +297,7 @@ public final class OneHeapSession implements Session {
   /** A failure is the request's too, since its objects are dropped. */
   void writeCopies() {
     try {
-      if (store.locks().betweenTurns(stored, copies::needSaving)) {
+      if (copies.needSaving()) {
         locked(
             () ->
                 indexing(
@@ -320,16 +322,9 @@ public final class OneHeapSession implements Session {
     Lock lock = stored.lock();
     int saves = copies.saves();
     try {
-      if (store.locks().takeSoon(stored)) {
+      if (visit.takeSoon(lock)) {
         try {
-          store
-              .locks()
-              .betweenTurns(
-                  stored,
-                  () -> {
-                    copies.writeEarly();
-                    return true;
-                  });
+          copies.writeEarly();
         } finally {
           lock.unlock();
         }
@@ -468,13 +463,12 @@ public final class OneHeapSession implements Session {
   }
 
   <T extends @Nullable Object> T locked(Supplier<T> body) {
-    Supplier<T> alone = () -> store.locks().betweenTurns(stored, body);
     if (visit != null && visit.hold(stored)) {
-      return alone.get();
+      return body.get();
     }
     int saves = copies.saves();
     try {
-      return store.locks().under(stored, alone);
+      return store.locks().under(stored, body);
     } catch (HeapException e) {
       if (copies.saves() != saves) {
         copies.dropAll();

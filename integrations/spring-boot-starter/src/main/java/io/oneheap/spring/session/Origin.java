@@ -1,7 +1,6 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.spring.stored.StoredCopy;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which version of which copy a Java object stands for. The node remembers it for as long as the
@@ -16,9 +15,6 @@ final class Origin {
 
   /** Set once the object has had changes that could not be saved. */
   volatile boolean dropped;
-
-  /** Set once a request has had the object, if the program can change it. */
-  volatile @Nullable Barrier barrier;
 
   Origin(StoredCopy copy, Object version) {
     this.copy = copy;

@@ -4,33 +4,25 @@ import io.oneheap.FrameworkHooks.Releases;
 import io.oneheap.HeapException;
 import java.util.function.Consumer;
 
-/** Has the copies that a thread or its request has changed share the fate of its batches. */
+/** Has a request's copies share the fate of each batch that one of its threads publishes. */
 final class ReleasedCopies implements Releases {
   private final Visits visits;
-  private final CopyWrites copyWrites;
 
   /** Writing a copy may itself leave a lock. */
   @SuppressWarnings("ThreadLocalUsage") // One for each store.
   private final ThreadLocal<Boolean> writing = ThreadLocal.withInitial(() -> false);
 
-  ReleasedCopies(Visits visits, CopyWrites copyWrites) {
+  ReleasedCopies(Visits visits) {
     this.visits = visits;
-    this.copyWrites = copyWrites;
   }
 
   @Override
   public void publishing() {
-    copyWrites.joinBatch(() -> forEachSession(OneHeapSession::writeCopiesEarly));
-  }
-
-  @Override
-  public void leaving() {
-    copyWrites.save();
+    forEachSession(OneHeapSession::writeCopiesEarly);
   }
 
   @Override
   public void failed(HeapException cause) {
-    copyWrites.drop(cause);
     forEachSession(session -> session.dropChangedCopies(cause));
   }
 

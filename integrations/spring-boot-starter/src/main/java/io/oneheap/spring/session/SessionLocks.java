@@ -2,13 +2,11 @@ package io.oneheap.spring.session;
 
 import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
-import io.oneheap.spring.stored.StoredCopy;
 import io.oneheap.spring.stored.StoredSession;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,10 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +31,6 @@ final class SessionLocks {
 
   private static final Duration BRIEFLY = Duration.ofSeconds(2);
   private static final Duration SOON = Duration.ofMillis(250);
-  private static final Duration BORROW_POLL = Duration.ofMillis(1);
-
-  /** The session's holder on another node may be waiting for the block's lock. */
-  private static final Duration IN_BLOCK = Duration.ofSeconds(5);
-
   private static final Duration DEADLOCK_CHECK = Duration.ofSeconds(1);
   private static final String ORDER =
       " A request takes its session's lock before any of the program's. So another thread must use"
@@ -57,10 +47,7 @@ final class SessionLocks {
   /** What this node's threads do with one session. */
   static final class Local {
     private final AtomicInteger waitingRequests = new AtomicInteger();
-    private final AtomicReference<@Nullable Dispatch> dispatch = new AtomicReference<>();
-
-    /** A {@link Turn} has it for writing, and any other use of the copies for reading. */
-    private final ReentrantReadWriteLock turns = new ReentrantReadWriteLock();
+    private final AtomicReference<@Nullable Thread> dispatcher = new AtomicReference<>();
 
     /** The thread whose listeners are hearing of the end, since they may ask for it again. */
     final AtomicReference<@Nullable Thread> ending = new AtomicReference<>();
@@ -69,23 +56,6 @@ final class SessionLocks {
     final Object mutex = new Object();
 
     final Leftovers left = new Leftovers();
-  }
-
-  /**
-   * A thread's right to write a session's copies.
-   *
-   * @param isBorrowed whether another thread of this node has the session's lock
-   */
-  record Turn(boolean isBorrowed, Lock shared, Lock held) {
-    /** Saves what has been written. */
-    void unlock() {
-      shared.unlock();
-    }
-
-    /** Comes last, once the outcome is known and noted. */
-    void close() {
-      held.unlock();
-    }
   }
 
   SessionLocks(Heap heap, FrameworkHooks hooks, Duration limit) {
@@ -110,128 +80,14 @@ final class SessionLocks {
   Runnable hold(StoredSession session, boolean isRequest) {
     Local local = local(session);
     Lock lock = isRequest ? lockInTurn(session, local) : lock(session);
-    if (ownDispatch(local) != null) {
-      return lock::unlock;
-    }
-    Dispatch own = new Dispatch(hooks.work());
-    betweenTurns(local, () -> local.dispatch.getAndSet(own));
+    Thread self = Thread.currentThread();
+    boolean outermost = !self.equals(local.dispatcher.getAndSet(self));
     return () -> {
-      betweenTurns(local, () -> local.dispatch.compareAndSet(own, null));
-      try {
-        own.end(spare -> sparesOn(hooks.stripeOf(spare)).push(spare));
-      } finally {
-        lock.unlock();
+      if (outermost) {
+        local.dispatcher.compareAndSet(self, null);
       }
+      lock.unlock();
     };
-  }
-
-  private static @Nullable Dispatch ownDispatch(Local local) {
-    Dispatch dispatch = local.dispatch.get();
-    return dispatch != null && dispatch.isThisThreads() ? dispatch : null;
-  }
-
-  /** Notes a change to a copy, and returns true, if this thread has the session for a dispatch. */
-  boolean noteChange(StoredSession session, StoredCopy copy) {
-    Dispatch own = ownDispatch(local(session));
-    if (own != null) {
-      own.noteChange(copy);
-    }
-    return own != null;
-  }
-
-  /** Precedes the write of a copy's new version. */
-  void beforeSave(StoredSession session, StoredCopy copy) {
-    Dispatch own = ownDispatch(local(session));
-    if (own != null) {
-      own.noteChange(copy);
-      own.takeBack();
-    }
-  }
-
-  /** See {@link Dispatch#ignoreWrites}. */
-  void ignoreWrites(StoredSession session) {
-    Dispatch own = ownDispatch(local(session));
-    if (own != null) {
-      own.ignoreWrites();
-    }
-  }
-
-  /** Runs {@code body} while no other thread has a {@link Turn}. */
-  <T extends @Nullable Object> T betweenTurns(StoredSession session, Supplier<T> body) {
-    return betweenTurns(local(session), body);
-  }
-
-  private static <T extends @Nullable Object> T betweenTurns(Local local, Supplier<T> body) {
-    Lock shared = local.turns.readLock();
-    shared.lock();
-    try {
-      return body.get();
-    } finally {
-      shared.unlock();
-    }
-  }
-
-  /**
-   * Gets a turn for a thread that the session's holder may be waiting for. If that holder is on
-   * this node, the thread borrows the lock: it writes under a spare one, and the holder can neither
-   * use the copies nor leave until that is saved.
-   *
-   * @param isLeftTo tells whether the holder will save the copies, and this then returns null
-   */
-  @Nullable Turn awaitTurn(
-      StoredSession session, List<StoredCopy> copies, Predicate<Dispatch> isLeftTo) {
-    Local local = local(session);
-    Lock lock = session.lock();
-    Duration wait = hooks.holdsSharedLock() && IN_BLOCK.compareTo(limit) < 0 ? IN_BLOCK : limit;
-    long end = System.nanoTime() + wait.toNanos();
-    while (!takeSoon(session)) {
-      Dispatch holder = local.dispatch.get();
-      if (holder != null && isLeftTo.test(holder)) {
-        return null;
-      }
-      Turn turn = holder == null ? null : borrow(local, hooks.stripeOf(lock), copies);
-      if (turn != null) {
-        return turn;
-      } else if (System.nanoTime() - end > 0) {
-        throw new SessionBusyException(
-            ("This thread's change to a copied session attribute is dropped, since a request has"
-                    + " held the session for over %d ms. If that request waits for this thread,"
-                    + " make it asynchronous.%s")
-                .formatted(wait.toMillis(), ORDER));
-      }
-      LockSupport.parkNanos(BORROW_POLL.toNanos());
-    }
-    // A thread that is already using the copies would wait for itself.
-    Lock turn =
-        local.turns.getReadHoldCount() > 0 ? local.turns.readLock() : local.turns.writeLock();
-    turn.lock();
-    return new Turn(false, lock, turn);
-  }
-
-  @SuppressWarnings("LockNotBeforeTry") // The turn's owner leaves it.
-  private @Nullable Turn borrow(Local local, int stripe, List<StoredCopy> copies) {
-    Lock held = local.turns.writeLock();
-    if (!held.tryLock()) {
-      return null;
-    }
-    Turn turn = null;
-    try {
-      Dispatch holder = local.dispatch.get();
-      if (holder != null && copies.stream().noneMatch(holder::isEntangledWith)) {
-        Lock spare = holder.lend(() -> idleSpare(stripe));
-        spare.lock(); // First, so that a lease that is lost after the test fails this thread too.
-        if (holder.hasLostLock()) {
-          spare.unlock();
-        } else {
-          turn = new Turn(true, spare, held);
-        }
-      }
-      return turn;
-    } finally {
-      if (turn == null) {
-        held.unlock();
-      }
-    }
   }
 
   private Lock lockInTurn(StoredSession session, Local local) {
@@ -251,13 +107,13 @@ final class SessionLocks {
   /** Keeps its place in the queue, unless a request on this node may be waiting for this thread. */
   private Lock lock(StoredSession session) {
     Lock lock = session.lock();
-    Local local = local(session);
+    AtomicReference<@Nullable Thread> dispatcher = local(session).dispatcher;
     long end = System.nanoTime() + limit.toNanos();
     long left = limit.toNanos();
     while (!tryLock(
-        lock, local.dispatch.get() == null ? left : Math.min(left, DEADLOCK_CHECK.toNanos()))) {
+        lock, dispatcher.get() == null ? left : Math.min(left, DEADLOCK_CHECK.toNanos()))) {
       left = end - System.nanoTime();
-      requireNoDeadlock(local.dispatch.get());
+      requireNoDeadlock(dispatcher.get());
       if (left <= 0) {
         throw busy(limit);
       }
@@ -284,11 +140,9 @@ final class SessionLocks {
     }
   }
 
-  private static void requireNoDeadlock(@Nullable Dispatch holder) {
+  private static void requireNoDeadlock(@Nullable Thread holder) {
     ThreadInfo info =
-        holder == null
-            ? null
-            : ManagementFactory.getThreadMXBean().getThreadInfo(holder.thread.getId());
+        holder == null ? null : ManagementFactory.getThreadMXBean().getThreadInfo(holder.getId());
     if (info != null && info.getLockOwnerId() == Thread.currentThread().getId()) {
       throw new SessionBusyException(
           "A request holds this web session, and waits for %s, which this thread holds.%s"
@@ -312,21 +166,7 @@ final class SessionLocks {
     }
   }
 
-  /** Takes the lock for a thread that holds others, and so waits for a dispatch only once. */
-  boolean takeSoon(StoredSession session) {
-    Local local = local(session);
-    Dispatch holder = local.dispatch.get();
-    if (holder != null && holder.isLingering) {
-      return session.lock().tryLock();
-    }
-    boolean taken = isSoonTaken(session.lock());
-    if (!taken && holder != null) {
-      holder.isLingering = true;
-    }
-    return taken;
-  }
-
-  private static boolean isSoonTaken(Lock lock) {
+  static boolean isSoonTaken(Lock lock) {
     try {
       // The second try waits for an idle lock to come from another node, however long that takes.
       return lock.tryLock(SOON.toNanos(), TimeUnit.NANOSECONDS) || lock.tryLock();
@@ -356,17 +196,12 @@ final class SessionLocks {
    */
   @SuppressWarnings("LockNotBeforeTry") // The caller leaves it.
   Lock takeSpare(int stripe) {
-    Lock spare = idleSpare(stripe);
-    spare.lock();
-    return spare;
-  }
-
-  private Lock idleSpare(int stripe) {
     Lock spare = sparesOn(stripe).poll();
     while (spare == null) {
       Lock named = heap.lock("saving " + UUID.randomUUID());
       spare = hooks.stripeOf(named) == stripe ? named : null;
     }
+    spare.lock();
     return spare;
   }
 

@@ -26,7 +26,6 @@ record Store(
     Sockets sockets,
     Touches touches,
     LateChanges lateChanges,
-    CopyWrites copyWrites,
     Visits visits,
     WeakIdentityMap<Origin> origins,
     FrameworkHooks hooks,
@@ -57,11 +56,8 @@ record Store(
     LateChanges lateChanges = new LateChanges();
     lateChanges.start(chores);
     Visits visits = new Visits(nodesHooks());
-    CopyWrites copyWrites = new CopyWrites(nodesHooks());
-    chores.atClose(copyWrites::close);
-    chores.atClose(nodesHooks().listen(new ReleasedCopies(visits, copyWrites)));
+    chores.atClose(nodesHooks().listen(new ReleasedCopies(visits)));
     chores.atClose(nodesHooks().joinAtomically(visits::joinAtomically));
-    chores.atClose(nodesHooks().joinAtomically(copyWrites::joinAtomically));
     return new Store(
         table,
         new SessionLocks(heap, nodesHooks(), lockTimeout),
@@ -72,7 +68,6 @@ record Store(
         sockets,
         touches,
         lateChanges,
-        copyWrites,
         visits,
         new WeakIdentityMap<>(),
         nodesHooks(),

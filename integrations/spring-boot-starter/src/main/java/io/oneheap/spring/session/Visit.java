@@ -40,8 +40,8 @@ final class Visit {
 
   private volatile @Nullable RuntimeException beforeErrorPage;
 
-  /** Set before the last save whose failure the client would hear of. */
-  private volatile boolean closing;
+  /** Set once a task has waited in vain for this dispatch, which may be waiting for its tasks. */
+  private volatile boolean isLingering;
 
   /** Asks after the dispatcher's writes, from its first lock until it has left its last. */
   private volatile @Nullable BooleanSupplier unsaved;
@@ -87,19 +87,6 @@ final class Visit {
     return !over;
   }
 
-  /** Returns whether a change to its copies that has just been made will be saved, or fail it. */
-  boolean willSave() {
-    return !closing && !over;
-  }
-
-  boolean willSaveOn(Thread thread) {
-    return thread.equals(dispatcher) && willSave();
-  }
-
-  void close() {
-    closing = true;
-  }
-
   boolean isOpenRequest() {
     return isRequest && !over;
   }
@@ -119,14 +106,12 @@ final class Visit {
 
   void beginDispatch() {
     dispatcher = Thread.currentThread();
+    isLingering = false;
     leave = store.visits().enter(this);
   }
 
   /** Saves, and releases the locks. */
   void endDispatch(boolean last) {
-    if (last) {
-      close();
-    }
     unsaved = () -> true; // The heap forgets a failure with the last lock, before it is noted here.
     try {
       saving(
@@ -208,7 +193,7 @@ final class Visit {
         throw e;
       }
       if (spare == null) {
-        unsaved = store.hooks().work()::isUnsaved;
+        unsaved = store.hooks().unsavedWrites();
         stripe = store.hooks().stripeOf(session.lock());
         spare = store.locks().takeSpare(stripe);
       }
@@ -224,6 +209,18 @@ final class Visit {
       busy = e;
       throw e;
     }
+  }
+
+  /** Takes the lock for a thread that holds others, and so waits only for a dispatch to end. */
+  boolean takeSoon(Lock session) {
+    if (isLingering && dispatcher != null && !isDispatching()) {
+      return false;
+    }
+    boolean taken = SessionLocks.isSoonTaken(session);
+    if (!taken) {
+      isLingering = true;
+    }
+    return taken;
   }
 
   /** Returns whether only another thread, which runs a dispatch, can save this request now. */
@@ -251,9 +248,6 @@ final class Visit {
   }
 
   private void write() {
-    if (isDispatching()) {
-      store.copyWrites().save();
-    }
     sessions.forEach(OneHeapSession::write);
   }
 

@@ -205,7 +205,6 @@ class ExpiryTest {
         null,
         null,
         null,
-        null,
         new ReentrantLock(),
         Duration.ZERO);
   }
