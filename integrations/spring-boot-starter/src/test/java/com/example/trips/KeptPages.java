@@ -10,6 +10,7 @@ import jakarta.servlet.http.HttpSession;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.springframework.util.function.ThrowingSupplier;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -52,6 +53,10 @@ class KeptPages {
         });
   }
 
+  private CharSequence savedSeats(String id) {
+    return sessions.findById(id).<Trip>getAttribute("trip").seats;
+  }
+
   @GetMapping("/buy")
   void buy(HttpSession session) {
     Trip.of(session).extra = product;
@@ -76,8 +81,7 @@ class KeptPages {
         gate,
         () -> {
           trip.seats.append("1");
-          Trip saved = sessions.findById(id).getAttribute("trip");
-          note(gate + (saved.seats.isEmpty() ? " saw nothing" : " saw half"));
+          note(gate + (savedSeats(id).isEmpty() ? " saw nothing" : " saw half"));
           trip.seats.append("A");
         });
   }
@@ -109,6 +113,9 @@ class KeptPages {
           synchronized (mutex) {
             Trip trip = Trip.of(session);
             trip.seats.append("1A");
+            while (savedSeats(session.getId()).isEmpty()) { // Until the node has looked.
+              LockSupport.parkNanos(1_000_000);
+            }
             session.setAttribute("trip", trip);
           }
         });

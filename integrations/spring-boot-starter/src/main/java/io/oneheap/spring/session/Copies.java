@@ -321,6 +321,9 @@ final class Copies {
     Graph graph = new Graph(packed.watch(), group, unknown, early);
     for (Loan loan : group) {
       loan.origin.version = packed.tokens();
+      if (!early) {
+        loan.origin.lastFullSave = new Object();
+      }
       loan.origin.isAll = size == 1 && !unknown.areIn(graph.watch());
       loan.graph = graph;
     }

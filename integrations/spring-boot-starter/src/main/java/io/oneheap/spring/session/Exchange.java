@@ -1,6 +1,5 @@
 package io.oneheap.spring.session;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.oneheap.HeapException;
 import io.oneheap.spring.stored.StoredSession;
 import jakarta.servlet.AsyncContext;
@@ -9,6 +8,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;

@@ -27,7 +27,9 @@ final class OneHeapHttpSession implements HttpSession {
   private volatile @Nullable Object socketListener;
 
   /** The versions of the attributes that were read under a monitor which other requests lack. */
-  private final Map<String, Object> readUnderMonitor = new ConcurrentHashMap<>(0);
+  private final Map<String, Read> readUnderMonitor = new ConcurrentHashMap<>(0);
+
+  private record Read(Object version, @Nullable Object lastFullSave) {}
 
   OneHeapHttpSession(
       OneHeapSession session,
@@ -104,8 +106,10 @@ final class OneHeapHttpSession implements HttpSession {
     } else if (name != null && reliesOnMonitor()) {
       return session.<@Nullable Object>locked(
           () -> {
-            readUnderMonitor.put(name, session.versionOf(name));
-            return session.getAttribute(name);
+            Object value = session.getAttribute(name);
+            readUnderMonitor.put(
+                name, new Read(session.versionOf(name), session.lastFullSaveOf(name, value)));
+            return value;
           });
     }
     return session.getAttribute(name);
@@ -130,9 +134,16 @@ final class OneHeapHttpSession implements HttpSession {
     return !session.isHeld() && (Thread.holdsLock(this) || Thread.holdsLock(nodesMutex()));
   }
 
+  /** The node may have looked, and saved this very thread's change to the object. */
+  private boolean isAsRead(String name, @Nullable Object value, Read read) {
+    return Watch.isSameValue(read.version, session.versionOf(name))
+        || (read.lastFullSave != null
+            && read.lastFullSave.equals(session.lastFullSaveOf(name, value)));
+  }
+
   private @Nullable Object replaceIfAsRead(String name, @Nullable Object value) {
-    Object read = readUnderMonitor.remove(name);
-    if (read != null && !Watch.isSameValue(read, session.versionOf(name))) {
+    Read read = readUnderMonitor.remove(name);
+    if (read != null && !isAsRead(name, value, read)) {
       throw new ConcurrentModificationException(
           ("Another request has set the session attribute \"%s\" since this thread read it. A"
                   + " session's monitor does not exclude all other requests, so read and set it in"

@@ -192,6 +192,14 @@ public final class OneHeapSession implements Session {
         : Objects.requireNonNullElse(readableAttribute(name), this);
   }
 
+  /** Returns null unless {@code value} is an up-to-date object of that attribute's copy. */
+  @Nullable Object lastFullSaveOf(String name, @Nullable Object value) {
+    Origin origin = value == null ? null : store.origins().get(value);
+    return origin != null && origin.copy.equals(copies.storedAs(name)) && origin.isCurrent()
+        ? origin.lastFullSave
+        : null;
+  }
+
   @Override
   public Set<String> getAttributeNames() {
     return visit == null

@@ -16,6 +16,9 @@ final class Origin {
   /** Set once the object has had changes that could not be saved. */
   volatile boolean dropped;
 
+  /** Replaced at each save but an early one, which only notes what a thread is still doing. */
+  volatile Object lastFullSave = new Object();
+
   Origin(StoredCopy copy, Object version) {
     this.copy = copy;
     this.version = version;
