@@ -9,11 +9,12 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Homes;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A taker that holds a lock of a stripe that is down holds up no other taker. */
 class TakersInOutageIT {
@@ -23,7 +24,20 @@ class TakersInOutageIT {
 
   @Test
   void theOtherTakerGetsAJob() {
+    takeBehindAStalledTaker(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fair-waiter-stalls-healthy-queue: nobody may pass the first",
+      withExceptions = AssertionError.class)
+  void alsoInAFairLine() {
+    takeBehindAStalledTaker(true);
+  }
+
+  private void takeBehindAStalledTaker(boolean fair) {
     TestNode node = cluster.node();
+    node.run(heap -> Homes.on(heap, 0, "jobs", () -> new ArrayBlockingQueue<>(10, fair)));
     node.start(
         heap -> {
           synchronized (Homes.on(heap, 2, "leader", Leader::new)) {
@@ -56,6 +70,6 @@ class TakersInOutageIT {
   }
 
   private static BlockingQueue<Integer> jobs(Heap heap) {
-    return Homes.on(heap, 0, "jobs", LinkedBlockingQueue::new);
+    return Homes.on(heap, 0, "jobs", () -> null);
   }
 }
