@@ -10,4 +10,9 @@ The first fix was a sample of 32 keys alone, which missed an edited key behind m
 
 Refusing an edited class outright, as `HashRecipes` does, needs no walk. But it knows nothing of older heaps, and stops a program that has moved to a new map.
 
-Two versions can each put their first key of a class while the other's is still unsaved. The one that finds its way gone from the map afterwards drops all ways, so the next misses throw. Holding the guard across the write would close that, but a `compute` function that uses the map would then deadlock behind a walk.
+**Two first keys at once.** Found by reading. Two versions could each put their first key of a class while the other's was still unsaved, and both were stored. Checking again after the write came too late, and did nothing inside `heap.atomically`.
+
+Now a thread that adds such a key holds a read lock, a *fence*, from after its function until the key is saved, and checks its way again under that. A walk takes all the fences of its class in that map, so it misses no key.
+Each stripe has its own fence, and its own mark that the class is disputed. So an insertion needs no other stripe, and a node that cannot reach the type table still learns of the dispute.
+
+It costs two cached read locks for each new key with a class of the program's in it, and a round trip for a node's first in each map and stripe. The tests are `EditedKeysIT.aKeyIsRefusedIf…`.

@@ -32,6 +32,9 @@ public final class Ids {
   /** The bucket that holds the {@linkplain TypeTableFormat type table}. No map may use it. */
   public static final long TYPE_TABLE = bucket(of(5, 0));
 
+  /** Owns the marks of the classes whose keys two versions of a program place differently. */
+  public static final long DISPUTED_KEYS = of(6, 0);
+
   private Ids() {}
 
   /** Returns the id of an ordinary object. Serial numbers start at 1. */

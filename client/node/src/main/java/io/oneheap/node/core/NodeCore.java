@@ -221,6 +221,17 @@ public final class NodeCore {
     return sections.downgrade(strand, handle);
   }
 
+  /**
+   * Leaves a read lock to the end of the strand's run or atomic stretch, as a write lock is left.
+   * Returns false if it is in neither, or has done so already, and must release the lock.
+   */
+  public boolean keepUntilPublished(Strand strand, Handle lock) {
+    if (strand.shipped != null) {
+      return strand.shipped.left(lock);
+    }
+    return strand.isAtomic() && !strand.holds.kept.contains(lock) && strand.holds.kept.add(lock);
+  }
+
   /** Leaves a lock under which the strand wrote nothing, as if it had only been a read lock. */
   public boolean releaseUnchanged(Strand strand, Handle handle) {
     return release(strand, handle, false);

@@ -159,6 +159,10 @@ public final class Node implements AutoCloseable {
     return (Handle) Objects.requireNonNull(slots.get(slot));
   }
 
+  public int stripes() {
+    return core.memberships().count();
+  }
+
   public int stripeOf(long id) {
     return core.memberships().stripeOf(id);
   }
@@ -380,6 +384,13 @@ public final class Node implements AutoCloseable {
       release(strand, handle);
     } catch (HeapException lost) {
       // Throwing would make saved work look dropped.
+    }
+  }
+
+  /** Leaves a read lock, but only once what the strand has written under it is published. */
+  public void releaseBehindWrites(Strand strand, Handle lock) {
+    if (!runner.call(() -> core.keepUntilPublished(strand, lock))) {
+      releaseSpent(strand, lock);
     }
   }
 

@@ -3,6 +3,12 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.time.Duration;
+import io.oneheap.cluster.Await;
+import io.oneheap.Heap;
+import io.oneheap.junit.Pending;
+import java.util.concurrent.Semaphore;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import java.math.MathContext;
@@ -244,6 +250,67 @@ class EditedKeysIT extends TwoVersions {
       root.on(nodes.get(1), map -> assertRefused(() -> map.put(key(1), 2), "would not find"));
       root.on(nodes.get(0), Map::clear);
     }
+  }
+
+  private static final Semaphore HAS_PAUSED = new Semaphore(0);
+  private static final Semaphore MAY_GO_ON = new Semaphore(0);
+
+  private static int pause() {
+    HAS_PAUSED.release();
+    MAY_GO_ON.acquireUninterruptibly();
+    return 1;
+  }
+
+  private static <T> Pending<Void> start(Root<T> root, TestNode node, Use<T> use) {
+    return node.start(heap -> use.accept(heap.<T>root(root.name(), () -> null)));
+  }
+
+  @Test
+  void aKeyIsRefusedIfAnotherVersionStoredItsFirstSinceTheMiss() throws Exception {
+    deployKey(alice, "Slow", RECORD);
+    deployKey(bob, "Slow", GROWN);
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    Pending<Void> slow =
+        start(
+            root,
+            alice,
+            map -> assertRefused(() -> map.computeIfAbsent(key(1), key -> pause()), "would not find"));
+    alice.run(heap -> HAS_PAUSED.acquire());
+    root.on(bob, map -> map.put(key(1), 2));
+    alice.run(heap -> MAY_GO_ON.release());
+    slow.get();
+    root.on(bob, map -> assertThat(map).hasSize(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyIsRefusedIfAnotherVersionsFirstIsAboutToBeSaved(boolean inBulk) throws Exception {
+    deployKey(alice, "Unsaved" + inBulk, RECORD);
+    deployKey(bob, "Unsaved" + inBulk, GROWN);
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    Pending<Void> first =
+        start(
+            root,
+            alice,
+            map -> {
+              Object key = key(1);
+              Runnable put = inBulk ? () -> map.putAll(Map.of(key, 1)) : () -> map.put(key, 1);
+              Heap.connect()
+                  .atomically(
+                      List.of(map),
+                      () -> {
+                        put.run();
+                        pause();
+                      });
+            });
+    alice.run(heap -> HAS_PAUSED.acquire());
+    Pending<Void> second =
+        start(root, bob, map -> assertRefused(() -> map.put(key(1), 2), "would not find"));
+    Await.within(Duration.ofMillis(500), second::isDone); // It is not, unless it fails to wait.
+    alice.run(heap -> MAY_GO_ON.release());
+    first.get();
+    second.get();
+    root.on(alice, map -> assertThat(map).hasSize(1));
   }
 
   @SuppressWarnings("ArrayRecordComponent")

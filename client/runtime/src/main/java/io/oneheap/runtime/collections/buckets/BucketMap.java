@@ -305,9 +305,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       UnaryOperator<@Nullable V> change,
       boolean isBlind) {
     Strand strand = node.strand();
-    Update<V> done;
-    try (CountedAdditions.Call adding = additions.open()) {
-      done =
+    try (CountedAdditions.Call adding = additions.open();
+ StoredKeys.NewKeys newKeys = storedKeys.newKeys(strand)) {
+      return
           table.write(
               strand,
               bucket,
@@ -332,6 +332,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
                 Runnable save = () -> save(strand, bucket, entry, key, after);
                 Runnable writes = () -> overwrite(strand, bucket, latest, key, entry, save);
                 if (entry == ABSENT && after != null) {
+                  newKeys.add(key, bucket);
                   adding.add(strand, () -> texts.adding(strand, key, writes));
                 } else if (entry != ABSENT && after == null) {
                   texts.removing(strand, key, writes);
@@ -343,10 +344,6 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
                 return new Update<>(before, after, true);
               });
     }
-    if (done.before == null && done.after != null) {
-      storedKeys.afterStore(key);
-    }
-    return done;
   }
 
   private @Nullable V valueIn(Slots version, Object key) {

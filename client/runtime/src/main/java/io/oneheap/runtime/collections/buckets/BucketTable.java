@@ -100,6 +100,20 @@ public final class BucketTable {
     return node.handle(bucketId(StableHash.ofText(name)));
   }
 
+  /** Returns, for each stripe, a name that begins with {@code start} and has its bucket there. */
+  List<String> namesByStripe(String start) {
+    String[] names = new String[node.stripes()];
+    for (int found = 0, tried = 0; found < names.length; tried++) {
+      String name = start + " " + tried;
+      int stripe = node.stripeOf(bucketId(StableHash.ofText(name)));
+      if (names[stripe] == null) {
+        names[stripe] = name;
+        found++;
+      }
+    }
+    return List.of(names);
+  }
+
   long bucketId(long keyHash) {
     return BucketLayout.bucketOf(StableHash.combine(keyHash, map.id()));
   }
@@ -174,18 +188,22 @@ public final class BucketTable {
    * @param buckets ids, since so many handles at once would flush the cache
    */
   void writeAll(Strand strand, long[] buckets, Change change) {
+    writeAll(strand, buckets, change, () -> {});
+  }
+
+  void writeAll(Strand strand, long[] buckets, Change change, Runnable afterBatch) {
     DroppedFrames.watch(
         () -> {
           for (int stripe : Arrays.stream(buckets).mapToInt(node::stripeOf).distinct().toArray()) {
             IntStream all = IntStream.range(0, buckets.length);
             int[] indexes = all.filter(index -> node.stripeOf(buckets[index]) == stripe).toArray();
-            writeInWindows(strand, buckets, indexes, change);
+            writeInWindows(strand, buckets, indexes, change, afterBatch);
           }
           return true;
         });
   }
 
-  private void writeInWindows(Strand strand, long[] buckets, int[] indexes, Change change) {
+  private void writeInWindows(Strand strand, long[] buckets, int[] indexes, Change change, Runnable afterBatch) {
     List<Handle> requested = new ArrayList<>();
     for (int done = 0; done < indexes.length; ) {
       int window = Math.min(indexes.length - done, ReadAhead.maxWindow(node));
@@ -205,7 +223,11 @@ public final class BucketTable {
           change.apply(indexes[done++], bucket, readLocked(strand, bucket));
         }
       } finally {
-        node.releaseFirst(strand, requested, held);
+        try {
+          node.releaseFirst(strand, requested, held);
+        } finally {
+          afterBatch.run();
+        }
       }
       requested.subList(0, held).clear();
     }

@@ -55,7 +55,7 @@ final class BulkWrites<K, V> {
     for (Iterator<?> plain = shell.oneheapIteratePlain(); plain.hasNext(); ) {
       @Nullable Object[] pairs = PlainContents.pairs(shell, plain, CHUNK_ENTRIES);
       oneOfEachSort(keysIn(pairs)).forEach(map.storedKeys::beforeFirstStore);
-      store(strand, pairs);
+      store(strand, pairs, false);
     }
   }
 
@@ -63,9 +63,7 @@ final class BulkWrites<K, V> {
     Strand strand = map.writer();
     List<Object> sorts = oneOfEachSort(keysIn(BucketMap.requireKeys(pairs)));
     sorts.forEach(map.storedKeys::beforeMiss);
-    boolean added = store(strand, pairs);
-    sorts.forEach(map.storedKeys::afterStore);
-    return added;
+    return store(strand, pairs, true);
   }
 
   private static Stream<Object> keysIn(@Nullable Object[] pairs) {
@@ -79,7 +77,7 @@ final class BulkWrites<K, V> {
   }
 
   /** Shares every key and value before it writes any. Returns whether a key was new. */
-  private boolean store(Strand strand, @Nullable Object[] pairs) {
+  private boolean store(Strand strand, @Nullable Object[] pairs, boolean isReachable) {
     long[] buckets = new long[pairs.length / 2];
     List<@Nullable Object[]> stored = new ArrayList<>();
     for (int i = 0; i < pairs.length; i += 2) {
@@ -87,6 +85,7 @@ final class BulkWrites<K, V> {
       @Nullable Object[] pair = {pairs[i], pairs[i + 1]};
       stored.add(Shared.encodeAll(pair, Ids.partition(buckets[i / 2]), contents.name()));
     }
+    StoredKeys.NewKeys newKeys = map.storedKeys.newKeys(strand);
     try (CountedAdditions.Call adding = map.additions.open()) {
       table.writeAll(
           strand,
@@ -100,13 +99,16 @@ final class BulkWrites<K, V> {
                     : () -> table.replace(strand, bucket, entry, stored.get(i)[1]);
             Runnable overwrite = () -> map.overwrite(strand, bucket, version, key, entry, writes);
             if (entry == ABSENT) {
+              if (isReachable) {
+                newKeys.add(key, bucket);
+              }
               adding.add(strand, () -> map.texts.adding(strand, key, overwrite));
             } else if (Places.isUnread(bucket.id(), null)) {
               adding.afterCheck(strand, overwrite); // The key may be worked out from the size.
             } else {
               overwrite.run();
             }
-          });
+          }, newKeys::close);
       return adding.hasAdded();
     }
   }

@@ -70,18 +70,6 @@ final class CheckedWays {
     }
   }
 
-  /** Drops every way of some classes, so that each version walks the map again. */
-  void dropAllBeside(List<KeyPlacement> ways) {
-    header.locked(
-        Mode.WRITE,
-        () -> {
-          List<String> labels = labels();
-          ways.forEach(way -> labels.removeIf(way::isOfSameClass));
-          save(labels);
-          return true;
-        });
-  }
-
   private static List<String> labelsOf(List<KeyPlacement> ways) {
     return ways.stream().map(KeyPlacement::label).toList();
   }

@@ -1,5 +1,8 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.protocol.Ids;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.jvm.Installation;
@@ -36,6 +39,9 @@ final class KeyPlacement {
 
   private volatile boolean wasDisputed;
 
+  /** The names of the marks, by stripe. */
+  private volatile List<String> marks = List.of();
+
   private KeyPlacement(String className, String way) {
     this.className = className;
     this.way = way;
@@ -66,6 +72,39 @@ final class KeyPlacement {
     }
     ways = listed;
     return wasDisputed;
+  }
+
+  /** Tells each stripe of a dispute, since a node may be unable to hear of it from the table. */
+  void markIfDisputed(Node node) {
+    try {
+      for (String mark : wasDisputed ? marks(node) : List.<String>of()) {
+        node.apart(strand -> tableOfMarks(node).computeIfAbsent(strand, mark, any -> true));
+      }
+    } catch (BatchRefusedException full) {
+      // A full store takes no new key either.
+    }
+  }
+
+  /** Learns of any dispute that has been marked on a stripe. */
+  void askStripe(Node node, Strand strand, int stripe) {
+    if (!wasDisputed && tableOfMarks(node).get(strand, marks(node).get(stripe)) != null) {
+      wasDisputed = true;
+    }
+  }
+
+  private List<String> marks(Node node) {
+    if (marks.isEmpty()) {
+      marks = tableOfMarks(node).namesByStripe(className);
+    }
+    return marks;
+  }
+
+  private static BucketTable tableOfMarks(Node node) {
+    return new BucketTable(node, node.handle(Ids.DISPUTED_KEYS));
+  }
+
+  String className() {
+    return className;
   }
 
   /** Returns the text by which a map's {@link CheckedWays} list this. */

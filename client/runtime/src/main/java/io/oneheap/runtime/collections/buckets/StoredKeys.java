@@ -1,6 +1,9 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.HeapException;
+import java.util.ArrayList;
+import io.oneheap.protocol.Mode;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.state.Handle;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.strand.Patience;
 import io.oneheap.node.threads.Node;
@@ -40,6 +43,7 @@ final class StoredKeys {
   private final BucketMap<?, ?> map;
   private final Node node;
   private final CheckedWays checked;
+  private final Fences fences;
 
   private volatile @Nullable Age age;
   private volatile boolean hasHit;
@@ -55,6 +59,7 @@ final class StoredKeys {
   StoredKeys(BucketMap<?, ?> map) {
     this.map = map;
     node = map.contents.node();
+    fences = new Fences(node, map.table);
     checked = new CheckedWays(new MapHeader(node, map.contents.handle()));
   }
 
@@ -86,9 +91,7 @@ final class StoredKeys {
     boolean isOutage = node.lookUps.isAnyStripeAway();
     Age known = age();
     if (isAnyDisputed(ways, isOutage) || (known.isOld && !known.checked.containsAll(ways))) {
-      if (!checked.include(ways)) {
-        checked.add(ways, () -> check(Long.MAX_VALUE, Long.MAX_VALUE));
-      }
+      walkUnlessChecked(withoutHeld(node.strand(), ways));
       known.checked.addAll(ways);
     }
     // A sample needs every stripe, and a repeated one would send a shipped section back.
@@ -98,18 +101,56 @@ final class StoredKeys {
     }
   }
 
-  /** Follows the store of a new key, which another version's walk may have passed meanwhile. */
-  void afterStore(Object key) {
-    List<KeyPlacement> ways = KeyPlacement.allIn(key);
-    try {
-      if (!ways.isEmpty()
-          && isAnyDisputed(ways, node.lookUps.isAnyStripeAway())
-          && !checked.include(ways)) {
-        checked.dropAllBeside(ways);
-      }
-    } catch (HeapException e) {
-      // The key is saved, so the call must not seem to have failed. The samples remain.
+  /** A strand that holds a way's fence has found it checked, and no walk has come since. */
+  private List<KeyPlacement> withoutHeld(Strand strand, List<KeyPlacement> ways) {
+    return ways.stream().filter(way -> !fences.isHeld(strand, way)).toList();
+  }
+
+  private void walkUnlessChecked(List<KeyPlacement> ways) {
+    if (!ways.isEmpty() && !checked.include(ways)) {
+      ways.forEach(way -> way.markIfDisputed(node));
+      fences.close(ways, () -> checked.add(ways, () -> check(Long.MAX_VALUE, Long.MAX_VALUE)));
     }
+  }
+
+  /** The keys that one batch adds. Close it once their buckets are released. */
+  final class NewKeys implements AutoCloseable {
+    private final Strand strand;
+    private final List<Handle> held = new ArrayList<>(0);
+
+    NewKeys(Strand strand) {
+      this.strand = strand;
+    }
+
+    /** Precedes the writes. Another version may have walked the map since {@link #beforeMiss}. */
+    void add(Object key, Handle bucket) {
+      int stripe = node.stripeOf(bucket.id());
+      for (KeyPlacement way : KeyPlacement.allIn(key)) {
+        Handle fence = fences.of(way, stripe);
+        while (!held.contains(fence)) {
+          boolean wasHeld = fences.isHeld(strand, way);
+          node.acquire(strand, fence, Mode.READ);
+          held.add(fence);
+          way.askStripe(node, strand, stripe);
+          if (!wasHeld && way.isDisputed(true) && !checked.include(List.of(way))) {
+            held.remove(fence);
+            node.release(strand, fence);
+            walkUnlessChecked(List.of(way));
+          }
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      while (!held.isEmpty()) {
+        node.releaseBehindWrites(strand, held.remove(held.size() - 1));
+      }
+    }
+  }
+
+  NewKeys newKeys(Strand strand) {
+    return new NewKeys(strand);
   }
 
   private Age age() {
