@@ -27,7 +27,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A concurrent map finds its keys or throws, whatever a release has done to their class. */
 class EditedKeysIT extends TwoVersions {
@@ -427,9 +426,6 @@ class EditedKeysIT extends TwoVersions {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Neither the text nor the hashCode leads to the equal key",
-      withExceptions = AssertionError.class)
   void aRegisteredValueWithSeveralTextsAndSeveralHashCodesIsRefused() {
     for (TestNode node : List.of(alice, bob)) {
       node.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
@@ -437,6 +433,34 @@ class EditedKeysIT extends TwoVersions {
     Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
     root.on(alice, map -> map.put(new Station("York"), 1));
     root.on(bob, map -> assertRefused(() -> map.get(new Station("YORK")), "another text"));
+  }
+
+  @Test
+  void timeMisses() {
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(heap -> heap.registerValue(MathContext.class, MathContext::toString, text -> new MathContext(text)));
+    }
+    for (int size : List.of(100, 2000)) {
+      Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+      root.on(alice, map -> IntStream.range(0, size).forEach(i -> map.put(new MathContext(i), i)));
+      String took = bob.call(heap -> {
+        Map<Object, Integer> map = heap.root(root.name(), () -> null);
+        String text = "";
+        for (int round = 0; round < 2; round++) {
+          long start = System.nanoTime();
+          for (int i = 0; i < 100; i++) {
+            assertThat(map.get(new MathContext(size + i))).isNull();
+          }
+          long missed = System.nanoTime();
+          for (int i = 0; round == 1 && i < 100; i++) {
+            map.put(new MathContext(size + i), i);
+          }
+          text = (missed - start) / 100_000 + " us a miss, " + (System.nanoTime() - missed) / 100_000 + " us a put";
+        }
+        return text;
+      });
+      System.out.println("TIMES " + size + ": " + took);
+    }
   }
 
   /** An open-addressed set that leaves the hashing to another class, as some libraries' do. */

@@ -52,7 +52,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     node = contents.node();
     table = new BucketTable(node, contents.handle());
     storedKeys = new StoredKeys(this);
-    texts = new KeyTexts(contents);
+    texts = new KeyTexts(this);
     additions = new CountedAdditions(node, contents.handle(), table);
     bulk = new BulkWrites<>(this);
   }

@@ -6,6 +6,8 @@ import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static io.oneheap.runtime.collections.buckets.MapHeader.KEY_TEXTS;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.types.StableHash;
+import java.util.List;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * the first removal that shows so, before it fills with keys that are gone.
  */
 final class KeyTexts {
+  private static final String WITNESS = "a key and its hash";
+
   private final Contents contents;
   private final Node node;
   private final MapHeader header;
@@ -34,8 +38,14 @@ final class KeyTexts {
   /** The header's slot as last read: null, the object that owns the list, or false if given up. */
   private volatile @Nullable Object owner;
 
-  KeyTexts(Contents contents) {
-    this.contents = contents;
+  private final BucketMap<?, ?> map;
+
+  /** Whether this node has found its hashCode of a key to be that of the JVM that stored it. */
+  private volatile boolean agrees;
+
+  KeyTexts(BucketMap<?, ?> map) {
+    this.map = map;
+    contents = map.contents;
     node = contents.node();
     header = new MapHeader(node, contents.handle());
   }
@@ -46,12 +56,50 @@ final class KeyTexts {
     if (list != null) {
       find(list, list.read(node.strand(), KeyHash.byHashCodes(key)), key);
     }
+    if (KeyHash.hasRegisteredValue(key) && mayLackKeys(list)) {
+      walk(key);
+    }
+  }
+
+  /** Tells whether the list may not lead to an equal key. */
+  private boolean mayLackKeys(@Nullable BucketTable list) {
+    if (list != null && !agrees) {
+      Slots version = list.read(node.strand(), StableHash.ofText(WITNESS));
+      int entry = list.find(version, at -> WITNESS.equals(version.get(at + KEY)));
+      List<?> witness = entry == ABSENT ? null : contents.get(version, entry + VALUE);
+      agrees = witness != null && witness.get(1).equals(KeyHash.byHashCodes(witness.get(0)));
+      if (witness != null && !agrees) {
+        giveUp();
+      }
+    }
+    return Boolean.FALSE.equals(owner) || header.peek(MapHeader.HAS_LISTED_WAYS) == null;
+  }
+
+  private void walk(Object key) {
+    for (var cursor = new BucketCursor<>(map, null); cursor.hasNext(); ) {
+      cursor.advance();
+      Object stored = cursor.key();
+      if (key.equals(stored) && KeyHash.of(key) != KeyHash.of(stored)) {
+        throw refusal(stored, key);
+      }
+    }
   }
 
   /** Makes the writes that add a key, and publishes them with the list's. */
   void adding(Strand strand, Object key, Runnable writes) {
     BucketTable list = KeyHash.hasRegisteredValue(key) ? list(true) : null;
-    if (list == null) {
+    if (list != null && !agrees) {
+      Object witness = List.of(key, KeyHash.byHashCodes(key));
+      node.apart(own -> list.computeIfAbsent(own, WITNESS, partition -> requireNonNull(Shared.encode(witness, partition, contents.name()))));
+    }
+    if (KeyHash.hasRegisteredValue(key) && mayLackKeys(list)) {
+      map.table.write(strand, map.table.bucket("the turn to add a text"), any -> {
+        walk(key);
+        writes.run();
+        return true;
+      });
+      return;
+    } else if (list == null) {
       writes.run();
       return;
     }
@@ -104,13 +152,17 @@ final class KeyTexts {
   private int find(BucketTable list, Slots version, Object key) {
     int entry = list.find(version, at -> key.equals(contents.get(version, at + KEY)));
     if (entry != ABSENT && !Long.valueOf(KeyHash.of(key)).equals(version.get(entry + VALUE))) {
-      throw new UnshareableException(
+      throw refusal(contents.get(version, entry + KEY), key);
+    }
+    return entry;
+  }
+
+  private static UnshareableException refusal(@Nullable Object stored, Object key) {
+    return new UnshareableException(
           ("This shared ConcurrentHashMap has the key %s, which is equal to %s but has another text,"
                   + " so the two would not find each other. Give Heap.registerValue a toText that"
                   + " returns one text for equal values, and copy the entries to a new map.")
-              .formatted(contents.get(version, entry + KEY), key));
-    }
-    return entry;
+              .formatted(stored, key));
   }
 
   /** Returns null if there is no list, unless {@code toAdd} calls for the first. */
