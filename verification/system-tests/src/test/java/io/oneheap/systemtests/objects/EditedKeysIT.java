@@ -3,6 +3,7 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 import java.time.Duration;
 import io.oneheap.cluster.Await;
@@ -427,40 +428,26 @@ class EditedKeysIT extends TwoVersions {
 
   @Test
   void aRegisteredValueWithSeveralTextsAndSeveralHashCodesIsRefused() {
-    for (TestNode node : List.of(alice, bob)) {
-      node.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
-    }
-    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
-    root.on(alice, map -> map.put(new Station("York"), 1));
-    root.on(bob, map -> assertRefused(() -> map.get(new Station("YORK")), "another text"));
+    assertAnEqualStationIsRefused(share(() -> new ConcurrentHashMap<>()));
   }
 
   @Test
-  void timeMisses() {
+  @ExpectedToFail(
+      value = "equal-keys-in-different-buckets: each miss would walk the whole of a large map",
+      withExceptions = AssertionError.class)
+  void soItIsInALargeMap() {
+    assertAnEqualStationIsRefused(share(() -> crowded()));
+  }
+
+  private static void assertAnEqualStationIsRefused(Root<Map<Object, Integer>> root) {
     for (TestNode node : List.of(alice, bob)) {
-      node.run(heap -> heap.registerValue(MathContext.class, MathContext::toString, text -> new MathContext(text)));
+      node.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
     }
-    for (int size : List.of(100, 2000)) {
-      Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
-      root.on(alice, map -> IntStream.range(0, size).forEach(i -> map.put(new MathContext(i), i)));
-      String took = bob.call(heap -> {
-        Map<Object, Integer> map = heap.root(root.name(), () -> null);
-        String text = "";
-        for (int round = 0; round < 2; round++) {
-          long start = System.nanoTime();
-          for (int i = 0; i < 100; i++) {
-            assertThat(map.get(new MathContext(size + i))).isNull();
-          }
-          long missed = System.nanoTime();
-          for (int i = 0; round == 1 && i < 100; i++) {
-            map.put(new MathContext(size + i), i);
-          }
-          text = (missed - start) / 100_000 + " us a miss, " + (System.nanoTime() - missed) / 100_000 + " us a put";
-        }
-        return text;
-      });
-      System.out.println("TIMES " + size + ": " + took);
-    }
+    root.on(alice, map -> map.put(new Station("York"), 1));
+    root.on(bob, map -> assertRefused(() -> map.get(new Station("YORK")), "another text"));
+    root.on(bob, map -> assertRefused(() -> map.putAll(Map.of(new Station("york"), 2)), "another text"));
+    root.on(bob, map -> assertThat(map.put(new Station("Leeds"), 2)).isNull());
+    root.on(alice, map -> assertRefused(() -> map.put(new Station("LEEDS"), 3), "another text"));
   }
 
   /** An open-addressed set that leaves the hashing to another class, as some libraries' do. */

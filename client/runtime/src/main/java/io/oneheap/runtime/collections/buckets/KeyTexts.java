@@ -6,6 +6,8 @@ import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static io.oneheap.runtime.collections.buckets.MapHeader.KEY_TEXTS;
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.IntFunction;
+import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.types.StableHash;
 import java.util.List;
 import io.oneheap.UnshareableException;
@@ -25,10 +27,12 @@ import org.jspecify.annotations.Nullable;
  * text would not find it. A second table therefore lists such keys by {@code hashCode}, and the
  * equal key is refused. The lock of a bucket there is taken inside that of the entry's own.
  *
- * <p>A {@code hashCode} may differ between JVMs. The list then finds nothing, and is given up at
- * the first removal that shows so, before it fills with keys that are gone.
+ * <p>A {@code hashCode} may differ between JVMs. The list then finds nothing, and is given up once
+ * its first key or a removal shows so. Then, and in a map that is older than such lists, each miss
+ * walks the map while that is small.
  */
 final class KeyTexts {
+  private static final int MOST_WALKED = 1024;
   private static final String WITNESS = "a key and its hash";
 
   private final Contents contents;
@@ -43,6 +47,8 @@ final class KeyTexts {
   /** Whether this node has found its hashCode of a key to be that of the JVM that stored it. */
   private volatile boolean agrees;
 
+  private volatile boolean wasTooLarge;
+
   KeyTexts(BucketMap<?, ?> map) {
     this.map = map;
     contents = map.contents;
@@ -52,18 +58,22 @@ final class KeyTexts {
 
   /** Precedes taking a key for absent. */
   void beforeMiss(Object key) {
-    BucketTable list = KeyHash.hasRegisteredValue(key) ? list(false) : null;
-    if (list != null) {
-      find(list, list.read(node.strand(), KeyHash.byHashCodes(key)), key);
-    }
-    if (KeyHash.hasRegisteredValue(key) && mayLackKeys(list)) {
-      walk(key);
+    if (KeyHash.hasRegisteredValue(key)) {
+      BucketTable list = list(false);
+      if (list != null) {
+        find(list, list.read(node.strand(), KeyHash.byHashCodes(key)), key);
+      }
+      if (mustWalk(list)) {
+        walk(key);
+      }
     }
   }
 
-  /** Tells whether the list may not lead to an equal key. */
-  private boolean mayLackKeys(@Nullable BucketTable list) {
-    if (list != null && !agrees) {
+  /** Tells whether the list may not lead to an equal key, and a walk is not too costly. */
+  private boolean mustWalk(@Nullable BucketTable list) {
+    if (wasTooLarge || node.lookUps.isAnyStripeAway()) {
+      return false;
+    } else if (list != null && !agrees) {
       Slots version = list.read(node.strand(), StableHash.ofText(WITNESS));
       int entry = list.find(version, at -> WITNESS.equals(version.get(at + KEY)));
       List<?> witness = entry == ABSENT ? null : contents.get(version, entry + VALUE);
@@ -72,37 +82,57 @@ final class KeyTexts {
         giveUp();
       }
     }
-    return Boolean.FALSE.equals(owner) || header.peek(MapHeader.HAS_LISTED_WAYS) == null;
+    if (!Boolean.FALSE.equals(owner) && !map.storedKeys.isMapOld()) {
+      return false;
+    }
+    wasTooLarge = CallMoments.call(() -> map.table.count(node.strand())) > MOST_WALKED;
+    return !wasTooLarge;
   }
 
   private void walk(Object key) {
     for (var cursor = new BucketCursor<>(map, null); cursor.hasNext(); ) {
       cursor.advance();
-      Object stored = cursor.key();
+      Object stored = StoredKeys.readableKey(cursor);
       if (key.equals(stored) && KeyHash.of(key) != KeyHash.of(stored)) {
         throw refusal(stored, key);
       }
     }
+    CallMoments.renew(); // A page fixes the moment.
   }
 
   /** Makes the writes that add a key, and publishes them with the list's. */
   void adding(Strand strand, Object key, Runnable writes) {
-    BucketTable list = KeyHash.hasRegisteredValue(key) ? list(true) : null;
-    if (list != null && !agrees) {
-      Object witness = List.of(key, KeyHash.byHashCodes(key));
-      node.apart(own -> list.computeIfAbsent(own, WITNESS, partition -> requireNonNull(Shared.encode(witness, partition, contents.name()))));
-    }
-    if (KeyHash.hasRegisteredValue(key) && mayLackKeys(list)) {
-      map.table.write(strand, map.table.bucket("the turn to add a text"), any -> {
-        walk(key);
-        writes.run();
-        return true;
-      });
-      return;
-    } else if (list == null) {
+    if (!KeyHash.hasRegisteredValue(key)) {
       writes.run();
       return;
     }
+    BucketTable list = list(true);
+    if (list != null && !agrees && !node.lookUps.isAnyStripeAway()) {
+      addWitness(list, key);
+    }
+    Runnable all = list == null ? writes : () -> addToList(strand, list, key, writes);
+    if (!mustWalk(list)) {
+      all.run();
+      return;
+    }
+    map.table.write(
+        strand,
+        map.table.bucket("the turn to add a text"),
+        any -> {
+          walk(key);
+          all.run();
+          return true;
+        });
+  }
+
+  /** Keeps the list's first key with its hash, by which each other node can test its own. */
+  private void addWitness(BucketTable list, Object key) {
+    Object witness = List.of(key, KeyHash.byHashCodes(key));
+    IntFunction<Object> encode = partition -> requireNonNull(Shared.encode(witness, partition, contents.name()));
+    node.apart(strand -> list.computeIfAbsent(strand, WITNESS, encode));
+  }
+
+  private void addToList(Strand strand, BucketTable list, Object key, Runnable writes) {
     Handle bucket = node.handle(list.bucketId(KeyHash.byHashCodes(key)));
     Object stored = Shared.encode(key, Ids.partition(bucket.id()), contents.name());
     list.write(

@@ -153,6 +153,10 @@ final class StoredKeys {
     return new NewKeys(strand);
   }
 
+  boolean isMapOld() {
+    return age().isOld;
+  }
+
   private Age age() {
     Age known = age;
     if (known == null) {
@@ -200,7 +204,7 @@ final class StoredKeys {
   }
 
   /** A key that this node cannot read is equal to none that it has. */
-  private static @Nullable Object readableKey(BucketCursor<?, ?> cursor) {
+  static @Nullable Object readableKey(BucketCursor<?, ?> cursor) {
     try {
       return cursor.key();
     } catch (UnshareableException e) {
