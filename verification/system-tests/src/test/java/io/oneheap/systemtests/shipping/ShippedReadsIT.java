@@ -3,6 +3,8 @@ package io.oneheap.systemtests.shipping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Delegated;
 import io.oneheap.Heap;
@@ -37,12 +39,15 @@ class ShippedReadsIT {
     int seats;
   }
 
+  record Ticket(int number) {}
+
   static final class Show {
     static int localCount;
 
     final Cart cart = new Cart();
     final ReentrantReadWriteLock prices = new ReentrantReadWriteLock();
     final List<Cart> others = Stream.generate(Cart::new).limit(300).toList();
+    final Map<Ticket, Integer> tickets = new ConcurrentHashMap<>();
     int sold;
     int visits;
 
@@ -75,6 +80,11 @@ class ShippedReadsIT {
     @Delegated
     synchronized void setSoldMarked(int count) {
       sold = count;
+    }
+
+    synchronized void issue() {
+      tickets.put(new Ticket(0), ++sold);
+      tickets.remove(new Ticket(0));
     }
 
     synchronized void reserve() {
@@ -199,6 +209,25 @@ class ShippedReadsIT {
                   return caller.call(heap -> reserveThrice(heap, show(heap, "several")) == 3);
                 }))
         .isTrue();
+  }
+
+  @Test
+  void aSectionThatAddsAKeyOfTheProgramsClassIsShipped() {
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  holder.run(heap -> show(heap, "keys").issue());
+                  moveLockToHolder("keys");
+                  return caller.call(
+                      heap -> {
+                        long before = heap.statistics().sectionsShipped();
+                        show(heap, "keys").issue();
+                        return heap.statistics().sectionsShipped() > before;
+                      });
+                }))
+        .isTrue();
+    caller.run(heap -> assertThat(show(heap, "keys").tickets).isEmpty());
   }
 
   /** Returns how many sections were shipped. */
