@@ -23,6 +23,8 @@ No fix is left for that but a larger limit. Take two runs that differ only in th
 Any slot of any object may be the one, since a stalled node says nothing. So it takes a list of locks for every slot of the heap, and a run's list has hundreds.
 With less, the two runs get one verdict. Saving is what one JVM does in both, and refusing fails a correct program.
 
+That shows what a fix costs, and not that there is none. Locks kept for every slot, or refusing whatever is unknown, would each end the loss. Neither has been built for changes past these limits.
+
 **Cost.** A slow section sends a few ids, and the active logs those that are new. Once any is named, each server walks half of its history every 50,000 batches or so.
 
 **Tests.** `ForgottenLockScenariosTest`, `LockHistoryTest`.

@@ -3,16 +3,13 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Duration;
-import io.oneheap.cluster.Await;
 import io.oneheap.Heap;
-import io.oneheap.junit.Pending;
-import java.util.concurrent.Semaphore;
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import java.math.MathContext;
+import java.time.Duration;
 import java.util.EventObject;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -28,6 +26,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A concurrent map finds its keys or throws, whatever a release has done to their class. */
 class EditedKeysIT extends TwoVersions {
@@ -274,7 +274,8 @@ class EditedKeysIT extends TwoVersions {
         start(
             root,
             alice,
-            map -> assertRefused(() -> map.computeIfAbsent(key(1), key -> pause()), "would not find"));
+            map ->
+                assertRefused(() -> map.computeIfAbsent(key(1), key -> pause()), "would not find"));
     alice.run(heap -> HAS_PAUSED.acquire());
     root.on(bob, map -> map.put(key(1), 2));
     alice.run(heap -> MAY_GO_ON.release());
@@ -445,7 +446,9 @@ class EditedKeysIT extends TwoVersions {
     }
     root.on(alice, map -> map.put(new Station("York"), 1));
     root.on(bob, map -> assertRefused(() -> map.get(new Station("YORK")), "another text"));
-    root.on(bob, map -> assertRefused(() -> map.putAll(Map.of(new Station("york"), 2)), "another text"));
+    root.on(
+        bob,
+        map -> assertRefused(() -> map.putAll(Map.of(new Station("york"), 2)), "another text"));
     root.on(bob, map -> assertThat(map.put(new Station("Leeds"), 2)).isNull());
     root.on(alice, map -> assertRefused(() -> map.put(new Station("LEEDS"), 3), "another text"));
   }

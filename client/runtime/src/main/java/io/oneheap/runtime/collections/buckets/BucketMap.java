@@ -306,43 +306,42 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       boolean isBlind) {
     Strand strand = node.strand();
     try (CountedAdditions.Call adding = additions.open();
- StoredKeys.NewKeys newKeys = storedKeys.newKeys(strand)) {
-      return
-          table.write(
-              strand,
-              bucket,
-              version -> {
-                V before = valueIn(version, key);
-                if (before == null) {
-                  beforeMiss(key);
-                }
-                if (!condition.test(before)) {
-                  return new Update<>(before, before, false);
-                }
-                V after = change.apply(before);
-                // The function may have written to this very bucket.
-                Slots latest = node.read(strand, bucket);
-                if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
-                  throw new IllegalStateException("Recursive update");
-                }
-                int entry = find(latest, key);
-                if (!isBlind) {
-                  saw(bucket.id(), latest, key);
-                }
-                Runnable save = () -> save(strand, bucket, entry, key, after);
-                Runnable writes = () -> overwrite(strand, bucket, latest, key, entry, save);
-                if (entry == ABSENT && after != null) {
-                  newKeys.add(key, bucket);
-                  adding.add(strand, () -> texts.adding(strand, key, writes));
-                } else if (entry != ABSENT && after == null) {
-                  texts.removing(strand, key, writes);
-                } else if (isBlind && Places.isUnread(bucket.id(), null)) {
-                  adding.afterCheck(strand, writes); // The key may be worked out from the size.
-                } else {
-                  writes.run();
-                }
-                return new Update<>(before, after, true);
-              });
+        StoredKeys.NewKeys newKeys = storedKeys.newKeys(strand)) {
+      return table.write(
+          strand,
+          bucket,
+          version -> {
+            V before = valueIn(version, key);
+            if (before == null) {
+              beforeMiss(key);
+            }
+            if (!condition.test(before)) {
+              return new Update<>(before, before, false);
+            }
+            V after = change.apply(before);
+            // The function may have written to this very bucket.
+            Slots latest = node.read(strand, bucket);
+            if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
+              throw new IllegalStateException("Recursive update");
+            }
+            int entry = find(latest, key);
+            if (!isBlind) {
+              saw(bucket.id(), latest, key);
+            }
+            Runnable save = () -> save(strand, bucket, entry, key, after);
+            Runnable writes = () -> overwrite(strand, bucket, latest, key, entry, save);
+            if (entry == ABSENT && after != null) {
+              newKeys.add(key, bucket);
+              adding.add(strand, () -> texts.adding(strand, key, writes));
+            } else if (entry != ABSENT && after == null) {
+              texts.removing(strand, key, writes);
+            } else if (isBlind && Places.isUnread(bucket.id(), null)) {
+              adding.afterCheck(strand, writes); // The key may be worked out from the size.
+            } else {
+              writes.run();
+            }
+            return new Update<>(before, after, true);
+          });
     }
   }
 

@@ -203,7 +203,8 @@ public final class BucketTable {
         });
   }
 
-  private void writeInWindows(Strand strand, long[] buckets, int[] indexes, Change change, Runnable afterBatch) {
+  private void writeInWindows(
+      Strand strand, long[] buckets, int[] indexes, Change change, Runnable afterBatch) {
     List<Handle> requested = new ArrayList<>();
     for (int done = 0; done < indexes.length; ) {
       int window = Math.min(indexes.length - done, ReadAhead.maxWindow(node));

@@ -108,7 +108,8 @@ final class BulkWrites<K, V> {
             } else {
               overwrite.run();
             }
-          }, newKeys::close);
+          },
+          newKeys::close);
       return adding.hasAdded();
     }
   }

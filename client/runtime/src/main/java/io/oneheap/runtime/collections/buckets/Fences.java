@@ -36,7 +36,8 @@ final class Fences {
   }
 
   private List<String> namesOf(KeyPlacement way) {
-    return names.computeIfAbsent(way, any -> table.namesByStripe("the fence of " + way.className()));
+    return names.computeIfAbsent(
+        way, any -> table.namesByStripe("the fence of " + way.className()));
   }
 
   /** Tells whether the strand keeps every version from a walk, and so from a new key. */
@@ -45,7 +46,9 @@ final class Fences {
         && namesOf(way).stream().anyMatch(name -> strand.holds.on(table.bucket(name)) != null);
   }
 
-  /** Runs a walk once no key with these classes is about to be saved, and lets none be meanwhile. */
+  /**
+   * Runs a walk once no key with these classes is about to be saved, and lets none be meanwhile.
+   */
   void close(List<KeyPlacement> ways, Runnable walk) {
     List<Handle> fences =
         ways.stream().flatMap(way -> namesOf(way).stream()).sorted().map(table::bucket).toList();

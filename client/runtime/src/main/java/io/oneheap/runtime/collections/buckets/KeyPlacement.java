@@ -1,9 +1,9 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.protocol.Ids;
+import io.oneheap.BatchRefusedException;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
-import io.oneheap.BatchRefusedException;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.types.JoinedHeap;

@@ -6,10 +6,6 @@ import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static io.oneheap.runtime.collections.buckets.MapHeader.KEY_TEXTS;
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.IntFunction;
-import io.oneheap.runtime.calls.CallMoments;
-import io.oneheap.runtime.types.StableHash;
-import java.util.List;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -18,8 +14,12 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.types.StableHash;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +128,8 @@ final class KeyTexts {
   /** Keeps the list's first key with its hash, by which each other node can test its own. */
   private void addWitness(BucketTable list, Object key) {
     Object witness = List.of(key, KeyHash.byHashCodes(key));
-    IntFunction<Object> encode = partition -> requireNonNull(Shared.encode(witness, partition, contents.name()));
+    IntFunction<Object> encode =
+        partition -> requireNonNull(Shared.encode(witness, partition, contents.name()));
     node.apart(strand -> list.computeIfAbsent(strand, WITNESS, encode));
   }
 
@@ -189,10 +190,10 @@ final class KeyTexts {
 
   private static UnshareableException refusal(@Nullable Object stored, Object key) {
     return new UnshareableException(
-          ("This shared ConcurrentHashMap has the key %s, which is equal to %s but has another text,"
-                  + " so the two would not find each other. Give Heap.registerValue a toText that"
-                  + " returns one text for equal values, and copy the entries to a new map.")
-              .formatted(stored, key));
+        ("This shared ConcurrentHashMap has the key %s, which is equal to %s but has another text,"
+                + " so the two would not find each other. Give Heap.registerValue a toText that"
+                + " returns one text for equal values, and copy the entries to a new map.")
+            .formatted(stored, key));
   }
 
   /** Returns null if there is no list, unless {@code toAdd} calls for the first. */

@@ -1,16 +1,16 @@
 package io.oneheap.runtime.collections.buckets;
 
-import java.util.ArrayList;
-import io.oneheap.protocol.Mode;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.state.Handle;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Patience;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.TimedCalls;
+import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
