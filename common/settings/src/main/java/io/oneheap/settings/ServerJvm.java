@@ -39,7 +39,8 @@ public final class ServerJvm {
       "-Xm[xsn].*|-XX:(\\w+RAM\\w*|\\w+HeapSize|\\w*NewSize|NewRatio|VMOptionsFile)=.*|@.*";
 
   /** Options that choose a collector, or that name a file of options, which may. */
-  private static final String COLLECTOR_OPTIONS = "-XX:[+-]Use\\w+GC|-XX:VMOptionsFile=.*|@.*";
+  private static final String COLLECTOR_OPTIONS =
+      "-XX:[+]Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC|-XX:VMOptionsFile=.*|@.*";
 
   /** In a heap under this size, one batch can take more than a sixteenth. */
   private static final long SMALL_HEAP_BYTES = 1024 * MIB;
@@ -111,6 +112,7 @@ public final class ServerJvm {
   /** With no -Xmx, the environment's options have sized this JVM as they will the server. */
   private static long heapBytes(List<String> options) {
     return options.stream()
+        .map(option -> option.replace("-XX:MaxHeapSize=", "-Xmx"))
         .filter(option -> option.matches("-Xmx[1-9]\\d*[kmgtKMGT]?"))
         .map(option -> Units.parseBytes(option.substring("-Xmx".length()) + "b"))
         .reduce((earlier, later) -> later)

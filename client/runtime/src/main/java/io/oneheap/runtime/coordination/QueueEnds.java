@@ -44,6 +44,10 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     putters = new WaitingLine(gauge, fair);
   }
 
+  private int filled() {
+    return read(elements::size);
+  }
+
   final boolean hasHeadToTake() {
     return delays ? Delays.nanosUntil(elements.peek()) <= 0 : !elements.isEmpty();
   }
@@ -140,7 +144,9 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   @Override
   public boolean offerFirst(E element, long time, TimeUnit unit) throws InterruptedException {
     requireNonNull(element);
-    return putters.awaitOrTry(() -> insert(element, QueueEnds::pushOn), unit.toNanos(time)) != null;
+    return putters.awaitOrTry(
+            () -> insert(element, QueueEnds::pushOn), () -> capacity - filled(), unit.toNanos(time))
+        != null;
   }
 
   @Override
@@ -162,7 +168,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollFirst(long time, TimeUnit unit) throws InterruptedException {
-    return takers.awaitOrTry(this::pollFirst, unit.toNanos(time));
+    return takers.awaitOrTry(this::pollFirst, this::filled, unit.toNanos(time));
   }
 
   @Override
@@ -202,7 +208,9 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     if (elements instanceof BinaryHeap) {
       return offerLast(element); // The JDK's never waits, and so ignores interrupts.
     }
-    return putters.awaitOrTry(() -> insert(element, Queue::offer), unit.toNanos(time)) != null;
+    return putters.awaitOrTry(
+            () -> insert(element, Queue::offer), () -> capacity - filled(), unit.toNanos(time))
+        != null;
   }
 
   @Override
@@ -224,7 +232,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollLast(long time, TimeUnit unit) throws InterruptedException {
-    return takers.awaitOrTry(this::pollLast, unit.toNanos(time));
+    return takers.awaitOrTry(this::pollLast, this::filled, unit.toNanos(time));
   }
 
   @Override

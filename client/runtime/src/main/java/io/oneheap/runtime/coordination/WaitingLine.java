@@ -5,6 +5,7 @@ import io.oneheap.runtime.sharing.Shared;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,12 +93,14 @@ final class WaitingLine {
 
   /**
    * Waits for a queue, which says that it is empty or full only if it is. So a thread whose turn in
-   * a fair line has not come makes one attempt before it gives up.
+   * a fair line has not come makes one attempt before it gives up, if more elements or places are
+   * {@code available} than threads are waiting.
    */
-  <T> @Nullable T awaitOrTry(Supplier<@Nullable T> attempt, long limitNanos)
+  <T> @Nullable T awaitOrTry(Supplier<@Nullable T> attempt, IntSupplier available, long limitNanos)
       throws InterruptedException {
     T result = await(attempt, limitNanos);
-    return result == null && front.isFair() ? gauge.attempt(attempt, TimeLimit.of(0)) : result;
+    Supplier<@Nullable T> spare = () -> available.getAsInt() > length() ? attempt.get() : null;
+    return result == null && front.isFair() ? gauge.attempt(spare, TimeLimit.of(0)) : result;
   }
 
   static void throwIfInterrupted() throws InterruptedException {

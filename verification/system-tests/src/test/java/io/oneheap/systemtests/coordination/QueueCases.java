@@ -265,7 +265,11 @@ abstract class QueueCases {
           Runnable addAndPoll =
               () -> {
                 queue.addAll(List.of("a", "b"));
-                assertThatCode(() -> assertThat(queue.poll(0, MILLISECONDS)).isEqualTo("a"))
+                assertThatCode(
+                        () -> {
+                          assertThat(queue.poll(0, MILLISECONDS)).isEqualTo("a");
+                          assertThat(queue.poll(0, MILLISECONDS)).as("the taker's").isNull();
+                        })
                     .doesNotThrowAnyException();
               };
           // The taker cannot get at them until this ends.
