@@ -13,7 +13,7 @@ An empty array goes by name too. One with elements, and a constant with an `equa
 
 A value, such as a time, an `Optional` or a `List.of`, is stored with a hash of its field's name by `ConstantValues`, for about 12 bytes. A library sees the constant itself, unless it was read before its class ran.
 
-The first versions of these fixes broke right programs: see [1](bug-constant-reads-as-readers-own.md), [2](bug-constant-runs-initializer-on-reader.md), [3](bug-two-objects-compare-same.md) and [4](bug-equal-values-taken-for-one.md).
+The first versions of these fixes broke right programs: see [1](bug-constant-reads-as-readers-own.md), [2](bug-constant-runs-initializer-on-reader.md), [3](bug-two-objects-compare-same.md), [4](bug-equal-values-taken-for-one.md) and [5](bug-early-read-doubles-constant-key.md).
 
 ## What is left
 
@@ -21,6 +21,5 @@ The first versions of these fixes broke right programs: see [1](bug-constant-rea
 |---|---|
 | One that can change: an array with elements, an `ArrayList`, a `Date` | Taking two nodes' for one was built, and [made a new wrong answer](bug-two-objects-compare-same.md). The same code and data mean a table of defaults in one program, and each node's own mailbox in another, so no rule is right for both |
 | One with an `equals`, to a library's `==` | Reading the node's own instance would end that, but the stored one has a shared lock and the node's own has none. A program that locks it is right today |
-| One that is read before an initializer with effects has run, to `equals` and a library | Running that initializer was built, and [did harm](bug-constant-runs-initializer-on-reader.md) |
 | A copy that an earlier release stored | It has no trace of its field, and is byte for byte an equal object made with `new` |
 | A lambda, and a library's constant | Not tried. A library's initializer is not woven, so nothing notes its fields |

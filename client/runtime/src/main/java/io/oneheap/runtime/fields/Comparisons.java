@@ -4,7 +4,6 @@ import io.oneheap.runtime.sharing.ConstantTwins;
 import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeapStrings;
-import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.types.JoinedHeap;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,6 @@ public final class Comparisons {
   private static boolean areInterchangeable(Object one, @Nullable Object other) {
     if (!JoinedHeap.exists()) {
       return false;
-    } else if (one.equals(other) && Sentinels.areOne(one, other)) {
-      return true;
     }
     return one instanceof String text
         ? other instanceof String otherText && HeapStrings.areInterchangeable(text, otherText)

@@ -39,28 +39,6 @@ public final class HeapBoxes {
     }
   }
 
-  /** Returns an equal box that differs from all others, even if its number is small. */
-  @SuppressWarnings({"removal", "BoxedPrimitiveConstructor"})
-  static Object makeNew(Object box) {
-    long bits = Boxes.bitsOf(box);
-    Object made = Boxes.like(box, bits);
-    if (box instanceof Integer) {
-      made = new Integer((int) bits);
-    } else if (box instanceof Long) {
-      made = new Long(bits);
-    } else if (box instanceof Short) {
-      made = new Short((short) bits);
-    } else if (box instanceof Byte) {
-      made = new Byte((byte) bits);
-    } else if (box instanceof Character) {
-      made = new Character((char) bits);
-    } else if (box instanceof Boolean) {
-      made = new Boolean(bits != 0);
-    }
-    constructed(made);
-    return made;
-  }
-
   /** Tells whether a value is a box that boxing gives only one instance of, in any JVM. */
   public static boolean isCached(Object value) {
     if (value instanceof Integer || value instanceof Long || value instanceof Short) {

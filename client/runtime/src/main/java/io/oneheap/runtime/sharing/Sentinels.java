@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Boxes;
 import io.oneheap.runtime.jvm.Installation;
-import io.oneheap.runtime.jvm.PlainInitializers;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.ValueKind;
@@ -18,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A string or a box that a static final field gets straight from {@code new}, so that {@code ==}
  * tells it from an equal one. It travels with its field's name. A node that lacks the field reads
- * the plain value, and one that has not run an initializer that could do harm reads a stand-in. Not
- * for programs.
+ * the plain value. Not for programs.
  */
 public final class Sentinels implements ValueKind, Catalog {
   public static final Sentinels KIND = new Sentinels();
@@ -36,12 +34,6 @@ public final class Sentinels implements ValueKind, Catalog {
 
   public static boolean contain(Object value) {
     return FIELDS.get(value) != null;
-  }
-
-  /** Tells whether two equal values have the same field's name. */
-  public static boolean areOne(Object one, @Nullable Object other) {
-    List<String> field = other == null ? null : FIELDS.get(one);
-    return field != null && field.equals(FIELDS.get(requireNonNull(other)));
   }
 
   @Override
@@ -65,26 +57,21 @@ public final class Sentinels implements ValueKind, Catalog {
   @Override
   public Object make(@Nullable Object[] parts) {
     Object plain = requireNonNull(parts[2]);
+    Field field = fieldOf((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
+    Object own = field == null ? null : StaticConstants.valueOf(field);
+    return own != null && own.equals(plain) ? own : plain;
+  }
+
+  private static @Nullable Field fieldOf(String className, String name) {
     try {
-      Class<?> declarer = Installation.get().load((String) requireNonNull(parts[0]));
-      Field field = declarer.getDeclaredField((String) requireNonNull(parts[1]));
+      Class<?> declarer = Installation.get().load(className);
+      Field field = declarer.getDeclaredField(name);
       boolean mayRead =
           Installation.get().packages().contain(declarer)
               && Modifier.isStatic(field.getModifiers());
-      if (mayRead && !PlainInitializers.mayUse(declarer)) {
-        return standIn(plain, declarer, field.getName());
-      }
-      Object own = mayRead ? Constants.valueOf(field) : null;
-      return own != null && own.equals(plain) ? own : plain;
+      return mayRead ? field : null;
     } catch (UnshareableException | NoSuchFieldException | LinkageError gone) {
-      return plain;
+      return null;
     }
-  }
-
-  /** Returns another instance with the field's name, which {@code ==} takes for the field's own. */
-  private static Object standIn(Object plain, Class<?> declarer, String field) {
-    Object copy = plain instanceof String text ? new String(text) : HeapBoxes.makeNew(plain);
-    note(copy, declarer, field);
-    return copy;
   }
 }

@@ -8,7 +8,6 @@ import io.oneheap.protocol.Composite;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.OwnCode;
-import io.oneheap.runtime.jvm.PlainInitializers;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Catalog;
@@ -30,7 +29,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * as the name of its field, and any other is refused.
  *
  * <p>A shared copy goes with the name. A node reads that if it lacks the constant, or has another
- * class or other data in it, or has not run an initializer that could do harm. Not for programs.
+ * class or other data in it. Any other node needs its own, even if it must run the class's
+ * initializer for that: it would later take a copy and the constant for two keys. Not for programs.
  */
 public final class StaticConstants implements ValueKind, Catalog {
   public static final StaticConstants KIND = new StaticConstants();
@@ -128,21 +127,13 @@ public final class StaticConstants implements ValueKind, Catalog {
     return name == null ? null : name.toString();
   }
 
-  /** Tells whether two objects are one constant, and either was read before its class had run. */
+  /** Tells whether two objects are copies of one constant, as two JVMs stored it. */
   public static boolean areOne(@Nullable Object one, @Nullable Object other) {
-    return one != null
-        && other != null
-        && one.getClass() == other.getClass()
-        && !COPIES.isEmpty()
-        && (isCopyOf(one, other) || isCopyOf(other, one));
-  }
-
-  private static boolean isCopyOf(Object copy, Object constant) {
-    List<String> name = Shared.handleOf(copy) == null ? null : COPIES.get(copy);
-    return name != null
-        && (name.equals(COPIES.get(constant))
-            || constant == find(name, JdkInternals::isInitialised))
-        && SameData.isIn(constant, copy);
+    if (one == null || other == null || one.getClass() != other.getClass() || COPIES.isEmpty()) {
+      return false;
+    }
+    List<String> name = Shared.handleOf(one) == null ? null : COPIES.get(one);
+    return name != null && name.equals(COPIES.get(other)) && SameData.isIn(other, one);
   }
 
   /** Returns the slot value for a shared object. A constant's copy goes on with its name. */
@@ -225,7 +216,7 @@ public final class StaticConstants implements ValueKind, Catalog {
     if (copy == null) {
       return requireFound(name);
     }
-    Object own = find(name, PlainInitializers::mayUse);
+    Object own = find(name);
     if (own != null && standsFor(own, copy)) {
       return own;
     }
@@ -235,7 +226,7 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   /** An earlier agent stored no copy of a constant with no fields. */
   private static Object requireFound(List<String> name) {
-    Object own = find(name, declarer -> true);
+    Object own = find(name);
     if (own == null) {
       throw new UnshareableException(
           ("The heap holds the constant %s.%s, which this node lacks. Put it back or, if it has"
@@ -257,20 +248,48 @@ public final class StaticConstants implements ValueKind, Catalog {
     }
   }
 
-  /** Returns this node's constant, or null if it has none or may not use its class. */
-  private static @Nullable Object find(List<String> name, Predicate<Class<?>> mayUse) {
+  /** Returns this node's constant, or null if it has none. */
+  private static @Nullable Object find(List<String> name) {
     // Not computeIfAbsent: reading the field may run an initializer that reads constants.
     Object own = FOUND.get(name);
     Field field = own == null ? fieldOf(name) : null;
-    if (field == null || !mayUse.test(field.getDeclaringClass())) {
+    if (field == null) {
       return own;
     }
-    own = Constants.valueOf(field);
+    own = valueOf(field);
     if (own == null
         || !(own instanceof Shareable || own.getClass() == Object.class || isEmptyArray(own))) {
       return null;
     }
     FOUND.put(name, own);
+    return own;
+  }
+
+  /** Reads the field that a stored constant names, which initialises its class. */
+  static @Nullable Object valueOf(Field field) {
+    Class<?> declarer = field.getDeclaringClass();
+    Object own;
+    try {
+      own = Constants.valueOf(field);
+    } catch (LinkageError failed) {
+      UnshareableException refusal =
+          new UnshareableException(
+              ("The heap holds the constant %s.%s, but that class's static initializer failed on"
+                      + " this node: %s. Let it succeed here and restart the node, or move the"
+                      + " constant to a class of its own.")
+                  .formatted(
+                      declarer.getName(),
+                      field.getName(),
+                      Objects.requireNonNullElse(failed.getCause(), failed)));
+      refusal.initCause(failed);
+      throw refusal;
+    }
+    if (own == null && !JdkInternals.isInitialised(declarer)) {
+      throw new UnshareableException(
+          ("The heap holds the constant %s.%s, which that class's static initializer reads before"
+                  + " it has made it. Declare it above the code that reads the heap.")
+              .formatted(declarer.getName(), field.getName()));
+    }
     return own;
   }
 

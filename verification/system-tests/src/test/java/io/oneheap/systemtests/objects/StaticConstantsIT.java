@@ -2,6 +2,7 @@ package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.UnshareableException;
 import java.math.BigDecimal;
@@ -9,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -147,35 +149,108 @@ class StaticConstantsIT extends TwoNodes {
             });
   }
 
-  /** Its initializer has an effect, which only a node that uses the class may have. */
+  static class Roles {
+    static final Logger LOG = Logger.getLogger("roles");
+    static final Customer ADMIN = new Customer("admin");
+  }
+
+  @Test
+  void aKeyThatIsReadBeforeItsClassHasRunIsStoredOnce() {
+    Root<Map<Customer, Integer>> root = share(() -> new HashMap<>(Map.of(Roles.ADMIN, 100)));
+    root.locked(
+        bob,
+        map -> {
+          assertThat(map.keySet().iterator().next().name).isEqualTo("admin");
+          map.merge(Roles.ADMIN, 1, Integer::sum);
+        });
+    root.locked(alice, map -> assertThat(map.values()).containsExactly(101));
+  }
+
   @SuppressWarnings("removal")
-  static class Importer {
-    static final Customer SOURCE = new Customer("import");
-    static final Object MARK = new Object();
+  static class Marks {
+    static final Logger LOG = Logger.getLogger("marks");
     static final String NO_TEXT = new String("none");
     static final Integer NO_NUMBER = new Integer(0);
-
-    static {
-      System.setProperty("importer", "started");
-    }
+    static final Object MARK = new Object();
+    static final Customer SOURCE = new Customer("import");
 
     static List<Object> all() {
-      return List.of(SOURCE, MARK, NO_TEXT, NO_NUMBER);
+      return List.of(NO_TEXT, NO_NUMBER, MARK, SOURCE);
     }
   }
 
   @Test
-  void aReadRunsNoInitializerThatHasAnEffect() {
-    share(Importer::all)
+  void aConstantThatIsReadBeforeItsClassHasRunIsTheReadersOwn() {
+    share(Marks::all)
         .on(
             bob,
             stored -> {
-              assertThat(((Customer) stored.get(0)).name).isEqualTo("import");
-              assertThat(stored.subList(2, 4)).containsExactly("none", 0);
+              for (int i = 0; i < 4; i++) {
+                assertThat(stored.get(i)).isSameAs(Marks.all().get(i));
+              }
+              assertThat(stored.get(0) == "none" || stored.get(1) == (Object) 0).isFalse();
+            });
+  }
+
+  static class Importer {
+    static final Customer SOURCE = new Customer("import");
+
+    static {
+      System.setProperty("importer", "started");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Only the initializer can make the object that the node may name later")
+  void aReadRunsNoInitializerThatHasAnEffect() {
+    share(() -> new Box(Importer.SOURCE))
+        .on(
+            bob,
+            box -> {
+              assertThat(box.<Customer>get().name).isEqualTo("import");
               assertThat(System.getProperty("importer")).isNull();
-              assertThat(IntStream.range(0, 4))
-                  .allMatch(i -> stored.get(i) == Importer.all().get(i));
-              assertThat(stored.get(2) == "none" || stored.get(3) == (Object) 0).isFalse();
+            });
+  }
+
+  /** Only Alice has the setting. */
+  static class Exporter {
+    static final Customer TARGET = new Customer("export");
+    static final int PORT = Integer.parseInt(System.getProperty("exporter.port"));
+  }
+
+  @Test
+  void anInitializerThatFailsOnTheReaderIsNamed() {
+    alice.run(heap -> System.setProperty("exporter.port", "1"));
+    Root<Box> root = share(() -> new Box(Exporter.TARGET));
+    for (int read = 0; read < 2; read++) {
+      root.on(
+          bob,
+          box ->
+              assertThatThrownBy(box::get)
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll("Exporter.TARGET", "initializer", "class of its own"));
+    }
+  }
+
+  /** On Bob, it reads its own stored constant before it has made it. */
+  static class Hasty {
+    static final Throwable REFUSAL = catchThrowable(() -> Inbox.box.get());
+    static final Customer LATE = new Customer("late");
+  }
+
+  static class Inbox {
+    static Box box = new Box();
+  }
+
+  @Test
+  void anInitializerCannotReadAConstantThatItHasYetToMake() {
+    share(() -> new Box(Hasty.LATE))
+        .on(
+            bob,
+            box -> {
+              Inbox.box = box;
+              assertThat(Hasty.REFUSAL).hasMessageContainingAll("Hasty.LATE", "Declare it");
+              assertThat(box.value).isSameAs(Hasty.LATE);
             });
   }
 
