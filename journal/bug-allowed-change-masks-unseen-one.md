@@ -1,5 +1,7 @@
 # A node's own batch hid another node's change from the check
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 **How it showed.** After a failover, a getter read a counter in an old moment, and its increment overwrote one that another node had made under another lock.

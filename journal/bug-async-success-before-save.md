@@ -1,5 +1,7 @@
 # An asynchronous servlet answered 200 for an unsaved change (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** A worker flushed while the request's own thread still had drafts. Or it changed a copy and called
 `complete`, and the conflict was only logged.
 

@@ -1,5 +1,7 @@
 # A call waited for another thread, and then read what was there before
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 **How it showed.** A method of a shared object had another thread change it, waited, and read the old value. The waits were a pool's `close`, Reactor's `block`, a subclass of `CountDownLatch`,

@@ -1,5 +1,7 @@
 # callback-sees-old-contents
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** `removeIf(any -> list.size() > 4)` emptied a `LinkedList` or a `ConcurrentLinkedQueue`, and `replaceAll` gave wrong running totals.
 
 **Cause.** Every callback ran before the first write.

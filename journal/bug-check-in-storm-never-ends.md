@@ -1,5 +1,7 @@
 # check-in-storm-never-ends
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** after a failover, nodes with many grants heard nothing for 2 s, hung up and sent everything again. The active also dropped its mirror as silent, and yielded.

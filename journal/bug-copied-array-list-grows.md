@@ -1,5 +1,7 @@
 # A copied Arrays.asList could grow (fixed)
 
+**Found** by a model while fixing or testing other bugs.
+
 **How it showed.** In a copied attribute, `add` on a result of `Arrays.asList` worked once the copy was rebuilt. One JVM throws.
 
 **Cause.** It was stored as an `ArrayList`.

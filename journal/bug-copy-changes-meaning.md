@@ -1,5 +1,7 @@
 # A rebuilt copy behaved otherwise than its original (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** Seven inputs: a record that copies its list, one object in two attributes, an overriding `put`, a set
 in a cycle, a view of a list, a view of a sorted map, and access order.
 

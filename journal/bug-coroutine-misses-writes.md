@@ -1,5 +1,7 @@
 # Coroutines on Kotlin's own dispatchers missed their caller's writes
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 **How it showed.** Under a lock, a thread marked 20 seats sold, and counted 0 in `runBlocking(Dispatchers.Default)`, `async` or `flowOn`.

@@ -1,5 +1,7 @@
 # dead-waiter-stops-stripe (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** A signal over two stripes, decided after a verdict, left a log on which every server threw at the next cycle, and at every start.
 
 **Cause.** The outcome cleared the doubt of the last condemned object, a bucket of waiters. Only freeing ended a verdict, so this one never ended.

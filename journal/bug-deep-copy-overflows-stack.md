@@ -1,5 +1,7 @@
 # A copied attribute thousands of objects deep threw StackOverflowError (fixed)
 
+**Found** by a model while fixing or testing other bugs.
+
 **How it showed.** `setAttribute` with a chain of 3,000 objects that cannot be shared threw the raw error.
 
 **Cause.** Packing and unpacking call themselves for each part.

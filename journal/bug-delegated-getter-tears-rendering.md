@@ -1,5 +1,7 @@
 # delegated-getter-tears-rendering: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** a `toString` that called a `@Delegated` getter mixed two moments.
 
 **Cause:** the call left the node, and its answer ended the rendering's moment.

@@ -1,5 +1,7 @@
 # delegated-under-outer-lock: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** under another lock, a delegated call's write was missed by its caller's loop, or made the caller's next write fail. In the body,
 `notifyAll` on that lock threw, and `holdsLock` was false.
 

@@ -1,5 +1,6 @@
 # Two harmless edits made a release read old objects as something else
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **How it showed:** A new anonymous class took a stored one's number, and so its objects. A superclass's new field took the slot of a subclass's field of the same name.
 - **Cause:** Both were matched by a name that an edit elsewhere can move.
 - **Fix:** `LocalClasses` keeps each numbered class's method, supertype and place in the type table, and throws if they differ. `FieldNames` throws when a field starts or stops hiding another. Each error names the line that settles it.

@@ -1,5 +1,7 @@
 # A draft of a collection showed another key's value
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 **How it showed.** One thread put a key. Another, under another shared lock, removed one and put one. The first thread's `get` then returned its own value for the other's key. Only its release threw.

@@ -1,5 +1,7 @@
 # drain-half-saved
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** A node killed in `pending.drainTo(running)` left one element in both queues.
 
 **Cause.** Each `target.add` was a release of its own, and published the addition before the removal.

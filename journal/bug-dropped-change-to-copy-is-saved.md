@@ -1,5 +1,7 @@
 # A copy kept a change that the heap had dropped (partly fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** Ten seats became eleven after a lost lease, or after a body of `atomically` threw.
 
 **Cause.** The changed object stayed cached on the node, and the same request or the next one saved it.

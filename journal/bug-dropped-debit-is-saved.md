@@ -1,5 +1,7 @@
 # dropped-debit-is-saved: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** a block debited an account and called a delegated method. After a pause, the exception said that the debit was
 dropped, and it was saved.
 

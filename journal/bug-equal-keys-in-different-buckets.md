@@ -1,5 +1,6 @@
 # A concurrent map held two equal keys
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **How it showed:** `get` missed, and `putIfAbsent` made a second entry, for a program's own `Map.Entry`, a record whose accessor copies an array, and registered values that are equal but have different texts.
 - **Cause:** each was placed by something other than what its `equals` compares.
 - **Fix:** the first two are refused. Placing them otherwise would move stored keys. For the third, `KeyTexts` lists each such key in a second table, by `hashCode`. A miss or a new key that finds an equal one there, with another text, throws.

@@ -1,5 +1,7 @@
 # evicted-lock-forgets-holder
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** the next holder of an unsaved object's lock missed the last holder's write, if the lock was evicted during that save.

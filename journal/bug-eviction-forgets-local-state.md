@@ -1,5 +1,7 @@
 # An eviction reset local fields, emptied a `WeakHashMap` and ran a `Cleaner`
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed, up to a bound.
 
 - **How it showed:** After 150 MB of other data, a reachable object's transient field read 0, its entry in a `WeakHashMap` was gone, and its cleaner had run.

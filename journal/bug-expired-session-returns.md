@@ -1,5 +1,7 @@
 # Expired sessions returned when a stripe came back late (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** After a time with no node, the first one started while the stripe of the clock's lock was away. Old
 cookies were logged in.
 

@@ -1,5 +1,7 @@
 # A failed save left its session locked (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** After a lost lease or an outage, that user got 503 on every node, and the request's pool thread
 failed all later requests.
 

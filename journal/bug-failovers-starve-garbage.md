@@ -1,5 +1,6 @@
 # Deaths of nodes together with failovers stopped garbage collection (fixed, unless expired nodes also keep rejoining)
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** with a node dying every 8 s and the active changing every 15 s, nothing was freed, and a node that kept 50 KB was told to remove data.
 - **Cause:** each death restarts the 30 s grace. A cycle is safe from the deaths of nodes that have reported in it, but each view began a new cycle, and no view lasted a grace.
 - **Fix:** a cycle now logs its doubts first, and waits for the grace afterwards, in a step of its own. It saves that the doubts stand, with what is left of its wait. If they stand on every stripe, the next cycle resumes:

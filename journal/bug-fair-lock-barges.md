@@ -1,5 +1,7 @@
 # A shared fair lock let threads jump the queue
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed among the threads of one node. A fix between nodes was built, and taken out again.
 
 - **Showed:** the thread that unlocked and locked again was served before eight that waited. A reader passed a writer that waited behind another writer.

@@ -1,5 +1,7 @@
 # A forward on Jetty hid a failed save (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** The response was 200, and the change was gone.
 
 **Cause.** A copy failed only once, and Jetty swallowed that exception as it closed the response.

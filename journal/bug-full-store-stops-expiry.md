@@ -1,5 +1,7 @@
 # A full store stopped expiry (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** Idle sessions filled the store, and none was removed.
 
 **Cause.** Filing a live session again was refused, which aborted each sweep at the same page.

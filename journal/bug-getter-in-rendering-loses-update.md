@@ -1,5 +1,7 @@
 # A getter that a rendering ran lost an update under the right lock
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 **How it showed.** `toString` called `synchronized next() { return ++counter.last; }`. The counter's stripe was late, and two nodes drew the same number.

@@ -1,5 +1,7 @@
 # grants-fill-java-heap (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** Twelve nodes that only read a map killed the active, and then its successor, with `OutOfMemoryError`.
 
 **Cause.** Every look-up leaves a grant and a followed copy. That is nodes times cached entries, and nothing counted it.

@@ -1,5 +1,6 @@
 # An unlock that was skipped in silence left the lock held
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** after a lost lease, `finally { unlockQuietly(account); }`, an interceptor or a library's helper never reached `unlock`, since reading the lock's field threw.
 - **Cause:** a lock was freed only if the exception left woven code that began before it was taken. These shapes catch it earlier, or are in a library.
 - **Fix:** however a method with a `finally` or an `unlock` ends, it frees the locks taken since it began if the section has failed. A catch clause around a lone `unlock` frees the latest lock. Libraries get the same hooks.

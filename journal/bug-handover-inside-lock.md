@@ -1,5 +1,7 @@
 # A thread that was told of a write from inside the writer's block read the old value
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Partly fixed: for the application's synchronizers, and for all the JDK's futures.
 
 **How it showed.** `synchronized (order) { order.status = "paid"; latch.countDown(); }`, and the waiting thread then read "new". Likewise with a volatile flag, a monitor or a derived future.

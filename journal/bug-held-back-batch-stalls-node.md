@@ -1,5 +1,7 @@
 # held-back-batch-stalls-node
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed, along with `held-back-welcome` and `held-back-batch-stops-healthy-stripe`.
 
 **Showed.** With stripe 1 down, calls that needed only stripe 0 stalled and threw, on any node. The promise `spared` had been given a limit for it, and the simulator an excuse. Both are gone.

@@ -1,5 +1,7 @@
 # While any thread held a lock, evicted copies stayed in memory
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 **How it showed.** With `-Xmx256m`, reading 2,000 strings of 200 KB worked. While an idle thread held a leader's lock, the node ran out of memory.

@@ -1,5 +1,7 @@
 # holder-initializes-class: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** a static initialiser that takes a hot lock hung its holder, and then every node, for good.
 
 **Cause:** the executor, which has that lock, started or awaited the initialiser. The guards exempted the section's own class,

@@ -1,5 +1,6 @@
 # Identity hashes differed between nodes
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **How it showed:** Seats that were sharded by their default `hashCode` were sold twice. Transfers that locked in the order of `System.identityHashCode` deadlocked two nodes.
 - **Cause:** Each JVM gave its own instance a hash.
 - **Fix:** The sharer's hash is stored as an added field. The agent gives a woven class a `hashCode` that returns it, and sends `System.identityHashCode` and `super.hashCode()` there. It must be the hash from before the sharing, since local tables may hold the object already. Older objects go by their id. The handle keeps the number, so hashing reads no copy and never waits.

@@ -1,5 +1,7 @@
 # A counter inside a block saves half of that block
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Open. One fix was built, and failed. No fix can remove the half, and none is left to try.
 
 **How it shows.** `synchronized (bank) { from -= 10; numbers.incrementAndGet(); to += 10; }`, and the node dies after the increment. The next holder finds 90 of 100.

@@ -1,5 +1,7 @@
 # A job deadlocked with a request for 30 s (fixed by a refusal)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** The job called a session under the program's only lock, and was told to raise the time limit.
 
 **Cause.** A request takes the session's lock first, unseen, and the job took it second.

@@ -1,5 +1,7 @@
 # A node that joined during a failover lost its moment
 
+**Found** by a model while fixing or testing other bugs.
+
 Fixed. The fix for [old-moment-after-outage](bug-old-moment-after-outage.md) had caused it.
 
 **How it showed.** On several stripes, with one server lost, a call on a new node threw "opened while a stripe was away". The promise `quiet` forbids that.

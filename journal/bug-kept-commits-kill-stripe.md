@@ -1,5 +1,7 @@
 # kept-commits-kill-stripe (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** With one stripe of three down, the healthy ones kept every commit of a node that had a part stranded, and died of `OutOfMemoryError`.
 
 **Cause.** A node said what a stripe may forget as one number, below its oldest open part.

@@ -1,5 +1,7 @@
 # kept-directory-empties-stripe (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** A stripe that started from a kept copy of its first directory served its share of a map as absent.
 
 **Cause.** A stripe with no nodes in its roster asked the others only whether they were of the same heap.

@@ -1,5 +1,7 @@
 # large-batches-at-once (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** Eight nodes each published 30 MB at the same moment, and an active with `-Xmx256m` ran out of Java heap.
 
 **Cause.** Unsaved bytes were bounded for each node only.

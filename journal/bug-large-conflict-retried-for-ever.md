@@ -1,5 +1,7 @@
 # large-conflict-retried-for-ever
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** a batch over two stripes with a part of 4 MiB or more was resent without end when it met a conflict.

@@ -1,5 +1,7 @@
 # late-answer-condemns-live-object
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** after an expiry, a node marked a live object as collected, and refused to store it from then on.

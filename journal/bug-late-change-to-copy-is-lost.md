@@ -1,5 +1,7 @@
 # A change to a copy was lost once its request had ended (partly fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** A background thread marked a copied order as paid, with or without `setAttribute`. Other nodes read it as unpaid.
 
 **Cause.** The change was left to the request's next save, which never came.

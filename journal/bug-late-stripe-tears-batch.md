@@ -1,5 +1,7 @@
 # The lock-free path showed half a batch
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 **How it showed.** Under an outer lock, a thread logged an object whose `toString` takes a lock. It then read a new debit, and an old credit from a stripe that was late.

@@ -1,5 +1,6 @@
 # lock-free-read-deadlocks
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** a thread in `synchronized (session)` called `map.get`, while another's `computeIfPresent` called a synchronized method of the session. Both hung. So did reads of copy-on-write and skip-list collections.
 - **Cause:** these reads take a read lock, which writers hold while they run the program's function.
 - **Fix:** a read that has been queued for a second withdraws, asks the stripes for their latest stamps as a rendering does, and reads with no lock. That shows all that was saved before it, and the writer has published nothing yet, so the read is as fresh as under the lock.

@@ -1,5 +1,7 @@
 # The servers forgot a change's locks, and excused it
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed across restarts and for changes of any age, but for the limits below.
 
 **How it showed.** A section read a counter, and another node added one under another lock. The servers restarted, or 50,000 batches went by. The section's write under an inner lock was then saved.

@@ -1,5 +1,7 @@
 # A poll replaced the cookie of a login (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** A poll that began before a login read a session-scoped bean afterwards. It made an empty session,
 whose cookie logged the user out.
 

@@ -1,5 +1,7 @@
 # long-section-on-hot-lock: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** a synchronized method of 5 s on a hot lock returned after 192 s, having run 64 times.
 
 **Cause:** the stripe declines a call after 3 s, and the caller took that for a wait in a queue, and offered it again.

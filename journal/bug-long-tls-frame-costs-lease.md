@@ -1,5 +1,7 @@
 # A long frame over TLS cost its node the lease
 
+**Found** by a model while fixing or testing other bugs.
+
 Fixed.
 
 - **Showed:** eight nodes with `-XX:TieredStopAtLevel=1` each published 50 MB over TLS on a busy machine, and six got `LeaseExpiredException`.

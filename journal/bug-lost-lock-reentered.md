@@ -1,5 +1,7 @@
 # lost-lock-reentered
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** after a pause past the lease, old holders got true from `tryLock`, `isHeldByCurrentThread` and `Thread.holdsLock`, and entered nested blocks, while another node had the lock.

@@ -1,5 +1,6 @@
 # Servers that had lost log files counted as whole (fixed)
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** after `rm log-*`, or a bad byte in the middle of the only current log, the stripe served an empty or older heap with no warning.
 - **Cause:** nothing recorded how far the log had reached, so a short log looked like a torn write.
 - **Fix:** `identity` notes where the log's files end, and once a second how much is saved and forced. Both are noted after the fact, so no crash makes a sound disk fall short. A disk that does is not whole, and a lone server stops.

@@ -1,5 +1,7 @@
 # A moment showed a write, but not one that had returned before that began
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed as far as the servers' clocks agree. For the rest no fix is possible.
 
 **How it showed.** On several stripes, while nodes were cut from different stripes. Two nodes wrote on two stripes, one after the other, with no link through the heap.

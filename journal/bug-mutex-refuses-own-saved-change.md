@@ -1,5 +1,7 @@
 # A thread was refused over its own change to a copy (fixed)
 
+**Found** by a model acting as a tester of the web sessions' fixes.
+
 A model acting as a tester found it with [the barrier](bug-late-change-to-copy-is-lost.md#a-barrier-was-built-and-undone), where it always happened. Writing the test showed that it was a race without that too.
 
 **How it showed.** After its request, a thread got a copy under the session's mutex, changed it and set it. `setAttribute` blamed another request, though the change was saved. A retry then made it twice.

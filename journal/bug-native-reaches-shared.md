@@ -1,5 +1,6 @@
 # Native code used the dead fields of an object that it fetched itself: fixed for call-backs and its class's static fields
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** JNI called `Meter.current()`, read 0 for 5, and wrote a value that was dropped.
 - **Cause:** only a native call's receiver and arguments were checked.
 - **Fix:** every native method of a class that knows the named packages is wrapped. The wrapper throws if a static field of that class holds a shared object or array, and notes the call on its thread. A woven method that is about to return one, or what leads to one, looks whether its caller is native, and throws. That also covers a thread that native code has attached.

@@ -1,5 +1,7 @@
 # new-objects-outwait-timeout
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** in an outage, threads that stored new objects timed out one after another.

@@ -1,5 +1,7 @@
 # Virtual threads that offered a section kept the lock's holder from running
 
+**Found** by a model while fixing or testing other bugs.
+
 Fixed.
 
 **How it showed.** On JDK 21, `VirtualThreadsIT.tenThousandLockAndLoadOnOneCore` stood still for its 40 s in two runs of six, on a busy machine. 400 virtual threads wanted one hot `ReentrantLock`, whose holder sleeps.

@@ -1,5 +1,7 @@
 # A call read a stripe as it was long before the call began
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed, together with `absent-stripe-read-is-old`.
 
 **How it showed.** A node saved a change, and died together with that stripe. Six seconds later a call read a healthy stripe, waited for the absent one, and got 28 where 30 was saved.

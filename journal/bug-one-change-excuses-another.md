@@ -1,5 +1,7 @@
 # A change under the right lock excused a later one under the wrong lock
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed. How the servers keep older changes, and the limits of that, is in `lock-history-forgets`.
 
 **How it showed.** One node added one under lock L, and then one under M. Another read the value in between, and added one under L. Three releases returned, and the counter was 2.

@@ -1,5 +1,7 @@
 # One user's waiting requests took every thread (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** 220 requests behind one slow one kept another user waiting for 27 s.
 
 **Cause.** Any number of requests waited 30 s for one session.

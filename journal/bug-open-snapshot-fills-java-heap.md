@@ -1,5 +1,7 @@
 # open-snapshot-fills-java-heap (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** While a `heap.snapshot` was open, one small batch that touched 300 MB of arrays killed the active.
 
 **Cause.** It copied every old version first, and applied its bound afterwards. The bound also ignored the size of the Java heap.

@@ -1,5 +1,7 @@
 # other-stripe-ends-lock-wait
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** a wait for a live thread's lock on a healthy stripe threw because another stripe was down. Also listed as unrelated-outage-ends-lock-wait.

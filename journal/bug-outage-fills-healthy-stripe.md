@@ -1,5 +1,7 @@
 # outage-fills-healthy-stripe (open; only the message is fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** While one stripe was down, another filled with garbage and told its writers to remove data, which cannot help.
 
 **Cause.** No cycle runs without every stripe.

@@ -1,5 +1,7 @@
 # overflow-on-virtual-thread
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** a caught stack overflow on a virtual thread took the whole node out of the heap.

@@ -1,5 +1,7 @@
 # padding-outgrows-capacity (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** 48 threads each set one high bit of a `BitSet`. The servers ran out of direct memory, and again at every start.
 
 **Cause.** The active counted unsaved batches by the bytes of their records, though 20 bytes can pad an object by 32 MB.

@@ -1,5 +1,7 @@
 # promise-hides-live-object (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** An object was linked again just before its stripe promised. The cycle was given up, but a node that fetched it meanwhile kept it as collected.
 
 **Cause.** A stripe promised without comparing its marks with its last answer, and denied what it had only promised to condemn.

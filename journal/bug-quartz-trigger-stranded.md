@@ -1,5 +1,7 @@
 # A Quartz trigger never fired again once its node had stopped (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** A node was killed between two firings. No other scheduler ran the job, and its trigger's state was `NORMAL`.
 
 **Cause.** `RAMJobStore` marks a trigger as acquired, and a running `@DisallowConcurrentExecution` job as blocked, with no owner.

@@ -1,5 +1,7 @@
 # queue-of-large-values
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** An unbounded queue refused its 112th `Map.entry(id, body)` of 300 KB.
 
 **Cause.** Only strings were weighed, though any value lies inside its chunk.

@@ -1,5 +1,7 @@
 # queue-removes-equal-elements
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** `[a, b, a, c].removeIf(x -> !seen.add(x))` left `[b, c]`, and an iterator whose element had been polled removed a later equal one. Unshared queues did it too.
 
 **Cause.** The verdicts became a set of values, and every match was removed.

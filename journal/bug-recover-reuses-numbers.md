@@ -1,5 +1,6 @@
 # After `recover`, kept data turned into other objects and classes (fixed)
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** with one of two stripes behind, references on the other led to objects made after the recovery, and `Refund`s read as `Charge`s.
 - **Cause:** the counters for ids and the type table are ordinary data, and went back with their stripe.
 - **Fix:** `recover` ends each survivor's log with a record. Applying it moves the counter on by a sixteenth of its range, skips 8,192 type numbers, and marks each type so that its next field skips 64 slots.

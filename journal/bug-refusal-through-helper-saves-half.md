@@ -1,5 +1,6 @@
 # A refusal that unwound a library's `finally` saved half of the block
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** a debit, a refused store and no credit, under a library's `with(lock, work)` or in `synchronizedMap.compute`. The debit was saved.
 - **Cause:** only the program's own handlers told the runtime that a refusal was unwinding them. Libraries did not, nor did three releases in the runtime: a synchronized wrapper's, an atomic's turn and a queue's lock.
 - **Fix:** `UnwindingWeaver` runs on every library method with a catch-all handler or an `unlock`, and those three releases go through `Unwinding`. A catch clause that unlocks and throws again counts as a `finally`.

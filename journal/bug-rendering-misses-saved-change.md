@@ -1,5 +1,7 @@
 # A rendering's locks showed values from before a saved change
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed for changes that were saved before the rendering began. Partly fixed for later ones: see "What remains".
 
 **How it showed.** One node's change returned, and another then ran `toString` or Jackson. In 62% to 94% of the renderings, a synchronized getter, an atomic or a concurrent map gave the old value.

@@ -1,5 +1,7 @@
 # repeated-value-breaks-node
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** storing a list with one 10 KB string 100,000 times ran the node out of memory, and it left the heap.

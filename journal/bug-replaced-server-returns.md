@@ -1,5 +1,6 @@
 # A replaced server's old process still voted (fixed)
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** a hung server was replaced, and woke up during a failover. It and a lagging mirror elected a view without records that the active and the replacement had saved.
 - **Cause:** a peer was known only by its index. The old process had never restarted, so it was still in good standing.
 - **Fix:** each process has a random id. A server that meets a new one at an index notes the last as replaced, on disk, and tells its peers. A replaced process is refused, and stays out once told.

@@ -1,5 +1,7 @@
 # A restart made the servers refuse a write under the right lock
 
+**Found** by a model while fixing or testing other bugs.
+
 Fixed.
 
 **How it showed.** A section read an object, another node changed it under its lock, and the servers restarted. The section then took that lock, wrote, and was refused.

@@ -1,5 +1,7 @@
 # rolled-back-under-node
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** all three directories were put back to a copy under a running node. The stripe rejected that node, but let it in once other nodes had raised the stamp. Its block of ids had been given out again, so its next object was lost in silence.

@@ -1,5 +1,7 @@
 # An older node emptied a copied cart, or stripped its new fields (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** One page view on a node that lacked the class of one part emptied the basket. A change there lost the
 fields that only the new release had.
 

@@ -1,5 +1,7 @@
 # saved-transfer-throws: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** a transfer under two nested monitors is saved by the inner release. A pause then made the outer release throw
 `LeaseExpiredException`, which asks for a repeat, so the transfer was paid twice.
 

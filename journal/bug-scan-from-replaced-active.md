@@ -1,5 +1,7 @@
 # scan-from-replaced-active (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** A node that still reached a replaced active got a map's size and entries without a put that had returned elsewhere.
 
 **Cause.** A scan takes no lock, and the active answered it from its own store.

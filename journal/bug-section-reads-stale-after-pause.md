@@ -1,5 +1,7 @@
 # A section read a stale copy just after a pause
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 **How it showed.** A thread held a lock on one stripe and read an object of another, outside any call. After a pause beyond that second lease it read a value 4 s old, and its release returned.

@@ -1,5 +1,7 @@
 # A session ended well inside its timeout (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** After a slow request, after one that shortened the timeout, and despite requests that did not ask for
 the session.
 

@@ -1,5 +1,7 @@
 # `maximumSessions` held only on one node (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** A second login on another node succeeded, and a logout there locked the user out of the first.
 
 **Cause.** Spring Security's default registry is in each node's memory.

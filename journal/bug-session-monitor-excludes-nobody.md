@@ -1,5 +1,7 @@
 # `synchronized (session)` lost updates on other threads (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** 60 asynchronous requests added 1 under Spring's mutex, and the total was 16.
 
 **Cause.** Each request had its own `HttpSession`, and off the dispatcher each call locked alone.

@@ -1,5 +1,7 @@
 # shipped-clock-goes-back: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** on one machine, an id generator under a hot lock saw the time go back by up to 164 ms.
 
 **Cause:** a shipped section got an estimate of its caller's time, whose lag differed between callers.

@@ -1,5 +1,7 @@
 # shipped-copy-loses-identity: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** after shipping, `==` was false for a box, a value inside a constant, `Instant.MAX` and an interned input. A constant comparator did not equal itself.
 
 **Cause:** only strings, objects and whole static fields were sent by identity.

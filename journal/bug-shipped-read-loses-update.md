@@ -1,5 +1,7 @@
 # shipped-read-loses-update: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** `n = show.sold(); show.sold = n + 1` under a cart's lock lost updates once the getter was shipped. In place it is refused.
 
 **Cause:** the caller never learnt what its call had read, so its first read of the object was the write, which saw the other change.

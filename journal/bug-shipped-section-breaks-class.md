@@ -1,5 +1,7 @@
 # shipped-section-breaks-class: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** after it had tried another node's section, a holder's own threads got `NoClassDefFoundError` for a class.
 
 **Cause:** a trap, or a delegated body's refusal of other locks, was thrown through that class's initialiser.

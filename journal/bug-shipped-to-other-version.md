@@ -1,5 +1,7 @@
 # shipped-to-other-version: fixed
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed:** in a rolling deploy, a section ran the other version's code, if a jar had no entries for its directories, or both versions were on the class path.
 
 **Cause:** the digest was the unordered set of what `getResources` listed for each package.

@@ -1,5 +1,7 @@
 # A shipped write excused a later change, or was taken for another's
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed, together with `shipped-write-refuses-task` and `shipped-write-refused-in-failover`.
 
 **How it showed.** A shipped section saved its caller's write, another node changed that slot under another lock, and the caller's next write overwrote that unrefused.

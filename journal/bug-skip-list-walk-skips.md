@@ -1,5 +1,7 @@
 # skip-list-walk-skips
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** A walk of a `ConcurrentSkipListSet` ended early, or met elements twice, when another thread moved the next one.
 
 **Cause.** Each step searched for the successor of a key whose fields had changed since.

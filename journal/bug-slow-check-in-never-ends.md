@@ -1,5 +1,7 @@
 # slow-check-in-never-ends
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** a node whose check-in took over 2 s to send hung up and started again, for ever.

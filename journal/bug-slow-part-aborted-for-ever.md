@@ -1,5 +1,7 @@
 # slow-part-aborted-for-ever
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** a batch over two stripes was aborted and resent for ever if one part took over a lease to arrive. Also listed as spanning-batch-on-slow-link.

@@ -1,5 +1,7 @@
 # small-runtime-breaks-node
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** on a runtime without `java.management`, a node left the heap at the first cycle of garbage.

@@ -1,5 +1,7 @@
 # snapshot-outgrows-memory (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** A store of large objects, 85% full, ran out of direct memory when one batch touched them all during a snapshot.
 
 **Cause.** The snapshot keeps a whole old version of each changed object. With the past's ring and the network's buffers, that passed twice the capacity.

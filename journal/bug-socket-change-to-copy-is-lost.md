@@ -1,5 +1,7 @@
 # A WebSocket handler's change to a copy was lost (partly fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** A handler confirmed a seat in a booking from `HttpSessionHandshakeInterceptor`. The session never got
 it, and the socket never saw later ones.
 

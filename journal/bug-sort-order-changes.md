@@ -1,5 +1,6 @@
 # A sorted collection missed its keys once a release sorted them otherwise
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** a `TreeSet` listed 20 keys and found none. A `PriorityQueue` gave another element than its least.
 - **Cause:** searches trust the stored order, which was checked only for enum keys.
 - **Fix:** `KeyOrder` compares all neighbours at a node's first search, and throws if two are out of order. For a later version it compares only the keys that the last one lacked, so it also catches what an older release adds meanwhile. It skips the parts that two versions share, or each insertion would walk the map.

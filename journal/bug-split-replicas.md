@@ -1,5 +1,7 @@
 # split-replicas (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** Between a stripe's promise and the verdict, the active acknowledged a batch with an old base on a doubted object. Its mirrors refused it.
 
 **Cause.** The check of bases read the stamp as readers see it, and only the active hides doubted objects while it expects a verdict.

@@ -1,5 +1,7 @@
 # An asynchronous request wrote its old copy over a newer one (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** A long poll in a `@SessionAttributes` controller undid a seat that another node had confirmed.
 
 **Cause.** `setAttribute` took an outdated object of a copy for a new value, and Spring makes that call itself.

@@ -1,5 +1,7 @@
 # stale-while-servers-are-gone
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed for connections that close. If servers vanish in silence, only time can tell a node: it stalls after 2 s without an answer, or when its lease lapses.
 
 - **Showed:** with all servers killed under writes, a node read values that saved changes had replaced.

@@ -1,5 +1,7 @@
 # stalled-waiter-keeps-free-lock
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** a free lock on a healthy stripe was kept from other nodes for the whole time limit.

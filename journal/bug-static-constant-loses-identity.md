@@ -1,5 +1,6 @@
 # A stored static constant was another object in every other JVM
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **How it showed:** `seat.holder == Customer.NOBODY` was false in the next JVM, and so were `equals`, look-ups and `compareAndSet`.
 - **Cause:** The constant was shared as a plain object, and each other node had its own as well.
 - **Fix:** The agent notes what each initializer puts in a static final field. `StaticConstants` stores one that compares by identity as its field's name if it is deeply immutable, and refuses it otherwise. A root's own value is exempt. Copies that are already stored stay copies.

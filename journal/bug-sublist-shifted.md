@@ -1,5 +1,7 @@
 # sublist-shifted
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** After another thread's `remove(0); add(5)`, a sublist's `clear()` deleted elements that it had never held.
 
 **Cause.** A sublist noticed only its own thread's resizes, and another length.

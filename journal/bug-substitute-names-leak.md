@@ -1,5 +1,6 @@
 # The substitutes' names reached JSON and XML
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** Jackson's type ids and `XMLEncoder` named `ShareableArrayList`, which no other JVM can read. Gson passed over an adapter for `HashMap`.
 - **Cause:** woven code creates a subclass at each `new`. That was also final, so Jackson left out the type id of a list at the root.
 - **Fix:** `NameWeaver` gives woven callers of `getName` and its kin, and `XMLEncoder`, the JDK's name. Gson alone also gets the JDK's class from `getClass`. The subclasses are not final.

@@ -1,5 +1,6 @@
 # Fencing tokens fell after a restore if a clock had been ahead (fixed for servers' clocks; no fix is possible for those of restores)
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** one start with the clock a day ahead, then a backup, two restarts and a restore gave out old tokens again.
 - **Cause:** an era that is ahead of the clock only counts views, and a restore forgot those since the backup.
 - **Fix:** a server's clock counts as 2100 at most, and `restore` and `recover` go on 80 years ahead of theirs. So no server's clock in the lost time matters. If the saved era leads by more, its lead is added.

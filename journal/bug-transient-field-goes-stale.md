@@ -1,5 +1,6 @@
 # Transient fields gave wrong results under the right lock
 
+- **Found** by a model, in the search for the bugs of `61f5d626`.
 - **How it showed:** A cached total stayed old on one node, a running total differed between nodes, and `transient int percent = 100` was 0 on the second.
 - **Cause:** A transient field stays on its node, whether or not it is state.
 - **Fix:** `TransientFields` throws if one holds data when its object is shared, or is given data or cleared under a shared write lock. The error names the line that makes it shared or local. Services, loggers, tools' own fields and a value that is worked out once are left alone.

@@ -1,5 +1,7 @@
 # try-fails-beside-failing-try
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** `tryLock` on a write lock failed though nobody had it, while another node's try was failing.

@@ -1,5 +1,7 @@
 # unbounded-put-throws-interrupted
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** `put` on a `PriorityBlockingQueue` or `DelayQueue` threw an undeclared `InterruptedException`, and dropped its element.
 
 **Cause.** Every `put` went through the waiting line, which looks at the interrupt first.

@@ -1,5 +1,7 @@
 # Two unnamed applications accepted each other's logins (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** The shop's cookie was logged in at the staff's application.
 
 **Cause.** Both fell back to the same namespace.

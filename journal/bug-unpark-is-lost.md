@@ -1,5 +1,7 @@
 # unpark-is-lost
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** a worker that was unparked while it saved a change, or waited for a monitor, then parked for ever.

@@ -1,5 +1,7 @@
 # A thread missed what another thread of its JVM had told it of
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed, together with `shipped-write-unseen-on-own-node`.
 
 **How it showed.** On several stripes, one thread saved or read a change, and told another through an unshared volatile field, monitor or map.

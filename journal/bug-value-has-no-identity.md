@@ -1,5 +1,7 @@
 # Two reads of one value were two objects
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 This also tells of `library-sees-two-strings`.
 
 - **Showed:** `booking.id == booking.id` was false, a stored `BigDecimal.ZERO` was another zero, and two threads were inside `synchronized (booking.code)`. An `AtomicReference` or an `IdentityHashMap` told two reads of a string apart. A string from the heap was `==` to a `new String` sentinel.

@@ -1,5 +1,7 @@
 # virtual-threads-use-up-carriers
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** on JDK 21, 1,000 virtual threads in `compute` or `atomically` hung for good.

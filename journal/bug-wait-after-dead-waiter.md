@@ -1,5 +1,7 @@
 # wait-after-dead-waiter (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** `wait()` on a healthy node threw `BatchRefusedException` while an earlier waiter's garbage was being freed.
 
 **Cause.** A condemned bucket reads as empty, but a batch that changes it is refused.

@@ -1,5 +1,7 @@
 # waiting-threads-starve-node
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 Fixed.
 
 - **Showed:** with 300,000 virtual threads waiting for one lock, a node all but stopped reading its sockets.

@@ -1,5 +1,7 @@
 # wild-stamps (fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **Showed.** A faulty node's stamps, each within the allowed jump, took the saved ceiling to overflow. One jump was enough to shut healthy nodes out of other stripes.
 
 **Cause.** The bound was on each jump, from a point that differs between stripes.

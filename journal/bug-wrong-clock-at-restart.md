@@ -1,5 +1,7 @@
 # One wrong wall clock decided the time with no node (partly fixed)
 
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
 **How it showed.** The clock's keeper was an hour behind and served nobody. After a restart of all nodes, half-hour
 sessions were gone. With a keeper that was ahead, expired ones returned. A wrong clock on the first node to start did the same.
 
