@@ -9,5 +9,6 @@
 - **Test:** `OlderDirectoryTest`, and `StripeSetupIT.statusFailsForAStripeOnAnOlderDirectory_untilTheLossIsAccepted`.
 - **Cost:** a record of about 20 bytes every 0.4 s for each other stripe that is busy. A server that starts as the active waits up to 3 s for a stripe that is down.
   Copies of running servers' disks, taken at different times for different stripes, now need `recover`.
+- **First try:** leases ran during that wait, so sound nodes expired in 5 of 3,500 simulated seeds, such as 5529 on two stripes. They now stand still while a stripe turns nodes away.
 - **Not chosen:** waiting for every other stripe without a limit. After a power cut, one stripe that stayed down would then keep all the others from serving.
 - **Limit:** nobody can tell while every stripe that saw more is down, or if the copy lacks only the last 0.4 s of an era. The last release saved no progress, so its copies are told only if they are empty.

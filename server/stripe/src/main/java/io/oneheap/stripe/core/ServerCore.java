@@ -205,7 +205,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     replica.workload().count(counters.batches, counters.nodeBytesSent + counters.nodeBytesReceived);
     replica.tick();
     if (active != null) {
-      active.tick(elapsedNanos);
+      active.tick(elapsedNanos, role.active());
     }
     outboxes.tick();
     meters.tick();

@@ -170,8 +170,9 @@ public final class ActiveView implements SavedState.Observer {
     return locks.holders.grants();
   }
 
-  public void tick(long elapsedNanos) {
-    long renewableNanos = log.isStalledAfter(elapsedNanos) ? 0 : elapsedNanos;
+  /** Leases do not run while nodes are turned away, since none can renew. */
+  public void tick(long elapsedNanos, boolean servesNodes) {
+    long renewableNanos = log.isStalledAfter(elapsedNanos) || !servesNodes ? 0 : elapsedNanos;
     others.tick(elapsedNanos);
     inUse.tick();
     admissions.tick(renewableNanos);

@@ -94,6 +94,18 @@ class OlderDirectoryTest {
     assertThat(serves(first)).isTrue();
   }
 
+  @Test
+  void theWaitForAnotherStripeCostsNoNodeItsLease() {
+    heap.holdLinks(true);
+    first.failOver();
+    onFirst.frozen = true;
+    first.pass(4_000);
+
+    onFirst.checkIn(stripe -> {});
+
+    onFirst.hears("welcome 0");
+  }
+
   private MemoryDirectory copyAndGoOn() throws IOException {
     onFirst.save(edits().create(ROOT, 0));
     MemoryDirectory copy = copyOf(first.active().directory);
