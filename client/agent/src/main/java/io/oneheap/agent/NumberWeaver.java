@@ -65,7 +65,7 @@ final class NumberWeaver {
 
   /** Their methods only pass a value on, as a box or as a text. */
   private static final Set<String> WRAPPERS =
-      Set.of("java/lang/Integer", "java/lang/Long", "java/lang/String");
+      Set.of("java/lang/Integer", "java/lang/Long", "java/lang/String", "java/lang/StringBuilder");
 
   /** In the order of the opcodes, from {@code IFEQ} or {@code IF_ICMPEQ} on. */
   private static final List<Integer> JUMPS_IF =
@@ -74,8 +74,8 @@ final class NumberWeaver {
   /** A value may go round in a loop, through its variables. */
   private static final int MOST_STEPS = 16;
 
-  /** A comparison that has the number on its left, and the sides for which it {@code holds}. */
-  private record Test(AbstractInsnNode at, JumpInsnNode jump, int holds) {}
+  /** A comparison, and the sides of its other operand on which the number makes it hold. */
+  private record Test(AbstractInsnNode at, JumpInsnNode jump, boolean isLeft, int holds) {}
 
   private record Site(MethodInsnNode call, String hook, List<Test> tests) {}
 
@@ -127,7 +127,7 @@ final class NumberWeaver {
     List<Test> tests = new ArrayList<>();
     for (Use use : uses.of(call)) {
       Test test = testAt(use);
-      if (test != null) {
+      if (test != null && test.isLeft) { // On the right it mostly bounds a loop, which is a walk.
         tests.add(test);
       } else if (!(isSize(call) ? isLogged(use, MOST_STEPS) : isRemovedFrom(use))) {
         return null;
@@ -174,10 +174,14 @@ final class NumberWeaver {
     int opcode = use.by().getOpcode();
     AbstractInsnNode jump = opcode == LCMP ? use.by().getNext() : use.by();
     int code = jump.getOpcode();
-    boolean isLeft = use.above() == (opcode >= IFEQ && opcode <= IFLE ? 0 : 1);
-    return isLeft && code >= IFEQ && code <= IF_ICMPLE
-        ? new Test(use.by(), (JumpInsnNode) jump, JUMPS_IF.get((code - IFEQ) % JUMPS_IF.size()))
-        : null;
+    if (!use.isKnown() || code < IFEQ || code > IF_ICMPLE) {
+      return null;
+    }
+    boolean isLeft = use.above() == 1 || (opcode >= IFEQ && opcode <= IFLE);
+    int holds = JUMPS_IF.get((code - IFEQ) % JUMPS_IF.size());
+    int mirrored =
+        (holds & EQUAL) | ((holds & BELOW) != 0 ? ABOVE : 0) | ((holds & ABOVE) != 0 ? BELOW : 0);
+    return new Test(use.by(), (JumpInsnNode) jump, isLeft, isLeft ? holds : mirrored);
   }
 
   private @Nullable Site ofGet(MethodInsnNode call) {
@@ -187,9 +191,11 @@ final class NumberWeaver {
       if (test != null) {
         BitSet ifHolds = reachedFrom(flow.indexOf(test.jump.label), test);
         BitSet ifNot = reachedFrom(flow.indexOf(test.jump) + 1, test);
-        if (alonePassesAddition(ifHolds, ifNot) != alonePassesAddition(ifNot, ifHolds)) {
-          int holds = alonePassesAddition(ifHolds, ifNot) ? test.holds : ~test.holds;
-          tests.add(new Test(test.at, test.jump, holds));
+        if (alonePassesAddition(ifHolds, ifNot)) {
+          tests.add(test);
+        }
+        if (alonePassesAddition(ifNot, ifHolds)) {
+          tests.add(new Test(test.at, test.jump, test.isLeft, ~test.holds));
         }
       }
     }
@@ -235,11 +241,9 @@ final class NumberWeaver {
     method.instructions.insert(site.call, after);
     for (Test test : site.tests) {
       int opcode = test.at.getOpcode();
-      InsnList before =
-          topAsLong(
-              opcode == LCMP
-                  ? Type.LONG_TYPE
-                  : opcode >= IF_ICMPEQ ? Type.INT_TYPE : Type.VOID_TYPE);
+      Type type =
+          opcode == LCMP ? Type.LONG_TYPE : opcode >= IF_ICMPEQ ? Type.INT_TYPE : Type.VOID_TYPE;
+      InsnList before = topAsLong(type);
       before.add(new LdcInsnNode(test.holds));
       before.add(token.load());
       before.add(
@@ -250,6 +254,11 @@ final class NumberWeaver {
               Type.LONG_TYPE,
               Type.INT_TYPE,
               Code.OBJECT));
+      if (!test.isLeft) { // The bound lies beneath the number.
+        Temporary number = Temporary.in(method, type);
+        before.insert(number.store());
+        before.add(number.load());
+      }
       method.instructions.insertBefore(test.at, before);
     }
   }

@@ -87,7 +87,9 @@ public final class Uses {
     int above = 0;
     for (AbstractInsnNode step = source.getNext(); ; step = step.getNext()) {
       int taken = takenBy(step);
-      if (taken > above) {
+      if (step.getOpcode() == I2L) {
+        continue; // It is still the same number.
+      } else if (taken > above) {
         return new Use(step, above);
       } else if (taken == UNKNOWN || isJump(step.getOpcode()) || step.getOpcode() == POP2) {
         return new Use(step, UNKNOWN);

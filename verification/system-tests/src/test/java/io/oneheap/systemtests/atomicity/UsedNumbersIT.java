@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under an unshared lock, an addition is judged by what the program did with a number. */
 class UsedNumbersIT extends RivalSales {
@@ -145,11 +146,45 @@ class UsedNumbersIT extends RivalSales {
           }
           show.setSold((int) show.left.decrementAndGet());
         };
-    for (Sale sale : List.of(sells, takes)) {
+    long limit = List.of(1, 2).size();
+    Sale countsBoth =
+        (show, between) -> {
+          if (limit > show.atomic.get()) {
+            between.run();
+            show.atomic.incrementAndGet();
+          } else {
+            show.left.incrementAndGet();
+          }
+        };
+    Sale mirrored =
+        (show, between) -> {
+          if (show.rows.length <= show.atomic.get()) {
+            return;
+          }
+          between.run();
+          show.atomic.incrementAndGet();
+        };
+    for (Sale sale : List.of(sells, takes, countsBoth, mirrored)) {
       Rival once = show -> sale.accept(show, () -> {});
       assertThat(stage(other, sale, once)).isEqualTo(SAVED);
       assertThat(stage(other, sale, show -> once.andThen(once).accept(show))).contains(REFUSED);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "singleton-monitor-two-nodes: only a plain comparison that branches is followed",
+      withExceptions = AssertionError.class)
+  void soItIsIfTheTestIsASumOrIsKeptInAVariable() {
+    Sale sale =
+        (show, between) -> {
+          boolean hasRoom = show.atomic.get() + 1 <= 1;
+          between.run();
+          if (hasRoom) {
+            show.atomic.incrementAndGet();
+          }
+        };
+    assertThat(stage(other, sale, show -> show.atomic.set(1))).contains(REFUSED);
   }
 
   @Test
