@@ -16,15 +16,19 @@ import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.fields.KeptHashes;
 import io.oneheap.runtime.fields.TableKeys;
 import io.oneheap.runtime.jvm.OwnCode;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
@@ -107,10 +111,10 @@ final class HashWeaver {
   private static void weaveTable(MethodNode method) {
     beforeHashing(
         method,
-        () ->
+        self ->
             Code.listOf(
                 new InsnNode(DUP),
-                new VarInsnNode(ALOAD, 0),
+                self,
                 Code.hook(KeptHashes.class, "placing", VOID_TYPE, OBJECT, OBJECT)));
   }
 
@@ -118,22 +122,42 @@ final class HashWeaver {
     Type keyClass = Type.getType(Class.class);
     beforeHashing(
         method,
-        () ->
+        self ->
             Code.listOf(
                 new InsnNode(DUP),
-                hasThis(method) ? new VarInsnNode(ALOAD, 0) : new InsnNode(ACONST_NULL),
+                self,
                 new LdcInsnNode(Type.getObjectType(node.name)),
                 Code.hook(KeptHashes.class, "remembering", VOID_TYPE, OBJECT, OBJECT, keyClass)));
   }
 
   /** An object that keeps a hash of itself has that one number on every node, which is sound. */
-  private static void beforeHashing(MethodNode method, Supplier<InsnList> hook) {
+  private static void beforeHashing(MethodNode method, Function<AbstractInsnNode, InsnList> hook) {
     boolean isStatic = (method.access & ACC_STATIC) != 0;
+    Supplier<AbstractInsnNode> self = null;
     for (AbstractInsnNode step : method.instructions.toArray()) {
       if (OwnCode.isHashCall(step)
           && (isStatic || !(step.getPrevious() instanceof VarInsnNode load && load.var == 0))) {
-        method.instructions.insertBefore(step, hook.get());
+        self = self == null ? loadsOfThis(method) : self;
+        method.instructions.insertBefore(step, hook.apply(self.get()));
       }
     }
+  }
+
+  /** A shrinker's frames forget {@code this} after its last use, so then it is kept in a copy. */
+  private static Supplier<AbstractInsnNode> loadsOfThis(MethodNode method) {
+    if (!hasThis(method)) {
+      return () -> new InsnNode(ACONST_NULL);
+    } else if (Arrays.stream(method.instructions.toArray()).noneMatch(HashWeaver::forgetsThis)) {
+      return () -> new VarInsnNode(ALOAD, 0);
+    }
+    Code.Temporary copy = Code.Temporary.everywhereIn(method);
+    AbstractInsnNode firstStore = method.instructions.getFirst().getNext();
+    method.instructions.insert(firstStore, Code.listOf(new VarInsnNode(ALOAD, 0), copy.store()));
+    return copy::load;
+  }
+
+  private static boolean forgetsThis(AbstractInsnNode step) {
+    return step instanceof FrameNode frame
+        && (frame.local.isEmpty() || Opcodes.TOP.equals(frame.local.get(0)));
   }
 }

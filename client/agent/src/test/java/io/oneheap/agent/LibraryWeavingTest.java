@@ -10,8 +10,17 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /** Real libraries hold more shapes of bytecode than anyone would think to write. */
 class LibraryWeavingTest {
@@ -31,6 +40,35 @@ class LibraryWeavingTest {
         new WeavingLoader(packageName, "org.elsewhere", UnaryOperator.identity()),
         packageName,
         member);
+  }
+
+  @Test
+  void soDoesOneWhoseFramesForgetThisAfterItsLastUse() throws Exception {
+    String name = "com.google.common.collect.ForwardingMapEntry";
+    var loader =
+        new WeavingLoader("com.google.common", "com.google.common", LibraryWeavingTest::shrink);
+
+    assertThat(Class.forName(name, true, loader).getClassLoader()).isSameAs(loader);
+  }
+
+  /** Does to {@code standardHashCode}, which has no loop, what a shrinker does. */
+  private static byte[] shrink(byte[] classFile) {
+    ClassNode node = new ClassNode();
+    new ClassReader(classFile).accept(node, ClassReader.EXPAND_FRAMES);
+    for (MethodNode method : node.methods) {
+      AbstractInsnNode step = method.instructions.getLast();
+      while (method.name.equals("standardHashCode")
+          && step != null
+          && !(step instanceof VarInsnNode load && load.var == 0)) {
+        if (step instanceof FrameNode frame) {
+          frame.local.set(0, Opcodes.TOP);
+        }
+        step = step.getPrevious();
+      }
+    }
+    ClassWriter writer = new ClassWriter(0);
+    node.accept(writer);
+    return writer.toByteArray();
   }
 
   private static void verify(WeavingLoader loader, String packageName, Class<?> member)

@@ -50,7 +50,7 @@ public final class Blocks {
       completed = true;
       return result;
     } catch (HeapException e) {
-      throw Failures.in(strand.section, e); // A task of the body may have saved.
+      throw begun ? Failures.in(strand.section, e) : e; // A task of the body may have saved.
     } finally {
       endAtomically(strand, sorted, held, begun, completed);
     }

@@ -41,7 +41,7 @@ public final class TaskHooks {
       return;
     }
     if (tasks.signals.mayTell()
-        && (tasks.borrowings().hasTaken(queue, item) || isLibrarys(queue))) {
+        && (tasks.borrowings().hasTaken(queue, item) || isLibrarysPool(queue))) {
       tasks.signals.tell(System.identityHashCode(item));
       Errands.handOver(item);
     } else {
@@ -49,8 +49,11 @@ public final class TaskHooks {
     }
   }
 
-  /** The application's queues have substitutes, but for a few. For those, the caller tells. */
-  private static boolean isLibrarys(Object queue) {
+  /**
+   * Goes by the name of the class that fills the queue, as HikariCP's {@code ConcurrentBag} does.
+   * Any other library may be passing work on.
+   */
+  private static boolean isLibrarysPool(Object queue) {
     return !(queue instanceof Shareable)
         && StackWalker.getInstance()
             .walk(
@@ -59,7 +62,8 @@ public final class TaskHooks {
                         .map(frame -> frame.getClassName().replace('.', '/'))
                         .dropWhile(Packages::isReserved)
                         .limit(1)
-                        .noneMatch(Installation.get().packages()::contain));
+                        .filter(name -> name.matches(".*((?<!Thread|Worker)Pool|Bag)"))
+                        .anyMatch(name -> !Installation.get().packages().contain(name)));
   }
 
   /** Precedes the application's {@code notify}, which is how a queue of its own wakes a worker. */

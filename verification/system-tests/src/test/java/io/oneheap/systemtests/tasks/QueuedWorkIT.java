@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Stranger;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -82,6 +83,21 @@ class QueuedWorkIT {
       put.put(new Job(made.get(0)));
       return result;
     }
+  }
+
+  @Test
+  void aJobThatALibraryPassesOnSeesTheBlocksWrites() {
+    node.run(
+        heap -> {
+          Show show = heap.root("passed on", Show::new);
+          BlockingQueue<Job> queue = new SynchronousQueue<>();
+          Ends ends = new Ends(job -> Uninterruptibles.putUninterruptibly(queue, job), queue::take);
+          ends.startWorker(1);
+          synchronized (show) {
+            show.sold = 7;
+            assertThat(ends.send(() -> show.sold).join()).isEqualTo(7);
+          }
+        });
   }
 
   static final class Mailbox {
