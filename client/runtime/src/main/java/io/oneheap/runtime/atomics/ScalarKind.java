@@ -9,6 +9,7 @@ import io.oneheap.runtime.fields.Guard;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.ConstantTwins;
+import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StaticConstants;
@@ -225,7 +226,7 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
       return held == expected;
     } else if (Shared.isSlotValue(held)) {
       return held.equals(expected);
-    } else if (StaticConstants.areOne(held, expected)) {
+    } else if (StaticConstants.areOne(held, expected) || ConstantValues.areOne(held, expected)) {
       return true;
     }
     @Nullable Object[] ours = Shared.partsOfValue(held);

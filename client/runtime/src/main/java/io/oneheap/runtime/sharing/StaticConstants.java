@@ -10,6 +10,7 @@ import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
+import io.oneheap.runtime.jvm.WeakValueMap;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.KindWithFields;
@@ -52,6 +53,12 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   /** The name of each copy that was read in place of this node's constant. */
   private static final WeakIdentityMap<List<String>> COPIES = new WeakIdentityMap<>(gone -> {});
+
+  /**
+   * Each writer stores its own copy, so the first that is read stands for the others. The key is
+   * the name and the count of expiries, since the heap may free a copy during one.
+   */
+  private static final WeakValueMap FIRST_COPIES = new WeakValueMap();
 
   /** The copies that this thread is comparing, since one may lead back to its own constant. */
   private static final ThreadLocal<Set<Object>> COMPARING =
@@ -221,7 +228,8 @@ public final class StaticConstants implements ValueKind, Catalog {
       return own;
     }
     COPIES.putIfAbsent(copy, name);
-    return copy;
+    Object first = FIRST_COPIES.offer(List.of(name, Shared.node().expiries()), copy);
+    return first != copy && standsFor(first, copy) ? first : copy;
   }
 
   /** An earlier agent stored no copy of a constant with no fields. */

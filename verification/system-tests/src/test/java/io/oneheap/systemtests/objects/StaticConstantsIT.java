@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -355,6 +356,29 @@ class StaticConstantsIT extends TwoNodes {
     root.locked(alice, box -> assertThat(Defaults.FEES.get(0).cents).isEqualTo(5));
   }
 
+  static class Routes {
+    static final List<Address> ALL = List.of(new Address(1));
+    static final Optional<Address> HOME = Optional.of(new Address(1));
+    static final List<String> VIEW = Collections.unmodifiableList(new ArrayList<>(List.of("a")));
+    static final List<String> ROWS = Arrays.asList("a");
+
+    static List<Object> all() {
+      return List.of(ALL, HOME, VIEW, ROWS);
+    }
+  }
+
+  @Test
+  void compareAndSetFindsAConstantValueThatHoldsASharedObject() {
+    share(() -> Routes.all().stream().map(AtomicReference::new).toList())
+        .on(
+            bob,
+            cells -> {
+              for (int i = 0; i < 4; i++) {
+                assertThat(cells.get(i).compareAndSet(Routes.all().get(i), null)).isTrue();
+              }
+            });
+  }
+
   private static List<Set<Object>> sets(Object... elements) {
     List<Set<Object>> sets =
         List.of(
@@ -445,6 +469,23 @@ class StaticConstantsIT extends TwoNodes {
           }
         });
     root.on(alice, map -> ThisNode.all().forEach(own -> assertThat(map.get(own)).isSameAs(own)));
+  }
+
+  static class Version {
+    static final Holder CURRENT = new Holder(System.getProperty("version"));
+  }
+
+  record Tally(List<Object> seen, Map<Object, Integer> counts) {}
+
+  @Test
+  void twoNodesCopiesAreOneKeyWhereTheConstantDiffers() {
+    Root<Tally> root = share(() -> new Tally(new ArrayList<>(), new HashMap<>()));
+    for (TestNode writer : List.of(alice, CLUSTER.node())) {
+      writer.run(heap -> System.setProperty("version", "2"));
+      root.locked(writer, tally -> tally.seen.add(Version.CURRENT));
+    }
+    root.locked(bob, tally -> tally.seen.forEach(key -> tally.counts.merge(key, 1, Integer::sum)));
+    root.locked(alice, tally -> assertThat(tally.counts.values()).containsExactly(2));
   }
 
   static final class Ring {
