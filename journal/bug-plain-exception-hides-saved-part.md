@@ -7,4 +7,5 @@
 - **Test:** `RethrownRefusalsIT`.
 - **Broken by a second model,** and mended. The first fix replaced any exception that wrapped OneHeap's, the program's own too (`own-exception-is-replaced`). Now that stays, with the truth as a suppressed one, and a future's wrapper keeps its class.
   An outermost atomic body did not tell of its tasks' saves. And in the named packages `catch (RuntimeException e) { lock.unlock(); throw e; }` was never seen as unwinding at all, since a guard for shipping hid the clause's start.
+- **Broken by a third model,** and mended: that also dropped the repair of a clause which names OneHeap's exception (`handled-refusal-drops-repair`), so such a clause no longer counts. Clauses of other shapes keep the writes, as any that catches the exception does (`rethrow-shapes-save-half`); the manual gives the rule.
 - **Left:** `late-fork-saves-after-plain-exception`. **Cost:** none.

@@ -58,6 +58,7 @@ final class UnwindingWeaver {
   private static final String EXCEPTION = Type.getInternalName(Exception.class);
   private static final Set<String> BROAD =
       Set.of(THROWABLE.getInternalName(), EXCEPTION, Type.getInternalName(RuntimeException.class));
+  private static final String OWN_EXCEPTIONS = "io/oneheap/[^/]*";
   private static final Set<String> LOCKING = Set.of("lock", "lockInterruptibly", "tryLock");
 
   private final MethodNode method;
@@ -123,7 +124,7 @@ final class UnwindingWeaver {
 
   private boolean maySwallow(TryCatchBlockNode range) {
     return range.type != null
-        && (BROAD.contains(range.type) || range.type.matches("io/oneheap/[^/]*"))
+        && (BROAD.contains(range.type) || range.type.matches(OWN_EXCEPTIONS))
         && !cleanups.containsKey(range.handler);
   }
 
@@ -178,10 +179,11 @@ final class UnwindingWeaver {
 
   /**
    * Only a clause whose every path ends in one throw counts. Any other may recover, and go on with
-   * the writes.
+   * the writes. So may one that names OneHeap's exception, since it was written with that in mind.
    */
   private void noteIfRethrow(TryCatchBlockNode range) {
     if (range.type == null
+        || range.type.matches(OWN_EXCEPTIONS)
         || cleanups.containsKey(range.handler)
         || !(firstOfClause(range.handler) instanceof VarInsnNode store)
         || store.getOpcode() != ASTORE) {

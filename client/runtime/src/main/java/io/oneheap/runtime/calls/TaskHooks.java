@@ -90,16 +90,19 @@ public final class TaskHooks {
   }
 
   /**
-   * Precedes the release of an unshared semaphore. That is a signal if it has no permits, and the
-   * thread has taken none. Otherwise it is a limiter, whose next taker only waits, as at a pool.
+   * Precedes the release of an unshared semaphore. That is a signal if it began with no permits and
+   * has none, and the thread has taken none. Otherwise it is a limiter, whose next taker only
+   * waits, as at a pool.
    */
-  public static void release(Semaphore semaphore) {
+  public static void release(Semaphore semaphore, boolean beganWithPermits) {
     Tasks tasks = joined;
     if (tasks == null || !tasks.signals.mayTell()) {
       return;
     }
     SignalHooks.writing(semaphore);
-    if (!tasks.borrowings().hasTaken(semaphore, semaphore) && semaphore.availablePermits() <= 0) {
+    if (!beganWithPermits
+        && !tasks.borrowings().hasTaken(semaphore, semaphore)
+        && semaphore.availablePermits() <= 0) {
       tasks.tell(semaphore);
     }
   }

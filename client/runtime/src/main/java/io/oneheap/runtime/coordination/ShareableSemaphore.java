@@ -14,6 +14,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   final transient WaitingLine line;
   private final transient Gauge permits;
   private transient @Nullable Handle handle;
+  private transient boolean beganWithPermits;
 
   public ShareableSemaphore(int permits) {
     this(permits, false);
@@ -21,6 +22,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
 
   public ShareableSemaphore(int permits, boolean fair) {
     this(new Gauge(permits), fair);
+    beganWithPermits = permits > 0;
   }
 
   ShareableSemaphore(Gauge permits, boolean fair) {
@@ -112,7 +114,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   @Override
   public void release(int count) {
     if (handle == null) {
-      TaskHooks.release(this);
+      TaskHooks.release(this, beganWithPermits);
     }
     requireNotNegative(count);
     permits.changeIf(

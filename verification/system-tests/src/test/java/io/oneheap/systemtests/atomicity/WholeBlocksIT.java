@@ -183,6 +183,27 @@ class WholeBlocksIT {
   }
 
   @Test
+  void aClauseThatNamesTheRefusalKeepsItsRepairAndItsOwnException() {
+    one.run(
+        heap -> {
+          Ledger ledger = heap.root("repaired", Ledger::new);
+          assertThatThrownBy(() -> repair(ledger)).isInstanceOf(IllegalArgumentException.class);
+        });
+    assertBalances("repaired", "90+10");
+  }
+
+  private static void repair(Ledger ledger) {
+    ledger.lock.lock();
+    try {
+      ledger.refusedTransfer();
+    } catch (UnshareableException e) {
+      ledger.to += 10;
+      ledger.lock.unlock();
+      throw new IllegalArgumentException(e.getMessage());
+    }
+  }
+
+  @Test
   void aRefusalThatIsCaughtInsideAndTheProgramsOwnExceptionLeaveTheWrites() {
     one.run(
         heap -> {

@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -124,6 +125,24 @@ class OrderingsIT {
       })
   void aRequestThatMeetsASlowBlockSeesNoHalfAndIsSaved(Way way) {
     assertThat(besideASlowBlock("slow " + way, way)).isEqualTo(0);
+  }
+
+  @Test
+  void norDoesOneThatGetsAPermitWhichTheBlockHadNotTaken() {
+    node.run(
+        heap -> {
+          Order order = heap.root("bulkhead", Order::new);
+          Semaphore limiter = new Semaphore(1);
+          Thread submitter = new Thread(limiter::acquireUninterruptibly);
+          submitter.start();
+          submitter.join();
+          Reader reader = new Reader(new Signal(() -> {}, limiter::tryAcquire), () -> order.paid);
+          synchronized (order) {
+            order.paid = 1;
+            limiter.release();
+            assertThat(reader.result.get()).isEqualTo(0);
+          }
+        });
   }
 
   @Test
