@@ -394,6 +394,11 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Any thread may ask this. */
+  public boolean isHeldBy(Strand strand, Handle lock) {
+    return runner.call(() -> strand.holds.on(lock) != null);
+  }
+
   /** Takes a lock only if its grant is here and no thread is in the way. */
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
     return runner.call(() -> core.tryAcquire(strand, handle, mode));

@@ -2,8 +2,13 @@ package io.oneheap.systemtests.atomicity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -114,6 +119,70 @@ class UsedNumbersIT extends RivalSales {
         .toList()
         .forEach(adding -> adding.get());
     assertThat(one.<Integer>call(heap -> heap.root("roomy", Show::new).set.size())).isEqualTo(100);
+  }
+
+  /** Adds "x" unless the map is full, and then "y", in one batch. */
+  private static Sale addsTwoBelow(int limit) {
+    return (show, between) ->
+        Heap.connect()
+            .atomically(
+                List.of(show),
+                () -> {
+                  if (show.concurrent.size() < limit) {
+                    show.concurrent.put("x", 1);
+                    between.run();
+                    show.concurrent.put("y", 1);
+                  }
+                });
+  }
+
+  private static Rival addsBelow(int limit, String key) {
+    return show -> {
+      synchronized (SERVICE) {
+        if (show.concurrent.size() < limit) {
+          show.concurrent.put(key, 2);
+        }
+      }
+    };
+  }
+
+  @Test
+  void anAtomicBodyKeepsNoOtherCounterFromAdding() {
+    assertThat(stage(other, addsTwoBelow(100), addsBelow(100, "y"))).isEqualTo(SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "singleton-monitor-two-nodes: an atomic body takes no turn to add",
+      withExceptions = AssertionError.class)
+  void anAtomicBodyAndAnotherNodeNeverBothTakeAMapsLastPlace() {
+    assertThat(stage(other, addsTwoBelow(1), addsBelow(1, "z"))).contains(REFUSED);
+  }
+
+  @Test
+  void anAtomicBodysAdditionIsNotTakenForAnotherNodes() {
+    Sale sale =
+        (show, between) -> {
+          CompletableFuture<Boolean> hasPut = new CompletableFuture<>();
+          Semaphore hasCounted = new Semaphore(0);
+          Runnable put =
+              () -> {
+                show.concurrent.put("a", 1);
+                hasPut.complete(true);
+                hasCounted.acquireUninterruptibly();
+              };
+          var body =
+              CompletableFuture.runAsync(() -> Heap.connect().atomically(List.of(show), put));
+          Await.within(Duration.ofMinutes(1), hasPut::isDone);
+          synchronized (SERVICE) {
+            int size = show.concurrent.size();
+            hasCounted.release();
+            body.join();
+            between.run();
+            show.concurrent.put("b", size);
+          }
+        };
+    assertThat(stageUnlocked(other, sale, show -> {})).isEqualTo(SAVED);
   }
 
   private static void addUnderLimit(Show show) {

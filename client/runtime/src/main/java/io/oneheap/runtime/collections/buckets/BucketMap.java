@@ -332,7 +332,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
             Runnable writes = () -> overwrite(strand, bucket, latest, key, entry, save);
             if (entry == ABSENT && after != null) {
               newKeys.add(key, bucket);
-              adding.add(strand, () -> texts.adding(strand, key, writes));
+              adding.add(strand, bucket, () -> texts.adding(strand, key, writes));
             } else if (entry != ABSENT && after == null) {
               texts.removing(strand, key, writes);
             } else if (isBlind && Places.isUnread(bucket.id(), null)) {

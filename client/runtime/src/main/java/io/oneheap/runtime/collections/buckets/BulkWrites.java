@@ -102,7 +102,7 @@ final class BulkWrites<K, V> {
               if (isReachable) {
                 newKeys.add(key, bucket);
               }
-              adding.add(strand, () -> map.texts.adding(strand, key, overwrite));
+              adding.add(strand, bucket, () -> map.texts.adding(strand, key, overwrite));
             } else if (Places.isUnread(bucket.id(), null)) {
               adding.afterCheck(strand, overwrite); // The key may be worked out from the size.
             } else {

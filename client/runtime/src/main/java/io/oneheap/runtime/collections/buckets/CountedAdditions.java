@@ -9,7 +9,9 @@ import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.ThreadLocks;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
@@ -30,15 +32,36 @@ final class CountedAdditions {
 
   private final AtomicLong ended = new AtomicLong(begun.get());
 
+  /** Some additions of an atomic body. They are published before it leaves any one's bucket. */
+  private record Unpublished(Handle bucket, long count) {}
+
+  private final Map<Strand, Unpublished> unpublished = new ConcurrentHashMap<>(0);
+
   CountedAdditions(Node node, Handle map, BucketTable table) {
     this.node = node;
     this.map = map;
     this.table = table;
   }
 
+  /** Returns how many of this node's additions a count by the strand is sure to show. */
+  private long shownTo(Strand strand) {
+    endPublished();
+    Unpublished own = unpublished.get(strand);
+    return ended.get() + (own == null ? 0 : own.count);
+  }
+
+  private void endPublished() {
+    unpublished.forEach(
+        (strand, added) -> {
+          if (!node.isHeldBy(strand, added.bucket) && unpublished.remove(strand, added)) {
+            ended.addAndGet(added.count);
+          }
+        });
+  }
+
   /** Counts the entries for the program. */
   long count(Strand strand, boolean onlyWhetherEmpty) {
-    long ours = ended.get();
+    long ours = shownTo(strand);
     long count = CallMoments.call(() -> table.count(strand));
     saw(strand, count, ours, onlyWhetherEmpty);
     return count;
@@ -48,7 +71,7 @@ final class CountedAdditions {
    * Begins a walk. Returns what to give the number of entries that it met, if it comes to the end.
    */
   LongConsumer beginWalk() {
-    long ours = ended.get();
+    long ours = shownTo(node.strand());
     return met -> saw(node.strand(), met, ours, false);
   }
 
@@ -66,14 +89,24 @@ final class CountedAdditions {
   /** The additions of one call. Close it once their buckets are released. */
   final class Call implements AutoCloseable {
     private int added;
+    private boolean hasAdded;
 
     /** Makes the writes that add a key, under its bucket's lock. */
-    void add(Strand strand, Runnable writes) {
+    void add(Strand strand, Handle bucket, Runnable writes) {
       afterCheck(
           strand,
           () -> {
             begun.incrementAndGet();
-            added++;
+            hasAdded = true;
+            if (strand.isAtomic()) {
+              endPublished();
+              unpublished.merge(
+                  strand,
+                  new Unpublished(bucket, 1),
+                  (earlier, one) -> new Unpublished(bucket, earlier.count + 1));
+            } else {
+              added++;
+            }
             writes.run();
           });
     }
@@ -85,22 +118,30 @@ final class CountedAdditions {
         writes.run();
         return;
       }
-      Unwinding.locked(
-          node,
-          strand,
-          table.bucket("the turn to add"),
-          Mode.WRITE,
+      Runnable checked =
           () -> {
             if (CallMoments.call(() -> table.count(strand)) - begun.get() > seen.getAsLong()) {
               throw node.fail(strand, LocalLockCheck.missed("the size of a concurrent map"));
             }
             writes.run();
-            return true;
-          });
+          };
+      if (strand.isAtomic()) {
+        checked.run(); // It would keep the turn, and deadlock with a thread that has its next key.
+      } else {
+        Unwinding.locked(
+            node,
+            strand,
+            table.bucket("the turn to add"),
+            Mode.WRITE,
+            () -> {
+              checked.run();
+              return true;
+            });
+      }
     }
 
     boolean hasAdded() {
-      return added > 0;
+      return hasAdded;
     }
 
     @Override
