@@ -5,4 +5,5 @@
 - **Cause:** format 3 does not say which stripes were in use, so the sound stripe named only itself.
 - **Fix:** a node joins every stripe. So a join or a roster of an earlier format counts as a use of them all.
 - **Test:** `SavedStateTest.aNodeOfFormat3IsTakenToHaveUsedEveryStripe`.
-- **Cost:** a stripe that was down for as long as any node of the old release ran looks the same, and is refused too. `recover` starts it, and loses nothing if the servers had stopped in step.
+- **Wrong guess:** that a node does join every stripe. A second model restored a heap, let one node reach only one stripe, and upgraded: the other was refused, and so was the backup (`upgrade-refuses-unjoined-stripe`). The guess now counts only against a stripe with no objects, and never against a backup. `StripesInUseTest` shows the first of those.
+- **Cost:** an empty stripe that was down for as long as any node of the old release ran looks the same, and is refused too. `recover` starts it, and loses nothing if the servers had stopped in step.

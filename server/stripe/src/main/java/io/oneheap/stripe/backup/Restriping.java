@@ -20,6 +20,7 @@ import io.oneheap.stripe.commit.SnapshotChunks;
 import io.oneheap.stripe.locks.Tokens;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.session.StripesInUse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -79,6 +80,7 @@ public final class Restriping {
   private Backup readStates(Path file) throws IOException {
     Backup head = BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
     long inUse = sources.stream().mapToLong(SavedState::stripesInUse).reduce(0, (a, b) -> a | b);
+    inUse = StripesInUse.isGuess(inUse) ? 0 : inUse; // An earlier release's backups all open.
     for (int stripe = 0; stripe < sources.size(); stripe++) {
       if (((inUse >>> stripe & 1) != 0 && sources.get(stripe).roster().isEmpty())
           || isBehind(stripe)) {

@@ -61,6 +61,18 @@ public final class StripesInUse {
   }
 
   public boolean hasLostItsData() {
-    return saved.roster().isEmpty() && (others.inUse() & own) != 0;
+    return isEmptied(saved, others.inUse(), own);
+  }
+
+  /** A mere guess that it was in use does not count against a stripe that a restore has filled. */
+  static boolean isEmptied(SavedState stripe, long inUse, long bit) {
+    return stripe.roster().isEmpty()
+        && (inUse & bit) != 0
+        && !(isGuess(inUse) && stripe.store().objects() > 0);
+  }
+
+  /** Tells whether the bits come from {@link Records#EVERY_STRIPE}, by the last of them. */
+  public static boolean isGuess(long inUse) {
+    return inUse < 0;
   }
 }
