@@ -13,4 +13,4 @@ output, dispatch or `complete` ends it with a 500. Where an error page does run,
 
 **Test.** `CopiesIT.noThreadMakesASuccess…`.
 
-**Cost.** A long poll whose first dispatch could not be saved hears of that when it ends, and not at once.
+**Cost.** A long poll whose first dispatch could not be saved hears of that when it ends, and not at once. That proved to be a bug: see [its entry](bug-failed-async-request-hangs.md).

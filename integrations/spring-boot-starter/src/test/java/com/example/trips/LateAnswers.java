@@ -38,6 +38,24 @@ class LateAnswers {
     }
   }
 
+  /** Nothing completes this request, and it has no time-out. */
+  @GetMapping("/neverComplete")
+  void neverComplete(HttpServletRequest request, HttpServletResponse response, String gate) {
+    Trip trip = Trip.of(request.getSession());
+    request.startAsync().setTimeout(0);
+    trip.seats.append("9Z");
+    trip.extra = Thread.currentThread();
+    Runnable write =
+        () -> {
+          try {
+            response.getOutputStream().print("added");
+          } catch (IOException e) {
+            TripSite.note("refused " + gate);
+          }
+        };
+    request.setAttribute(ANSWER, write);
+  }
+
   private static void answer(HttpServletResponse response, AsyncContext async, boolean dispatches) {
     if (dispatches) {
       async.dispatch("/show");

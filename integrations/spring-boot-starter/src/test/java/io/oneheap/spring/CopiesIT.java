@@ -8,6 +8,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.WebSocketHandshakeException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,15 @@ class CopiesIT extends OnTripSite {
   @ValueSource(strings = {"complete", "dispatch", "early", "throw"})
   void noThreadMakesASuccessOfARequestWhoseFirstDispatchWasNotSaved(String end) {
     assertThat(send(a, "/answerLate?end=" + end).join().statusCode()).isEqualTo(500);
+    assertEverywhere("10 ");
+  }
+
+  @Test
+  void aRequestWhoseFirstDispatchWasNotSavedEndsAtOnce_andItsWritesThrowIOException()
+      throws Exception {
+    var response = send(a, "/neverComplete?gate=" + gate);
+    assertThat(response.get(30, TimeUnit.SECONDS).statusCode()).isEqualTo(500);
+    await(() -> a.events("refused " + gate) == 1);
     assertEverywhere("10 ");
   }
 

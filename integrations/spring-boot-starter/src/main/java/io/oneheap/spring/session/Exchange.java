@@ -52,10 +52,10 @@ final class Exchange {
   /** Whether the dispatch under way has called {@code startAsync}. */
   private volatile boolean wentAsync;
 
-  /** The program has called {@code complete}, which the gate may have put off. */
-  private volatile boolean isCompleting;
+  /** Set by whichever comes first after {@code startAsync}: {@code dispatch} or a failed save. */
+  private final AtomicBoolean isHandedBack = new AtomicBoolean();
 
-  /** The container has been told so. */
+  /** The container has been told to complete the request. */
   private final AtomicBoolean isCompleted = new AtomicBoolean();
 
   Exchange(
@@ -98,10 +98,10 @@ final class Exchange {
       if (started == null || !visit.hasFailed() || isCompleted.get() || response.isCommitted()) {
         throw e;
       }
-      // The container's error page would race the thread that has the response. That thread's next
-      // save fails instead.
-      LOG.error("An asynchronous request will fail, since its session could not be saved", e);
-      if (isCompleting) {
+      // The container's error page would race the thread that has the response.
+      LOG.error("An asynchronous request failed, since its session could not be saved", e);
+      if (!isHandedBack.getAndSet(
+          true)) { // Or else the next dispatch is on its way, and will fail.
         completeAsFailed(started.container());
       }
       return;
@@ -161,6 +161,7 @@ final class Exchange {
   void beforeAsync() {
     prepareResponse();
     wentAsync = true;
+    isHandedBack.set(false);
     if (!searched && requested == null) {
       requestedIds().stream().limit(1).forEach(id -> requested = store.table().find(id));
     }
@@ -190,7 +191,6 @@ final class Exchange {
 
   /** Completes an asynchronous request, as an error if it cannot be saved. */
   void complete(AsyncContext container) {
-    isCompleting = true;
     try {
       gate.commit(
           () -> {
@@ -206,17 +206,33 @@ final class Exchange {
     }
   }
 
+  /** The program cannot know that a failed save has completed its request, so that is no error. */
+  void dispatch(Runnable dispatch) {
+    if (!isHandedBack.getAndSet(true) || !visit.hasFailed()) {
+      dispatch.run();
+    }
+  }
+
   private void completeAsFailed(AsyncContext container) {
     if (visit.hasErrorPage() || isCompleted.getAndSet(true)) {
       return; // The container completes a request after its error page.
-    } else if (response.isCommitted()) {
+    } else if (!resetToError()) {
       aborting = true; // Only an exception from a dispatch makes a container break off.
       container.dispatch();
     } else {
-      response.reset();
-      response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
       container.complete();
     }
+  }
+
+  /** Returns false if the response is committed, as another thread's write may do meanwhile. */
+  private boolean resetToError() {
+    try {
+      response.reset();
+    } catch (IllegalStateException committed) {
+      return false;
+    }
+    response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
+    return !response.isCommitted();
   }
 
   /** Throws in the dispatch that {@link #complete} has asked for. */

@@ -50,15 +50,32 @@ final class ResponseGate {
     return visit.hasFailed() && !visit.isDispatching();
   }
 
+  /** Holds the monitor, so the change cannot follow {@link #drop} and undo the error's status. */
+  synchronized void unlessFailed(Runnable change) {
+    if (!hasFailed()) {
+      change.run();
+    }
+  }
+
+  /** Refuses output as a container does once the client has gone. */
+  void requireUnfailed() throws IOException {
+    try {
+      if (!visit.isDispatching()) {
+        visit.requireUnfailed();
+      }
+    } catch (IllegalStateException e) {
+      throw new IOException(e.getMessage(), e.getCause());
+    }
+  }
+
   void commit(Step step) throws IOException {
     pass(true, 0, step, () -> step);
   }
 
   /** {@code later} gives the same step, with data that the caller can no longer change. */
   void pass(boolean commits, long bytes, Step step, Supplier<Step> later) throws IOException {
-    if (!visit.isDispatching()) {
-      visit.requireUnfailed();
-    } else if (isClosed()) {
+    requireUnfailed();
+    if (visit.isDispatching() && isClosed()) {
       open();
     }
     if ((commits || isClosed()) && putOff(bytes, commits, later)) {

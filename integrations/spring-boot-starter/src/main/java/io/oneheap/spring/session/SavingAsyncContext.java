@@ -54,17 +54,17 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
 
   @Override
   public void dispatch() {
-    container.dispatch();
+    exchange.dispatch(container::dispatch);
   }
 
   @Override
   public void dispatch(String path) {
-    container.dispatch(path);
+    exchange.dispatch(() -> container.dispatch(path));
   }
 
   @Override
   public void dispatch(ServletContext context, String path) {
-    container.dispatch(context, path);
+    exchange.dispatch(() -> container.dispatch(context, path));
   }
 
   @Override

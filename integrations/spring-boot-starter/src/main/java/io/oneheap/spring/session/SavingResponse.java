@@ -37,6 +37,7 @@ final class SavingResponse extends HttpServletResponseWrapper {
   }
 
   private void output(long mostBytes, Step step, Supplier<Step> later) throws IOException {
+    gate.requireUnfailed(); // The container may have recycled the response.
     written += mostBytes;
     // Jetty does not buffer a write of over a quarter of its buffer.
     boolean overflows = written >= getBufferSize() || mostBytes > getBufferSize() / 4;
@@ -67,16 +68,16 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public void setStatus(int status) {
-    if (status >= SC_BAD_REQUEST || !gate.hasFailed()) {
+    if (status >= SC_BAD_REQUEST) {
       super.setStatus(status);
+    } else {
+      gate.unlessFailed(() -> super.setStatus(status));
     }
   }
 
   @Override
   public void reset() {
-    if (!gate.hasFailed()) {
-      super.reset();
-    }
+    gate.unlessFailed(super::reset);
   }
 
   @Override
@@ -146,17 +147,19 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public ServletOutputStream getOutputStream() throws IOException {
+    gate.requireUnfailed();
     return new SavingStream(super.getOutputStream());
   }
 
   @Override
   public PrintWriter getWriter() throws IOException {
+    gate.requireUnfailed();
     PrintWriter writer = super.getWriter();
     return new PrintWriter(new SavingWriter(writer)) {
       @Override
       public boolean checkError() {
         flush();
-        return !gate.isClosed() && writer.checkError();
+        return gate.hasFailed() || (!gate.isClosed() && writer.checkError());
       }
     };
   }
