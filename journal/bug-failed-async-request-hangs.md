@@ -9,6 +9,7 @@ then left the client waiting until the request's time-out, or for ever if it had
 
 **Fix.** The dispatch completes the request itself, with a 500, unless the next dispatch is already on its way to fail.
 Another thread's later output throws `IOException`, and its `complete` or `dispatch` does nothing. It sets a status under a monitor, so it cannot undo the 500.
+What a task of `AsyncContext.start` throws after that is logged, and kept from the container, which may have reused the response.
 
 **Test.** `CopiesIT.aRequestWhoseFirstDispatchWasNotSavedEndsAtOnce…`.
 

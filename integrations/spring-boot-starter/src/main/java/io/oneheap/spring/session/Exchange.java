@@ -184,6 +184,12 @@ final class Exchange {
     Runnable leave = store.visits().enter(visit);
     try {
       work.run();
+    } catch (RuntimeException e) {
+      if (!isCompleted.get() || !visit.hasFailed()) {
+        throw e;
+      }
+      // Tomcat would set an error on the response, which may be another request's by now.
+      LOG.warn("A task threw after its request had failed", e);
     } finally {
       leave.run();
     }
