@@ -34,6 +34,16 @@ The third ran for 8 s after 10 s of warm-up, with the fixes for values, signals 
 
 The host was busy during the first two runs of d425915b.
 
-By the medians of the last, at 83f23860, `booking` has lost 29%, 31% on three stripes, and `hot` 8%. Only the first five seconds of each of its runs were kept, so its audits were not seen. Shorter runs of all three at that commit passed theirs, with no hand-offs in `hot`.
+The fourth:
+
+| Workload | 83f23860 | 61f5d626 |
+|---|---|---|
+| `booking` | 46.3 / 50.0 / 52.5 | 53.5 / 70.6 / 72.4 |
+| `booking --stripes 3` | 29.4 / 26.5 / 27.4 | 32.9 / 39.9 / 47.8 |
+| `hot` | 48.6 / 50.1 / 52.4 | 54.1 / 54.5 / 61.3 |
+
+By its medians, `booking` has lost 29%, 31% on three stripes, and `hot` 8%. Only the first five seconds of each of its runs were kept, so its audits were not seen. Shorter runs of all three at that commit passed theirs, with no hand-offs in `hot`.
+
+By the medians of the last, at 0d541cd0, `booking` has lost 24%, 41% on three stripes, and `hot` 11%. Its runs took 27% more processor time. The further loss on three stripes was not traced.
 
 No fix was timed alone. Not timed at all: a node's start, renderings, a concurrent map's `size`, queues, web sessions, and the stall of a failover.
