@@ -80,7 +80,8 @@ class BenchIT {
 
   @Test
   void spillHasHitsAndMissesAndScansEverySession() {
-    JsonObject result = bench("spill --seconds 1 --warm-up 0", 1, 1000);
+    // A node's first second may serve only a few requests, all from an empty cache.
+    JsonObject result = bench("spill --seconds 2 --warm-up 3", 1, 1000);
 
     assertThat(result.get("hitRate").getAsDouble()).isStrictlyBetween(0.0, 1.0);
     JsonObject scan = result.getAsJsonObject("chores").getAsJsonObject("scan");
