@@ -19,10 +19,15 @@ final class Courier {
   private static final int KEPT_PARCELS = 100;
   private static final int WAIT_MILLIS = 50;
 
+  /** A short, slow run may never take so many, so the first parcel is opened after this time. */
+  private static final long FIRST_KEPT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Annex annex;
   private final Recorder recorder;
   private final Random random;
   private final ArrayDeque<Parcel> kept = new ArrayDeque<>();
+  private long firstTakenNanos;
+  private boolean hasOpened;
 
   Courier(Heap heap, Recorder recorder, Random random) {
     this.annex = Bank.of(heap).annex;
@@ -34,12 +39,16 @@ final class Courier {
     if (random.nextBoolean()) {
       take();
     } else {
-      Parcel old = kept.size() > KEPT_PARCELS ? kept.remove() : null;
+      Parcel old = kept.size() > KEPT_PARCELS || isFirstDue() ? kept.remove() : null;
       offer(old != null && random.nextInt(4) == 0 ? old : null);
       if (old != null) {
         open(old);
       }
     }
+  }
+
+  private boolean isFirstDue() {
+    return !hasOpened && !kept.isEmpty() && System.nanoTime() - firstTakenNanos > FIRST_KEPT_NANOS;
   }
 
   private void offer(@Nullable Parcel old) {
@@ -65,6 +74,7 @@ final class Courier {
           Parcel parcel = annex.queue.poll(WAIT_MILLIS, TimeUnit.MILLISECONDS);
           if (parcel != null) {
             call.acknowledged();
+            firstTakenNanos = kept.isEmpty() ? System.nanoTime() : firstTakenNanos;
             kept.add(parcel);
           }
           call.saw(0, parcel == null ? Call.NOBODY : parcel.id);
@@ -72,6 +82,7 @@ final class Courier {
   }
 
   private void open(Parcel parcel) {
+    hasOpened = true;
     recorder.call(
         Kind.OPEN, List.of(), call -> call.saw(0, parcel.isIntact() ? parcel.id : Call.NOBODY));
   }
