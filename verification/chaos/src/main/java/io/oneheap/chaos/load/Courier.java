@@ -19,14 +19,13 @@ final class Courier {
   private static final int KEPT_PARCELS = 100;
   private static final int WAIT_MILLIS = 50;
 
-  /** A short, slow run may never take so many, so the first parcel is opened after this time. */
-  private static final long FIRST_KEPT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** A step that takes this long has probably waited out an outage. */
+  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Annex annex;
   private final Recorder recorder;
   private final Random random;
   private final ArrayDeque<Parcel> kept = new ArrayDeque<>();
-  private long firstTakenNanos;
   private boolean hasOpened;
 
   Courier(Heap heap, Recorder recorder, Random random) {
@@ -35,20 +34,26 @@ final class Courier {
     this.random = random;
   }
 
+  /** A short, slow run never keeps enough parcels, so the first is also opened after an outage. */
   void work() {
+    Parcel first = kept.peek();
+    long startNanos = System.nanoTime();
+    step();
+    if (!hasOpened && first != null && System.nanoTime() - startNanos > OUTAGE_NANOS) {
+      open(first);
+    }
+  }
+
+  private void step() {
     if (random.nextBoolean()) {
       take();
     } else {
-      Parcel old = kept.size() > KEPT_PARCELS || isFirstDue() ? kept.remove() : null;
+      Parcel old = kept.size() > KEPT_PARCELS ? kept.remove() : null;
       offer(old != null && random.nextInt(4) == 0 ? old : null);
       if (old != null) {
         open(old);
       }
     }
-  }
-
-  private boolean isFirstDue() {
-    return !hasOpened && !kept.isEmpty() && System.nanoTime() - firstTakenNanos > FIRST_KEPT_NANOS;
   }
 
   private void offer(@Nullable Parcel old) {
@@ -74,7 +79,6 @@ final class Courier {
           Parcel parcel = annex.queue.poll(WAIT_MILLIS, TimeUnit.MILLISECONDS);
           if (parcel != null) {
             call.acknowledged();
-            firstTakenNanos = kept.isEmpty() ? System.nanoTime() : firstTakenNanos;
             kept.add(parcel);
           }
           call.saw(0, parcel == null ? Call.NOBODY : parcel.id);

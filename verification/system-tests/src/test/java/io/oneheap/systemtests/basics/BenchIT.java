@@ -80,10 +80,14 @@ class BenchIT {
 
   @Test
   void spillHasHitsAndMissesAndScansEverySession() {
-    // A node's first second may serve only a few requests, all from an empty cache.
-    JsonObject result = bench("spill --seconds 2 --warm-up 3", 1, 1000);
+    JsonObject result = bench("spill --seconds 1 --warm-up 0", 1, 1000);
 
-    assertThat(result.get("hitRate").getAsDouble()).isStrictlyBetween(0.0, 1.0);
+    // A hit counts only if its node received nothing meanwhile, which during the scan is luck.
+    JsonObject afterTheScan = result.getAsJsonArray("phases").get(2).getAsJsonObject();
+    assertThat(afterTheScan.get("hitRate").getAsDouble())
+        .as(result::toString)
+        .isStrictlyBetween(0.0, 1.0);
+    assertThat(result.get("hitRate").getAsDouble()).isLessThan(1.0);
     JsonObject scan = result.getAsJsonObject("chores").getAsJsonObject("scan");
     assertThat(scan.get("requests").getAsLong()).isEqualTo(2 * 1000);
     assertThat(result.getAsJsonObject("readings").get("bestFixedHitRate").getAsDouble())
