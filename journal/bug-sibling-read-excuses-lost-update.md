@@ -1,7 +1,8 @@
-# A task's read hides its holder's lost update (open; a fix is left to try)
+# A task's read hid its holder's lost update (fixed)
 
 - **Found** by a model acting as a tester of other fixes.
-- **Shows:** two sales were confirmed and one counted, when a thread that the service had started read the counter between the service's read and write.
-- **Cause:** since the fix of `task-under-unshared-lock`, the holder and its tasks have one table of what was seen, and a later read replaces an earlier one.
-- **Left to try:** a table for each thread, as for `sibling-read-refuses-write`.
-- **Test:** the open case of this name.
+- **Showed:** two sales were confirmed and one counted, when a thread that the service had started read the counter between the service's read and write.
+- **Cause:** the holder and its tasks had one table of what was seen, and a later read replaced an earlier one.
+- **Fix:** a table for each, as in `sibling-read-refuses-write`. A task's read never replaces the waiter's own, only the note of what the waiter wrote or was told by another task.
+- **Tests:** `LentLocksIT.oneThreadsReadExcusesNoOthersWrite` and `aTaskMayReadAgainWhatTheHolderHasWritten`.
+- **Cost:** a holder that has read a place, and then writes from a task's fresher read, is refused if another node came between the two. The heap sees the same calls in both programs.

@@ -4,7 +4,7 @@ Found by a model acting as a tester of the core.
 
 - **How it showed:** `synchronized void sell()` read a count in a pool's task, waited for it, and wrote the count plus one. On two nodes, 600 sales were confirmed and 313 counted. A write in a task did the same.
 - **Cause:** What a thread had seen under an unshared lock was its own, and a task inherited only shared locks.
-- **Fix:** A task, fork or thread that is handed over under an unshared lock holds a `LentLocks` until the lock is left. All of them note their reads in the holder's table, and their writes are judged against it.
+- **Fix:** A task, fork or thread that is handed over under an unshared lock holds a `LentLocks` until the lock is left. Their reads are noted, and their writes judged. `sibling-read-refuses-write` tells whose reads count.
   A strand is now also tied to its thread's unshared locks as it is made, and not at its first read of a field.
 - **Test:** `LentLocksIT`.
 - **Cost:** While the lock is held, those tasks read through the node's mutex and ship nothing. That holds even if nobody waits for them, which cannot be known.

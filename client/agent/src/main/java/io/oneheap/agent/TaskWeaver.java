@@ -100,8 +100,8 @@ final class TaskWeaver {
     Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
     Bridge.PUT.set((BiConsumer<Object, Object>) TaskHooks::put);
     Bridge.TAKE.set((BiConsumer<Object, Object>) TaskHooks::take);
-    Bridge.COMPLETING.set((Consumer<Object>) SignalHooks::writing);
-    Bridge.LOOKED_AT.set((Consumer<Object>) SignalHooks::hear);
+    Bridge.COMPLETING.set((Consumer<Object>) TaskHooks::completing);
+    Bridge.LOOKED_AT.set((Consumer<Object>) TaskHooks::lookedAt);
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
     Bridge.INVOKED.set((Runnable) TaskHooks::invoked);
     Bridge.BEGIN_TASK.set((Function<Object, Runnable>) TaskHooks::begin);

@@ -45,7 +45,7 @@ public final class LocalLockCheck {
   /** Follows a write to one slot, which the thread's next write there may rest on. */
   public static void wrote(Strand strand, Handle handle, Slots version, int slot) {
     if (strand.reads.early.isOn() && strand.reads.early.values.get(handle.id(), slot) != null) {
-      saw(strand, handle, version, slot);
+      strand.reads.early.values.afterWrite(() -> saw(strand, handle, version, slot));
     }
   }
 
@@ -107,10 +107,15 @@ public final class LocalLockCheck {
             : !seen.admits(present)
                 && (recent.isChangedElsewhere(handle, slot, seen.time())
                     || (seen.mayBeOld() && !recent.isChangedHere(handle, slot)));
+    if (seen != null) {
+      early.values.writes(handle.id(), place, seen);
+    }
     if (!isMissed) {
       return null;
     }
-    strand.reads.saw(strand.viewpoint(), handle.id(), place, present); // The thread is told once.
+    // The thread is told once.
+    early.values.afterWrite(
+        () -> strand.reads.saw(strand.viewpoint(), handle.id(), place, present));
     String what =
         Ids.isBucket(handle.id())
             ? "a key of a concurrent map"

@@ -28,6 +28,9 @@ public final class EarlyReads {
   /** Whether the node's list of the strands that have such reads has this one. */
   public boolean isListed;
 
+  /** Set if this is no thread's, and only keeps changes dated for those tasks. */
+  @Nullable LentLocks kept;
+
   /** The stretch of locks for which the node dates changes, and since when. */
   private long stretch = OFF;
 
@@ -53,26 +56,22 @@ public final class EarlyReads {
   }
 
   /** Returns what a task that is handed over now holds too, or null. */
-  public @Nullable LentLocks lend() {
+  public Reader.@Nullable Loan lend() {
     if (!locks.any()) {
       return null;
+    } else if (locks.lent() == null) {
+      locks.lent(new LentLocks(locks), isOn() ? values.reader : new Reader());
     }
-    LentLocks lent = locks.lent();
-    if (lent == null) {
-      lent = new LentLocks(locks, isOn() ? values.places : new SeenPlaces());
-      locks.lent(lent);
-    }
-    return lent;
+    return locks.report();
   }
 
   void begin(long now) {
-    LentLocks lent = locks.lent();
-    begin(now, locks.stretch, lent == null ? new SeenPlaces() : lent.places);
+    begin(now, locks.stretch, locks.reader());
   }
 
-  void begin(long now, long number, SeenPlaces places) {
+  void begin(long now, long number, Reader reader) {
     forget();
-    values.places = places;
+    values.reader = reader;
     stretch = number;
     start = now;
   }
@@ -85,7 +84,7 @@ public final class EarlyReads {
 
   public void end() {
     forget();
-    values.places = new SeenPlaces();
+    values.reader = new Reader();
     stretch = OFF;
   }
 
@@ -129,6 +128,9 @@ public final class EarlyReads {
     if (all != null) {
       read.addAll(all.keySet());
     }
-    values.places.addIdsTo(read);
+    values.reader.places.addIdsTo(read);
+    if (kept != null) {
+      kept.addIdsTo(read);
+    }
   }
 }

@@ -54,8 +54,7 @@ public final class SeenValues {
   /** A collection's word that its next writes replace what one place holds now. */
   public record Overwrite(long id, long place, long digest) {}
 
-  /** The thread shares these with the tasks that it hands over under its lock. */
-  volatile SeenPlaces places = new SeenPlaces();
+  volatile Reader reader = new Reader();
 
   /** Only the strand's own thread uses this. */
   public @Nullable Overwrite overwrite;
@@ -65,6 +64,8 @@ public final class SeenValues {
 
   /** While this is set, nothing is noted. Likewise. */
   public boolean isMuted;
+
+  private boolean isAfterWrite;
 
   /** The last length that was noted. Likewise. */
   public @Nullable Count counted;
@@ -76,24 +77,60 @@ public final class SeenValues {
     return pin != null && pin.id == id && pin.place == place;
   }
 
-  public void put(long id, long place, Seen seen) {
-    places.put(id, place, seen);
+  /** A null hides what the thread, or any that it answers for, saw there before. */
+  public void put(long id, long place, @Nullable Seen seen) {
+    reader.put(id, place, seen, !isAfterWrite);
   }
 
   public @Nullable Seen get(long id, long place) {
-    return places.get(id, place);
+    return reader.get(id, place);
+  }
+
+  /** Leaves out what only the thread's lenders have seen. */
+  public @Nullable Seen getOwn(long id, long place) {
+    return reader.getOwn(id, place);
+  }
+
+  /** Takes back a read, given what {@link #getOwn} returned before it. */
+  public void restore(long id, long place, @Nullable Seen before) {
+    if (before == null) {
+      reader.places.forget(id, place);
+    } else {
+      put(id, place, before);
+    }
+  }
+
+  /** Precedes a write that is judged by {@code seen}. */
+  public void writes(long id, long place, Seen seen) {
+    reader.writes(id, place, seen);
+  }
+
+  /** Runs a read that only notes the result of a write. A task's later read may replace that. */
+  public void afterWrite(Runnable read) {
+    isAfterWrite = true;
+    try {
+      read.run();
+    } finally {
+      isAfterWrite = false;
+    }
   }
 
   public boolean hasDropped(long id) {
-    return places.hasDropped(id);
+    return reader.places.hasDropped(id);
   }
 
+  /** Follows a read that is too large to note. */
+  public void forgetOwn(long id) {
+    reader.places.forget(id);
+  }
+
+  /** Follows a write, and so holds for the thread's lenders too. */
   public void forget(long id) {
-    places.forget(id);
+    reader.forget(id);
   }
 
   public void forget(long id, long place) {
-    places.forget(id, place);
+    reader.forget(id, place);
   }
 
   public static long digest(Slots version, int slot) {

@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class UnsharedLocks {
 
   // What this thread has lent or borrowed, and in which of its own stretches.
   private @Nullable LentLocks lent;
+  private @Nullable Reader reader;
   private long lentIn;
 
   public static UnsharedLocks current() {
@@ -41,18 +43,52 @@ public final class UnsharedLocks {
     return lentIn == stretch ? lent : null;
   }
 
-  void lent(LentLocks locks) {
+  void lent(LentLocks locks, Reader own) {
     lent = locks;
+    reader = own;
     lentIn = stretch;
   }
 
+  /** Returns where the reads of this stretch go. */
+  Reader reader() {
+    return lent() == null || reader == null ? new Reader() : reader;
+  }
+
+  /** Returns what the thread has seen so far, or null if it has neither lent nor borrowed. */
+  Reader.@Nullable Loan report() {
+    LentLocks locks = lent();
+    return locks == null || locks.isLeft() ? null : reader().lend(locks);
+  }
+
+  /** Passes the thread's reads on to those under the same locks that wait at a synchronizer. */
+  public void tell(Object synchronizer) {
+    Reader.Loan loan = report();
+    if (loan != null) {
+      loan.locks().leaveAt(synchronizer, loan);
+    }
+  }
+
+  public void hear(Object synchronizer) {
+    LentLocks locks = lent();
+    if (locks != null && !locks.isLeft()) {
+      locks.leftAt(synchronizer).forEach(loan -> reader().takeUp(loan.from(), loan.step()));
+    }
+  }
+
+  /** Follows a task that runs as part of the thread's own work, such as a coroutine's next step. */
+  public void takeUp(Reader.Loan loan) {
+    if (lent() == loan.locks() && !reader().isLentBy(loan.from())) {
+      reader().takeUp(loan.from(), loan.step());
+    }
+  }
+
   /** Begins a task. Returns false if the thread has locks of its own, or those are left. */
-  public boolean borrow(LentLocks locks) {
-    if (any() || locks.isLeft()) {
+  public boolean borrow(Reader.Loan loan, @Nullable BooleanSupplier hasEnded) {
+    if (any() || loan.locks().isLeft()) {
       return false;
     }
-    took(locks);
-    lent(locks);
+    took(loan.locks());
+    lent(loan.locks(), new Reader(loan, hasEnded));
     return true;
   }
 
@@ -61,6 +97,7 @@ public final class UnsharedLocks {
     if (lent != null) {
       left(lent);
       lent = null;
+      reader = null;
     }
   }
 
@@ -131,6 +168,7 @@ public final class UnsharedLocks {
     if (!any()) {
       stretch++;
       lent = null;
+      reader = null;
     }
   }
 }

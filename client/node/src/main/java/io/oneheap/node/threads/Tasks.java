@@ -2,16 +2,15 @@ package io.oneheap.node.threads;
 
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.strand.Borrowings;
-import io.oneheap.node.strand.LentLocks;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.Parent;
 import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Parents.Link;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.TaskTable;
 import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.strand.Viewpoint;
 import java.util.List;
-import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +24,10 @@ public final class Tasks {
   private record Fork(Viewpoint caller, @Nullable Moment moment) {}
 
   public final Signals signals;
+  public final Loans loans;
 
   private final TaskTable<List<Link>> handedOver = new TaskTable<>();
   private final TaskTable<Fork> forked = new TaskTable<>();
-  private final TaskTable<LentLocks> underLocks = new TaskTable<>();
   private final AtomicInteger openParents = new AtomicInteger();
   private final CoreRunner runner;
   private final ThreadLocal<Strand> current;
@@ -37,22 +36,13 @@ public final class Tasks {
     this.runner = runner;
     this.current = current;
     signals = new Signals(current, runner.core().memberships());
+    loans = new Loans(current);
   }
 
   /** Lets a task, or a thread that is about to start, inherit from the current thread. */
-  public void handOver(Object task) {
-    handOver(current.get(), task);
-    lendLocks(task);
-  }
-
-  private void lendLocks(Object task) {
-    LentLocks lent =
-        task instanceof Runnable || task instanceof ForkJoinTask
-            ? current.get().reads.early.lend()
-            : null;
-    if (lent != null) {
-      underLocks.merge(task, lent, (earlier, later) -> later);
-    }
+  public void handOver(Object taker, Object task) {
+    passOn(current.get(), task);
+    loans.handOver(taker, task);
   }
 
   /** Has a thread begin to note its reads, if it must first take up those of other threads. */
@@ -68,8 +58,9 @@ public final class Tasks {
    */
   public void tell(Object synchronizer) {
     Strand strand = current.get();
+    loans.tell(synchronizer);
     if (strand.hasDrafts() || strand.isTask()) {
-      handOver(strand, synchronizer);
+      passOn(strand, synchronizer);
     } else {
       passOnHeard(strand, synchronizer);
     }
@@ -83,6 +74,7 @@ public final class Tasks {
   /** Makes the current thread a task of the sections that have signalled there. */
   public void hear(Object synchronizer) {
     hearAt(synchronizer);
+    loans.hear(synchronizer);
     if (!linksOf(synchronizer).isEmpty()) {
       take(synchronizer);
     }
@@ -91,8 +83,8 @@ public final class Tasks {
   /** Does {@link #handOver} for a part of the thread's own work, which also reads its moment. */
   public void fork(Object task) {
     Strand strand = current.get();
-    handOver(strand, task);
-    lendLocks(task);
+    passOn(strand, task);
+    loans.handOver(task, task);
     Viewpoint view = strand.viewpoint();
     if (view.isInMoment() || view.forks.caller != null) {
       Moment moment =
@@ -114,7 +106,7 @@ public final class Tasks {
     }
   }
 
-  private void handOver(Strand strand, Object task) {
+  private void passOn(Strand strand, Object task) {
     passOnHeard(strand, task);
     if ((strand.holds.count() > 0 || strand.isTask()) && strand.shipped == null) {
       List<Link> own = strand.holds.count() == 0 ? List.of() : List.of(new Link(asParent(strand)));
@@ -145,6 +137,7 @@ public final class Tasks {
   /** Makes the current thread a task of the sections that have handed an item over. */
   public void receive(Object item) {
     hearAt(item);
+    loans.hear(item);
     List<Link> links = linksOf(item);
     if (links.isEmpty()) {
       return;
@@ -162,10 +155,7 @@ public final class Tasks {
   Strand forStartedThread(Strand strand) {
     strand.holds.endWithThread = true;
     strand.reads.early.locks = UnsharedLocks.current();
-    LentLocks lent = underLocks.remove(Thread.currentThread());
-    if (lent != null) {
-      strand.reads.early.locks.borrow(lent);
-    }
+    loans.begin(Thread.currentThread());
     signals.hear(strand, System.identityHashCode(Thread.currentThread()));
     inherit(strand, linksOf(Thread.currentThread()), null);
     return strand;
@@ -175,10 +165,7 @@ public final class Tasks {
   public void runInPool(Runnable task) {
     UnsharedLocks locks = UnsharedLocks.current();
     locks.giveBack();
-    LentLocks lent = underLocks.remove(task);
-    if (lent != null) {
-      locks.borrow(lent);
-    }
+    loans.begin(task);
     try {
       runForParents(task);
     } finally {
@@ -210,9 +197,8 @@ public final class Tasks {
    * of another. Returns what to run when the task ends, if anything.
    */
   public @Nullable Runnable begin(Object task) {
-    LentLocks lent = underLocks.remove(task);
     Runnable end = beginForParents(task);
-    if (lent == null || !UnsharedLocks.current().borrow(lent)) {
+    if (!loans.begin(task)) {
       return end;
     }
     return () -> {

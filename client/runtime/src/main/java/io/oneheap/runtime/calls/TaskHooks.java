@@ -26,7 +26,7 @@ public final class TaskHooks {
   public static void handOver(Object taker, @Nullable Object task) {
     Tasks tasks = joined;
     if (tasks != null && task != null && !schedulesVirtualThreads(taker) && !servesOthers(task)) {
-      tasks.handOver(task);
+      tasks.handOver(taker, task);
       Errands.handOver(task);
     }
   }
@@ -78,6 +78,24 @@ public final class TaskHooks {
     Tasks tasks = joined;
     if (tasks != null && synchronizer != null && Shared.handleOf(synchronizer) == null) {
       tasks.tell(synchronizer);
+    }
+  }
+
+  /** Precedes giving any future its outcome. */
+  public static void completing(Object future) {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      SignalHooks.writing(future);
+      tasks.loans.tell(future);
+    }
+  }
+
+  /** Follows any look at whether a future has one. */
+  public static void lookedAt(Object future) {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      SignalHooks.hear(future);
+      tasks.loans.hear(future);
     }
   }
 

@@ -39,7 +39,7 @@ public final class Places {
   public static Slots sawSlots(Handle object, Slots version, int from, int to) {
     Strand strand = Shared.node().strand();
     if (to - from > MAX_SLOTS) {
-      strand.reads.early.values.forget(object.id());
+      strand.reads.early.values.forgetOwn(object.id());
     } else if (strand.reads.early.isOn()) {
       IntStream.range(from, to).forEach(slot -> LocalLockCheck.saw(strand, object, version, slot));
     }
@@ -71,7 +71,9 @@ public final class Places {
       Handle set, @Nullable Object element, boolean wasIn, Runnable writes) {
     long place = SeenValues.digest(element);
     Shared.node().rewrites().ofPlace(set, place, wasIn ? 1 : 0);
-    values().forget(set.id(), place);
+    if (areNoted()) {
+      values().forget(set.id(), place);
+    }
     overwrite(set.id(), place, 0, writes);
   }
 
@@ -97,6 +99,11 @@ public final class Places {
     } finally {
       values().overwrite = null;
     }
+  }
+
+  /** Runs a read that notes what such a call has stored. */
+  public static void afterWrite(Runnable read) {
+    values().afterWrite(read);
   }
 
   /** Makes a map's call that reads a key only in order to store a value that ignores the old. */
@@ -134,7 +141,7 @@ public final class Places {
   public static void sawLength(long id, long length, long whenEmpty, int perElement) {
     if (areNoted()) {
       Strand strand = Shared.node().strand();
-      SeenValues.Seen before = values().get(id, SeenValues.LENGTH);
+      SeenValues.Seen before = values().getOwn(id, SeenValues.LENGTH);
       values().counted = new SeenValues.Count(id, whenEmpty, perElement, before);
       strand.reads.saw(strand.viewpoint(), id, SeenValues.LENGTH, length);
     }
@@ -182,14 +189,20 @@ public final class Places {
 
   /** Follows the answer that a collection is not empty, which no addition can falsify. */
   public static void sawElements(long id) {
-    values().forget(id, SeenValues.LENGTH);
+    clear(id, SeenValues.LENGTH);
+  }
+
+  private static void clear(long id, long place) {
+    if (areNoted() && values().get(id, place) != null) {
+      values().put(id, place, null);
+    }
   }
 
   /** Follows a list's answer on whether it has an element. */
   public static void sawWhetherIn(long id, boolean found) {
     Strand strand = Shared.node().strand();
     if (found) {
-      values().forget(id, SeenValues.LACKS);
+      clear(id, SeenValues.LACKS);
     } else {
       strand.reads.saw(strand.viewpoint(), id, SeenValues.LACKS, 0);
     }

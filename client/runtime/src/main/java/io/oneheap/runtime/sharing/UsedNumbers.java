@@ -73,10 +73,7 @@ public final class UsedNumbers {
       } else if (count != null) {
         answer.count = count;
         answer.read = values.get(count.id(), SeenValues.LENGTH);
-        values.forget(count.id(), SeenValues.LENGTH);
-        if (count.before() != null) {
-          values.put(count.id(), SeenValues.LENGTH, count.before());
-        }
+        values.restore(count.id(), SeenValues.LENGTH, count.before());
       }
     }
   }

@@ -126,7 +126,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       Strand strand, Handle bucket, Slots version, Object key, int entry, Runnable writes) {
     Places.overwrite(bucket.id(), null, version, valueSlot(entry), writes);
     if (Places.areNoted()) {
-      saw(bucket.id(), node.read(strand, bucket), key);
+      Places.afterWrite(() -> saw(bucket.id(), node.read(strand, bucket), key));
     }
   }
 

@@ -90,7 +90,7 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     Object stored = contents.encode(element);
     Places.overwrite(id, slot, version, slot, () -> contents.set(slot, stored));
     if (Places.areNoted()) {
-      Places.sawKey(id, slot, readAt(index), slot);
+      Places.afterWrite(() -> Places.sawKey(id, slot, readAt(index), slot));
     }
     return previous;
   }

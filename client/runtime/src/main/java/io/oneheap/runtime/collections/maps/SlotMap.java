@@ -185,7 +185,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     Places.overwrite(
         contents.handle().id(), key, version, entry < 0 ? ABSENT : entry + VALUE, writes);
     if (Places.areNoted()) {
-      look(readAt(key), key);
+      Places.afterWrite(() -> look(readAt(key), key));
     }
   }
 

@@ -1,4 +1,4 @@
-package io.oneheap.node.threads;
+package io.oneheap.node.strand;
 
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
@@ -10,14 +10,14 @@ import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Maps tasks by identity, and does not keep them alive. Thread-safe, and reads never block. */
-final class TaskTable<V> {
+public final class TaskTable<V> {
   private final Map<Key, V> entries = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
   /** Never below the number of entries. The map's own count can be, while others change it. */
   private final AtomicInteger count = new AtomicInteger();
 
-  void merge(Object task, V value, BinaryOperator<V> merger) {
+  public void merge(Object task, V value, BinaryOperator<V> merger) {
     for (Reference<?> gone; (gone = collected.poll()) != null; ) {
       removeKey(gone);
     }
@@ -32,11 +32,11 @@ final class TaskTable<V> {
         });
   }
 
-  @Nullable V get(Object task) {
+  public @Nullable V get(Object task) {
     return count.get() == 0 ? null : entries.get(new Key(task, null));
   }
 
-  @Nullable V remove(Object task) {
+  public @Nullable V remove(Object task) {
     return get(task) == null ? null : removeKey(new Key(task, null));
   }
 

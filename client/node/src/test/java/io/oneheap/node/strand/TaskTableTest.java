@@ -1,4 +1,4 @@
-package io.oneheap.node.threads;
+package io.oneheap.node.strand;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,166 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.strand.SeenPlaces.Note;
+import io.oneheap.node.strand.SeenValues.Seen;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The holder of an unshared lock, or one task that has borrowed it, with the reads that its writes
+ * may rest on. Those are its own, its lender's from before the hand-over, and those of the tasks
+ * that it has waited for. Thread-safe: it never holds two readers' monitors.
+ */
+public final class Reader {
+  /** A longer line of tasks starts again from the holder, so that it keeps no more than this. */
+  private static final int MAX_DEPTH = 64;
+
+  private static final int MAX_RUNNING = 256;
+  private static final long NOW = Long.MAX_VALUE;
+
+  /** What a reader had seen when it handed something over. */
+  public record Loan(LentLocks locks, Reader from, long step) {}
+
+  private record Running(Reader task, BooleanSupplier hasEnded) {}
+
+  final SeenPlaces places = new SeenPlaces();
+
+  /** Null for the holder. */
+  private final @Nullable Loan loan;
+
+  private final int depth;
+
+  /** The latest tasks whose end has no hook, and so is looked for. */
+  private volatile @Nullable Deque<Running> running;
+
+  /** The last of this reader's steps that each other reader has taken up. */
+  private @Nullable Map<Reader, Long> told;
+
+  Reader() {
+    loan = null;
+    depth = 0;
+  }
+
+  /** Begins a task. Its lender counts as having waited for it once {@code hasEnded} holds. */
+  Reader(Loan given, @Nullable BooleanSupplier hasEnded) {
+    Loan kept = given;
+    while (given.from.depth >= MAX_DEPTH && kept.from.loan != null) {
+      kept = kept.from.loan;
+    }
+    loan = kept;
+    depth = kept.from.depth + 1;
+    if (hasEnded != null) {
+      kept.from.watch(new Running(this, hasEnded));
+    }
+  }
+
+  private synchronized void watch(Running task) {
+    Deque<Running> all = running == null ? new ArrayDeque<>(2) : running;
+    if (all.size() == MAX_RUNNING) {
+      all.removeFirst();
+    }
+    all.add(task);
+    running = all;
+  }
+
+  private void joinEnded() {
+    if (running != null) {
+      for (Reader task : takeEnded()) {
+        task.joinEnded();
+        takeUp(task, task.places.endStep());
+      }
+    }
+  }
+
+  private synchronized List<Reader> takeEnded() {
+    List<Reader> ended = new ArrayList<>(0);
+    Deque<Running> all = running;
+    if (all != null) {
+      all.removeIf(each -> each.hasEnded.getAsBoolean() && ended.add(each.task));
+      running = all.isEmpty() ? null : all;
+    }
+    return ended;
+  }
+
+  Loan lend(LentLocks locks) {
+    joinEnded();
+    return new Loan(locks, this, places.endStep());
+  }
+
+  boolean isLentBy(Reader other) {
+    return loan != null && loan.from == other;
+  }
+
+  /** Takes up another's reads. None replaces a read of its own, which it may still be using. */
+  void takeUp(Reader other, long lastStep) {
+    long after = other == this ? NOW : other.tell(this, lastStep);
+    if (after >= lastStep) {
+      return;
+    }
+    for (SeenPlaces.Entry entry : other.places.between(after, lastStep)) {
+      Note own = places.get(entry.id(), entry.place(), NOW);
+      if (own == null || own.seen() == null || gives(own, own.seen(), entry.seen())) {
+        places.put(entry.id(), entry.place(), entry.seen(), false);
+      }
+    }
+  }
+
+  private static boolean gives(Note own, Seen ownSeen, @Nullable Seen others) {
+    return !own.isOwnRead() && (others == null || others.time() >= ownSeen.time());
+  }
+
+  private synchronized long tell(Reader hearer, long lastStep) {
+    told = told == null ? new WeakHashMap<>(2) : told;
+    long before = told.getOrDefault(hearer, 0L);
+    told.put(hearer, Math.max(before, lastStep));
+    return before;
+  }
+
+  void put(long id, long place, @Nullable Seen seen, boolean isRead) {
+    places.put(id, place, seen, isRead);
+    if (loan != null) {
+      loan.locks.noteRead(id);
+    }
+  }
+
+  @Nullable Seen get(long id, long place) {
+    joinEnded();
+    Note note = places.get(id, place, NOW);
+    for (Loan from = loan; note == null && from != null; from = from.from.loan) {
+      note = from.from.places.get(id, place, from.step);
+    }
+    return note == null ? null : note.seen();
+  }
+
+  @Nullable Seen getOwn(long id, long place) {
+    Note note = places.get(id, place, NOW);
+    return note == null ? null : note.seen();
+  }
+
+  /** Precedes a write, after which what the lenders saw there is out of date. */
+  void writes(long id, long place, Seen seen) {
+    forget(id, place);
+    put(id, place, seen, false);
+  }
+
+  void forget(long id) {
+    joinEnded();
+    places.forget(id);
+    for (Loan from = loan; from != null; from = from.from.loan) {
+      from.from.places.forget(id);
+    }
+  }
+
+  void forget(long id, long place) {
+    joinEnded();
+    places.forget(id, place);
+    for (Loan from = loan; from != null; from = from.from.loan) {
+      from.from.places.forget(id, place);
+    }
+  }
+}
