@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A rendering's getter takes a lock on stripe 1, which guards a counter on stripe 0. */
 class RenderingScenariosTest extends StripesStory {
   private static final long LOCK = Ids.named(1L << 40 | 1);
+  private static final long BESIDE_COUNTER = Ids.named(3L << 40);
   private static final long EARLIER = Ids.named(2L << 40 | 1);
 
   @Test
@@ -84,6 +85,42 @@ class RenderingScenariosTest extends StripesStory {
     cut.heal();
   }
 
+  @Test
+  void aLockOnAStripeThatWasAwayAsItBeganShowsWhatWasSavedBefore() {
+    Getter getter = new Getter(a).readCounter().finish();
+    Faults.Fault cut = sim.faults.cutOff(a, 0);
+    sim.world.runFor(4 * SECOND);
+    Getter writer = new Getter(b);
+    for (int i = 0; i < 20; i++) {
+      writer.increment(BESIDE_COUNTER).finish();
+    }
+
+    getter.render().finish().lock(BESIDE_COUNTER).readCounter().unlock(BESIDE_COUNTER);
+    // What the rendering has shown is now old, so its moment cannot simply move on.
+    succeeds(b.thread().lock(two.lock()).write(two.detail()).unlock(two.lock()));
+    aWhile();
+    cut.heal();
+    getter.finish();
+
+    assertThat(getter.failures).isEmpty();
+    assertThat(getter.seen).isEqualTo(20);
+  }
+
+  /** Such a read goes round a lock that is kept for long. */
+  @Test
+  void aReadThatSoundsItsStripeWaitsForTheAnswerThoughTheLeaseLapses() {
+    Getter getter = new Getter(a).readCounter().finish();
+    Handle lock = a.handle(BESIDE_COUNTER);
+    Faults.Fault cut = sim.faults.cutOff(a, 0);
+    getter.steps.add(() -> a.core.quietReads.hasSounded(getter.strand, lock));
+    sim.poll("the lease to lapse", () -> !a.core.hasLease(0));
+    sim.world.runFor(SECOND / 10);
+
+    assertThat(getter.strand.viewpoint().freshness.sounding.unheard).isNotZero();
+    cut.heal();
+    assertThat(getter.finish().failures).isEmpty();
+  }
+
   private final class Getter extends TillWorker {
     final List<HeapException> failures = new ArrayList<>();
     int seen;
@@ -120,8 +157,12 @@ class RenderingScenariosTest extends StripesStory {
     }
 
     Getter increment() {
-      lock(LOCK).readCounter().steps.add(() -> core.set(strand, counter, 0, seen + 1));
-      return unlock(LOCK);
+      return increment(LOCK);
+    }
+
+    Getter increment(long lock) {
+      lock(lock).readCounter().steps.add(() -> core.set(strand, counter, 0, seen + 1));
+      return unlock(lock);
     }
 
     Getter finish() {

@@ -5,6 +5,7 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.BucketLayout;
@@ -50,6 +51,48 @@ class StripeGarbageScenariosTest extends StripesStory {
 
     assertThat(held.get(0).get(BucketLayout.VALUE)).isSameAs(b.handle(OBJECT));
     assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isPositive();
+  }
+
+  @Test
+  void anObjectThatIsSavedAfterItsNodeHasReportedItIsNotEvictedAsGarbage() {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(32, SECOND, 0, 0, 0)));
+    Keeper writer = new Keeper(a);
+    writer.put(null);
+    Handle made = a.core.create(Ids.of(Ids.WELL_KNOWN_SERIALS, 0), 1, Slots.of(0));
+    until("report", a, 0);
+    Faults.Fault question = holdMessagesTo(a, 1);
+    Runnable save = holdSaves(0);
+    writer.startPut(made);
+    sim.await("the batch", () -> made.creation == Creation.SENT);
+    question.heal();
+    until("holds", a, 1);
+    Faults.Fault lastAnswer = holdMessagesTo(a, 1);
+    sim.world.runFor(100 * MILLISECOND);
+    save.run();
+    sim.await("the put", writer.steps::isEmpty);
+
+    lastAnswer.heal();
+    sim.world.runFor(200 * MILLISECOND);
+
+    assertThat(made.isCached()).isTrue();
+  }
+
+  @Test
+  void norIsOneWhoseStripeHasYetToHearThatItsBatchIsSaved() {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(32, SECOND, 0, 0, 0)));
+    Keeper writer = new Keeper(a);
+    writer.put(null);
+    Handle made = a.core.create(OBJECT, 1, Slots.of(0));
+    List<Runnable> saves = new ArrayList<>();
+    sim.cues.atNext("prepared", a, 1, () -> saves.add(holdSaves(1)));
+    writer.put(made);
+
+    until("unreachable", a, 1);
+    sim.world.runFor(200 * MILLISECOND);
+
+    assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isZero();
+    assertThat(made.isCached()).isTrue();
+    saves.forEach(Runnable::run);
   }
 
   @Test

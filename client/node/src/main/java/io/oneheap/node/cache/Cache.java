@@ -64,6 +64,9 @@ public final class Cache {
   /** The handles that will be watched again after the delay, oldest first. */
   private final ArrayDeque<Handle> inUse = new ArrayDeque<>();
 
+  /** The number of this node's last report to the heap's collector. */
+  public int report;
+
   private int inUseAtLastTick;
   private int arrivals;
   private int arrivalsInLastTick;

@@ -270,6 +270,7 @@ public final class Copies {
         strand.inherited.created(handle, followed, stampOrLater(handle, stamp));
       }
       handle.creation = Creation.SAVED;
+      handle.savedIn = cache.report;
       handle.followed = followed;
       replace(handle, followed ? handle.copy() : null, stamp);
     }

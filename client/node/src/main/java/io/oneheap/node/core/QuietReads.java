@@ -27,7 +27,8 @@ public final class QuietReads {
   /** Returns whether a rendering may read an object's volatile state, or must repeat this call. */
   public boolean mayRender(Strand strand, Handle object) {
     node.innerLocks.trap(strand, "renders volatile state");
-    return checks.finish(strand, checks.mayGoOn(strand, object) && node.moments.mayLock(strand));
+    return checks.finish(
+        strand, checks.mayGoOn(strand, object) && node.moments.mayLock(strand, object));
   }
 
   /** Precedes {@link #hasSounded}, outside a rendering. */
@@ -41,7 +42,7 @@ public final class QuietReads {
    * first call. If not, this must be repeated. It waits for no other stripe that is away.
    */
   public boolean hasSounded(Strand strand, Handle lock) {
-    boolean done = checks.mayGoOn(strand, lock) && node.moments.sound(strand);
+    boolean done = checks.mayGoOn(strand, lock) && node.moments.sound(strand, lock);
     if (done) {
       strand.viewpoint().freshness.expire(); // A later rendering must ask for itself.
     }

@@ -30,7 +30,6 @@ public final class GcReporter {
   private final Cache cache;
   private final LocalCollector collector;
   private final Predicate<Handle> letGo;
-  private int report;
   private long gainBytes;
   private int unreachableCount;
   private int lastUnreachableCount;
@@ -55,7 +54,7 @@ public final class GcReporter {
   public void onReport(Membership asker, long cycle, int pieceIds, long hopedBytes) {
     boolean isFirst = reports.start(asker, cycle, pieceIds);
     if (isFirst && tidying == null) {
-      report++;
+      cache.report++;
       unreachableCount = 0;
     }
     gainBytes = isFirst ? hopedBytes : Math.max(gainBytes, hopedBytes);
@@ -68,8 +67,9 @@ public final class GcReporter {
   public void onUnreachable(Membership asker, long[] unreachable) {
     for (long id : unreachable) {
       Handle handle = cache.handles.existing(id);
-      if (handle != null) {
-        handle.unreachableIn = report;
+      // A stripe lacks a new object until that is saved, which does not make it garbage.
+      if (handle != null && handle.carrier == null && handle.savedIn != cache.report) {
+        handle.unreachableIn = cache.report;
         meetsLocalState |= handle.hasLocalState;
         unreachableCount++;
       }
@@ -131,7 +131,7 @@ public final class GcReporter {
   private boolean isUnreachable(@Nullable Object value) {
     return value instanceof Composite composite
         ? composite.parts().stream().anyMatch(this::isUnreachable)
-        : value instanceof Handle handle && handle.unreachableIn == report;
+        : value instanceof Handle handle && handle.unreachableIn == cache.report;
   }
 
   /**

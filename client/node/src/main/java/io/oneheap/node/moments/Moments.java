@@ -64,13 +64,14 @@ public final class Moments {
   }
 
   /** Returns whether the strand may take a lock, which a rendering may only after a round trip. */
-  public boolean mayLock(Strand strand) {
-    return !strand.viewpoint().freshness.mustSound() || soundings.sound(strand);
+  public boolean mayLock(Strand strand, Handle lock) {
+    long stripe = memberships.of(lock.id()).bit();
+    return !strand.viewpoint().freshness.mustSound(stripe) || soundings.sound(strand, stripe);
   }
 
   /** See {@link Soundings#sound}. */
-  public boolean sound(Strand strand) {
-    return soundings.sound(strand);
+  public boolean sound(Strand strand, Handle lock) {
+    return soundings.sound(strand, memberships.of(lock.id()).bit());
   }
 
   /** Returns whether the strand's snapshot is open, after asking for its stamp if need be. */

@@ -14,7 +14,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Learns the stripes' latest stamps for a rendering's {@link Freshness}, by opening a moment on
- * each and closing it again. It waits for no stripe whose lease has lapsed.
+ * each and closing it again. It waits for no stripe whose lease has lapsed, unless a lock or a read
+ * needs that one.
  */
 final class Soundings {
   private static final int HABITS = 1 << 10;
@@ -39,20 +40,25 @@ final class Soundings {
       freshness.habit = habits[first.type & (HABITS - 1)];
       freshness.soundsFirst = freshness.habit.begin();
     }
-    if (freshness.soundsFirst && sound(strand)) {
+    if (freshness.soundsFirst && sound(strand, 0)) {
       freshness.soundsFirst = false;
       freshness.settle(strand.viewpoint().floor());
     }
     return !freshness.soundsFirst;
   }
 
-  /** Returns whether the strand's floor covers all that was saved when it first asked. */
-  boolean sound(Strand strand) {
+  /**
+   * Returns whether the strand's floor covers all that was saved when it first asked: on the {@code
+   * needed} set of stripes, and on the others that are not away.
+   */
+  boolean sound(Strand strand, long needed) {
     Freshness freshness = strand.viewpoint().freshness;
     Moment question = freshness.sounding;
-    if (question == null) {
+    if (question == null || (needed & ~question.needed) != 0) {
+      freshness.expire();
       question = new Moment(numbers.getAsLong(), strand, 0);
-      question.unheard = memberships.leased();
+      question.needed = needed;
+      question.unheard = memberships.leased() | needed;
       freshness.sounding = question;
       unanswered.put(question.number, question);
       for (Membership member : memberships.all()) {
@@ -62,10 +68,9 @@ final class Soundings {
     if (question.unheard == 0) {
       unanswered.remove(question.number);
       strand.viewpoint().raiseFloor(memberships.stamps.highest());
-      freshness.sounding = null;
-      freshness.hasSounded = true;
+      freshness.sounded(question.heard);
     }
-    return freshness.hasSounded;
+    return question.unheard == 0;
   }
 
   /** Repeats the questions that died with a connection. */
@@ -76,6 +81,7 @@ final class Soundings {
   void onOpened(Membership from, long number) {
     Moment question = unanswered.get(number);
     if (question != null) {
+      question.heard |= question.unheard & from.bit();
       stopAsking(question, from);
     }
   }
@@ -84,7 +90,11 @@ final class Soundings {
     if (!unanswered.isEmpty()) {
       for (Membership member : memberships.all()) {
         if (!member.lease.isValid()) {
-          List.copyOf(unanswered.values()).forEach(question -> stopAsking(question, member));
+          for (Moment question : List.copyOf(unanswered.values())) {
+            if ((question.needed & member.bit()) == 0) {
+              stopAsking(question, member);
+            }
+          }
         }
       }
     }

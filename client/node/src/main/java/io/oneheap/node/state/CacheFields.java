@@ -44,6 +44,9 @@ public abstract class CacheFields extends CopyFields {
   /** The last of this node's reports in answer to which the stripe called it unreachable. */
   public int unreachableIn;
 
+  /** The last of those reports that had begun when its creation was saved. */
+  public int savedIn;
+
   /** Whether the program has attached something to its instance, which a new one would lack. */
   public volatile boolean hasLocalState;
 

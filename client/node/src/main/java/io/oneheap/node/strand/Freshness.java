@@ -34,7 +34,10 @@ public final class Freshness {
   /** The question that the stripes are being asked, if any. */
   public @Nullable Moment sounding;
 
-  public boolean hasSounded;
+  private boolean hasSounded;
+
+  /** The set of the stripes that answered. The others were away. */
+  private long heard;
 
   /** Set for a read of volatile state, and in a fork whose caller is under a lock. */
   public boolean isAsIfLocked;
@@ -60,15 +63,22 @@ public final class Freshness {
     }
   }
 
-  /** Returns whether a rendering must hear from the stripes before it takes a lock. */
-  public boolean mustSound() {
-    return view.isRendering() && !hasSounded;
+  /** Returns whether a rendering must hear from the stripes before it locks on this set of them. */
+  public boolean mustSound(long stripes) {
+    return view.isRendering() && !(hasSounded && (stripes & ~heard) == 0);
+  }
+
+  /** Ends a sounding, which this set of stripes has answered. */
+  public void sounded(long stripes) {
+    sounding = null;
+    hasSounded = true;
+    heard = stripes;
   }
 
   /** Returns whether the node must see a rendering's first read, to sound the stripes for it. */
   public boolean isOpening() {
     return view.stamp == Viewpoint.NOT_OPEN
-        && mustSound()
+        && mustSound(0)
         && (habit == null || soundsFirst)
         && !view.servesCalls();
   }
@@ -125,6 +135,7 @@ public final class Freshness {
     sounding = null;
     habit = other.habit;
     hasSounded = other.hasSounded;
+    heard = other.heard;
     isAsIfLocked = other.isUnderLock();
     due = other.due;
     isSettled = other.isSettled;

@@ -28,6 +28,11 @@ public final class Moment {
   /** The set of the stripes that have yet to do so. */
   public long unheard;
 
+  /** In a sounding, the sets of the stripes that have answered, and of those that must. */
+  public long heard;
+
+  public long needed;
+
   /** The viewpoint's set of leased stripes, for its forks. */
   long leased;
 

@@ -65,7 +65,7 @@ public final class LookUps {
 
   private Slots readInMoment(Strand strand, Handle object) {
     Viewpoint view = strand.viewpoint();
-    if (view.freshness.mustSound()) {
+    if (view.freshness.mustSound(core.memberships().of(object.id()).bit())) {
       runner.blockUntil(() -> core.quietReads.mayRender(strand, object));
     }
     view.freshness.synchronizes();

@@ -103,7 +103,7 @@ public final class GarbageCollector {
     this.steps = settings.garbage().stepsPerSlice();
     this.pace = new CollectorPace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
     this.grace = new RejoinGrace(log, settings.garbage().graceNanos(), saved.grace());
-    this.reports = new HeldIdReports(members, marking, grace, steps);
+    this.reports = new HeldIdReports(members, marking, grace, this::isInUndecidedPart, steps);
     // An earlier view's verdict or promise is kept first. Its marks are lost, and other doubts
     // void.
     this.freeing = verdict.isPassed() ? Sweep.freeing(store, log) : null;
@@ -191,9 +191,12 @@ public final class GarbageCollector {
   /** Keeps what a node that has rejoined holds, and returns those ids that are gone already. */
   public long[] revalidate(long[] ids) {
     marking.keepAll(ids);
-    return Arrays.stream(ids)
-        .filter(id -> store.isGone(id) && saved.parts().changing(id) == null)
-        .toArray();
+    return Arrays.stream(ids).filter(id -> store.isGone(id) && !isInUndecidedPart(id)).toArray();
+  }
+
+  /** The part may create the object, whose node then knows of it before the store does. */
+  private boolean isInUndecidedPart(long id) {
+    return saved.parts().changing(id) != null;
   }
 
   /**

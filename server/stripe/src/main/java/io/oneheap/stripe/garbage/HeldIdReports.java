@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 
 /** Asks each live incarnation, once in a cycle, for the ids that it holds, and marks them. */
 final class HeldIdReports {
@@ -20,6 +21,7 @@ final class HeldIdReports {
   private final Collection<MemberNode> members;
   private final Marking marking;
   private final RejoinGrace grace;
+  private final LongPredicate isUndecided;
   private final int pieceIds;
 
   /** The connections that were asked, by number. A report that loses its own starts again. */
@@ -35,10 +37,16 @@ final class HeldIdReports {
 
   private boolean allReported;
 
-  HeldIdReports(Collection<MemberNode> members, Marking marking, RejoinGrace grace, int pieceIds) {
+  HeldIdReports(
+      Collection<MemberNode> members,
+      Marking marking,
+      RejoinGrace grace,
+      LongPredicate isUndecided,
+      int pieceIds) {
     this.members = members;
     this.marking = marking;
     this.grace = grace;
+    this.isUndecided = isUndecided;
     this.pieceIds = pieceIds;
   }
 
@@ -112,6 +120,7 @@ final class HeldIdReports {
     if (piece.member.stream() == stream && piece.member.isLive()) {
       LongArrayList unreachable = new LongArrayList();
       marking.keepHeld(piece.ids, unreachable::add);
+      unreachable.removeIf(isUndecided);
       stream.outbox.now().unreachable(unreachable.toLongArray());
       if (!piece.more) {
         complete.add(piece.member.number);
