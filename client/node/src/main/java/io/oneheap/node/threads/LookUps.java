@@ -98,7 +98,8 @@ public final class LookUps {
       // An atomic body keeps the lock until it ends, and may be waiting for this task.
       return node.read(strand, objects.apply(lock));
     }
-    if (!acquireUnlessKept(strand, lock)) {
+    // The JDK's reads take no lock, so a writer's function may be waiting for this very thread.
+    if (!acquireUnlessKept(strand, lock, Mode.READ, PATIENCE_NANOS)) {
       // The writer has published nothing yet, so what is saved now is the latest.
       runner.run(() -> core.quietReads.forgetSounding(strand));
       runner.blockUntil(() -> core.quietReads.hasSounded(strand, lock));
@@ -111,13 +112,10 @@ public final class LookUps {
     }
   }
 
-  /**
-   * Takes a read lock, unless that takes long while its stripe is serving. The JDK's reads take no
-   * lock, so a writer's function may be waiting for this very thread.
-   */
-  private boolean acquireUnlessKept(Strand strand, Handle lock) {
-    Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, Mode.READ) ? true : null;
-    while (runner.blockFor(attempt, strand, PATIENCE_NANOS) == null) {
+  /** Takes a lock, unless that takes long while its stripe is serving. It ignores interrupts. */
+  public boolean acquireUnlessKept(Strand strand, Handle lock, Mode mode, long patienceNanos) {
+    Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, mode) ? true : null;
+    while (runner.blockFor(attempt, strand, patienceNanos) == null) {
       if (runner.call(() -> withdraw(strand, lock))) {
         return false;
       }

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -451,6 +452,71 @@ class EditedKeysIT extends TwoVersions {
         map -> assertRefused(() -> map.putAll(Map.of(new Station("york"), 2)), "another text"));
     root.on(bob, map -> assertThat(map.put(new Station("Leeds"), 2)).isNull());
     root.on(alice, map -> assertRefused(() -> map.put(new Station("LEEDS"), 3), "another text"));
+  }
+
+  @Test
+  void anAtomicBodyKeepsNobodyFromAddingAValueWhoseHashCodeDiffers() throws Exception {
+    addBesideBody(stations(), () -> new Station("Hull"), () -> new Station("Bath"));
+  }
+
+  @Test
+  void norOneWithTheHashCodeOfItsOwn() throws Exception {
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(heap -> heap.registerValue(LdapName.class, LdapName::toString, text -> ldap(text)));
+    }
+    assertThat(ldap("CN=B0")).hasSameHashCodeAs(ldap("CN=AO"));
+    addBesideBody(share(() -> new ConcurrentHashMap<>()), () -> ldap("CN=B0"), () -> ldap("CN=AO"));
+  }
+
+  @Test
+  void norItsOwnTask() {
+    stations()
+        .on(
+            bob,
+            map -> {
+              Runnable body =
+                  () -> {
+                    map.put(new Station("Hull"), 1);
+                    CompletableFuture.runAsync(() -> map.put(new Station("Bath"), 2)).join();
+                  };
+              Heap.connect().atomically(List.of(map), body);
+              assertThat(map).hasSize(3);
+            });
+  }
+
+  private static Root<Map<Object, Integer>> stations() {
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
+    }
+    return share(() -> new ConcurrentHashMap<>(Map.of(new Station("York"), 1)));
+  }
+
+  /** Bob's atomic body adds two keys. Between them, Alice locks the second to add it. */
+  private static void addBesideBody(
+      Root<Map<Object, Integer>> root, Maker<Object> first, Maker<Object> second) throws Exception {
+    Pending<Void> body =
+        start(
+            root,
+            bob,
+            map ->
+                Heap.connect()
+                    .atomically(
+                        List.of(map),
+                        () -> {
+                          map.put(first.get(), 1);
+                          map.merge(second.get(), pause(), Integer::sum);
+                        }));
+    bob.run(heap -> HAS_PAUSED.acquire());
+    Pending<Void> other =
+        start(root, alice, map -> map.computeIfAbsent(second.get(), key -> pause()));
+    alice.run(heap -> HAS_PAUSED.acquire());
+    List.of(alice, bob).forEach(node -> node.run(heap -> MAY_GO_ON.release()));
+    assertThat(Await.within(Duration.ofSeconds(40), () -> body.isDone() && other.isDone()))
+        .isTrue();
+    body.get();
+    other.get();
+    root.on(
+        alice, map -> assertThat(map).containsEntry(first.get(), 1).containsEntry(second.get(), 2));
   }
 
   /** An open-addressed set that leaves the hashing to another class, as some libraries' do. */

@@ -1,8 +1,10 @@
 package io.oneheap.systemtests.upgrade;
 
+import static io.oneheap.systemtests.upgrade.StoredNames.name;
 import static io.oneheap.systemtests.upgrade.StoredRailway.SEATS;
 import static io.oneheap.systemtests.upgrade.StoredRailway.TOTAL;
 import static io.oneheap.systemtests.upgrade.StoredRailway.seat;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +38,8 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.naming.ldap.LdapName;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +97,33 @@ class ThirdFormatIT {
                 assertThat(filler.get(new NewKey(1))).isNull();
               });
     }
+  }
+
+  @Test
+  void aKeyThatIsEqualToAnOldOneWithAnotherTextIsRefusedAsTheMapGrows(@TempDir Path directory) {
+    ClusterSpec lone = spec.withSize(1);
+    LocalCluster.restore(directory, lone, STORED.resolve("3-names.backup"), (done, total) -> {});
+    try (LocalCluster servers = LocalCluster.open(directory, lone)) {
+      start(servers)
+          .run(
+              heap -> {
+                Map<LdapName, Integer> names = StoredNames.of(heap);
+                assertRefused(() -> names.get(name("cn=old1")));
+                assertThat(names.put(name("CN=New"), 10)).isNull();
+                assertThat(names.remove(name("CN=Old1"))).isOne();
+                assertThat(names.put(name("cn=old1"), 1)).isNull();
+                Map<Object, Integer> any = heap.root("names", () -> null);
+                any.putAll(IntStream.range(0, 1024).boxed().collect(toMap(i -> i, i -> i)));
+                for (String equal : List.of("CN=Old1", "cn=old2", "cn=new")) {
+                  assertRefused(() -> names.get(name(equal)));
+                  assertRefused(() -> names.putAll(Map.of(name(equal), 0)));
+                }
+              });
+    }
+  }
+
+  private static void assertRefused(ThrowingCallable call) {
+    assertThatThrownBy(call).hasMessageContaining("another text");
   }
 
   private static void assertWholeAndTakesMore(LocalCluster servers, int acknowledged) {

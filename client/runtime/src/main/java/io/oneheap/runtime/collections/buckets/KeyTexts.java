@@ -16,10 +16,18 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.StableHash;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +36,12 @@ import org.jspecify.annotations.Nullable;
  * equal key is refused. The lock of a bucket there is taken inside that of the entry's own.
  *
  * <p>A {@code hashCode} may differ between JVMs. The list then finds nothing, and is given up once
- * its first key or a removal shows so. Then, and in a map that is older than such lists, each miss
- * walks the map while that is small.
+ * its first key or a removal shows so. Then each miss walks the map while that is small. A map that
+ * is older than such lists has keys that are in none, so each node walks it once to note them.
  */
 final class KeyTexts {
   private static final int MOST_WALKED = 1024;
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final String WITNESS = "a key and its hash";
 
   private final Contents contents;
@@ -48,6 +57,9 @@ final class KeyTexts {
   private volatile boolean agrees;
 
   private volatile boolean wasTooLarge;
+
+  /** The hashes that placed an old map's keys, by this node's {@link KeyHash#byHashCodes}. */
+  private volatile @Nullable Map<Long, List<Long>> oldKeys;
 
   KeyTexts(BucketMap<?, ?> map) {
     this.map = map;
@@ -65,13 +77,15 @@ final class KeyTexts {
       }
       if (mustWalk(list)) {
         walk(key);
+      } else {
+        requireNoEqualOldKey(key);
       }
     }
   }
 
   /** Tells whether the list may not lead to an equal key, and a walk is not too costly. */
   private boolean mustWalk(@Nullable BucketTable list) {
-    if (wasTooLarge || node.lookUps.isAnyStripeAway()) {
+    if (!mayWalk()) {
       return false;
     } else if (list != null && !agrees) {
       Slots version = list.read(node.strand(), StableHash.ofText(WITNESS));
@@ -82,22 +96,75 @@ final class KeyTexts {
         giveUp();
       }
     }
-    if (!Boolean.FALSE.equals(owner) && !map.storedKeys.isMapOld()) {
-      return false;
-    }
+    return Boolean.FALSE.equals(owner) && isSmall();
+  }
+
+  /** A task that walked over the unsaved entries of its parent could not save its own. */
+  private boolean mayWalk() {
+    Strand strand = node.strand();
+    return !wasTooLarge
+        && !node.lookUps.isAnyStripeAway()
+        && (!strand.isTask() || node.lookUps.draftedBuckets(strand).isEmpty());
+  }
+
+  private boolean isSmall() {
     wasTooLarge = CallMoments.call(() -> map.table.count(node.strand())) > MOST_WALKED;
     return !wasTooLarge;
   }
 
   private void walk(Object key) {
+    forEachKey(
+        stored -> {
+          if (key.equals(stored) && KeyHash.of(key) != KeyHash.of(stored)) {
+            throw refusal(stored, key);
+          }
+        });
+  }
+
+  private void forEachKey(Consumer<Object> action) {
     for (var cursor = new BucketCursor<>(map, null); cursor.hasNext(); ) {
       cursor.advance();
       Object stored = StoredKeys.readableKey(cursor);
-      if (key.equals(stored) && KeyHash.of(key) != KeyHash.of(stored)) {
-        throw refusal(stored, key);
+      if (stored != null && KeyHash.hasRegisteredValue(stored)) {
+        action.accept(stored);
       }
     }
     CallMoments.renew(); // A page fixes the moment.
+  }
+
+  private void requireNoEqualOldKey(Object key) {
+    for (long hash : oldKeysLike(key)) {
+      // The first read takes no lock, so a key that only has the same hashCode makes nobody wait.
+      if (hash != KeyHash.of(key)
+          && map.holds(Shared.read(node.handle(map.table.bucketId(hash))), key)) {
+        Slots latest = map.table.read(node.strand(), hash);
+        int entry = map.find(latest, key);
+        if (entry != ABSENT) {
+          throw refusal(contents.get(latest, entry + KEY), key);
+        }
+      }
+    }
+  }
+
+  /** Returns the hashes that placed the old keys with this one's {@code hashCode}. */
+  private List<Long> oldKeysLike(Object key) {
+    Map<Long, List<Long>> known = oldKeys;
+    if (known == null) {
+      if (!mayWalk()) {
+        return List.of();
+      }
+      Map<Long, List<Long>> found = new HashMap<>();
+      if (map.storedKeys.isMapOld() && isSmall()) {
+        forEachKey(
+            old ->
+                found
+                    .computeIfAbsent(KeyHash.byHashCodes(old), any -> new ArrayList<>(1))
+                    .add(KeyHash.of(old)));
+      }
+      known = found;
+      oldKeys = known;
+    }
+    return known.getOrDefault(KeyHash.byHashCodes(key), List.of());
   }
 
   /** Makes the writes that add a key, and publishes them with the list's. */
@@ -112,17 +179,21 @@ final class KeyTexts {
     }
     Runnable all = list == null ? writes : () -> addToList(strand, list, key, writes);
     if (!mustWalk(list)) {
+      requireNoEqualOldKey(key);
       all.run();
-      return;
+    } else if (strand.isAtomic()) {
+      walk(key); // It would keep the turn, and deadlock with a thread that has its next key.
+      all.run();
+    } else {
+      map.table.write(
+          strand,
+          map.table.bucket("the turn to add a text"),
+          any -> {
+            walk(key);
+            all.run();
+            return true;
+          });
     }
-    map.table.write(
-        strand,
-        map.table.bucket("the turn to add a text"),
-        any -> {
-          walk(key);
-          all.run();
-          return true;
-        });
   }
 
   /** Keeps the list's first key with its hash, by which each other node can test its own. */
@@ -136,17 +207,33 @@ final class KeyTexts {
   private void addToList(Strand strand, BucketTable list, Object key, Runnable writes) {
     Handle bucket = node.handle(list.bucketId(KeyHash.byHashCodes(key)));
     Object stored = Shared.encode(key, Ids.partition(bucket.id()), contents.name());
-    list.write(
-        strand,
-        bucket,
-        version -> {
-          boolean isListed = find(list, version, key) != ABSENT;
-          writes.run();
-          if (!isListed) {
-            list.append(strand, bucket, stored, KeyHash.of(key));
-          }
-          return true;
-        });
+    boolean isWritten =
+        tryToWrite(
+            strand,
+            bucket,
+            version -> {
+              boolean isListed = find(list, version, key) != ABSENT;
+              writes.run();
+              if (!isListed) {
+                list.append(strand, bucket, stored, KeyHash.of(key));
+              }
+              return true;
+            });
+    if (!isWritten) {
+      giveUp();
+      writes.run();
+    }
+  }
+
+  /**
+   * Returns the result of a change to a bucket of the list, or false if its lock is kept for long.
+   * An atomic body keeps it for one key, and may be waiting for another with the same hashCode.
+   */
+  private boolean tryToWrite(Strand strand, Handle bucket, Predicate<Slots> change) {
+    Runnable release = () -> node.release(strand, bucket);
+    Supplier<Boolean> work = () -> change.test(node.read(strand, bucket));
+    return node.lookUps.acquireUnlessKept(strand, bucket, Mode.WRITE, PATIENCE_NANOS)
+        && Unwinding.releasing(release, work);
   }
 
   /** Makes the writes that remove a key, and publishes them with the list's. */
@@ -158,7 +245,7 @@ final class KeyTexts {
     }
     Handle bucket = node.handle(list.bucketId(KeyHash.byHashCodes(key)));
     boolean wasListed =
-        list.write(
+        tryToWrite(
             strand,
             bucket,
             version -> {
@@ -170,7 +257,9 @@ final class KeyTexts {
               return entry != ABSENT;
             });
     if (!wasListed) {
-      giveUp();
+      if (oldKeysLike(key).isEmpty()) {
+        giveUp();
+      }
       writes.run();
     }
   }
