@@ -98,11 +98,7 @@ public final class LookUps {
       // An atomic body keeps the lock until it ends, and may be waiting for this task.
       return node.read(strand, objects.apply(lock));
     }
-    // The JDK's reads take no lock, so a writer's function may be waiting for this very thread.
-    if (!acquireUnlessKept(strand, lock, Mode.READ, PATIENCE_NANOS)) {
-      // The writer has published nothing yet, so what is saved now is the latest.
-      runner.run(() -> core.quietReads.forgetSounding(strand));
-      runner.blockUntil(() -> core.quietReads.hasSounded(strand, lock));
+    if (!acquireToRead(strand, lock)) {
       return node.read(strand, objects.apply(lock));
     }
     try {
@@ -110,6 +106,20 @@ public final class LookUps {
     } finally {
       node.release(strand, lock);
     }
+  }
+
+  /**
+   * Takes a read lock, or returns false once a read with no lock is as fresh. The JDK's reads take
+   * no lock, so a writer's function may be waiting for this very thread.
+   */
+  public boolean acquireToRead(Strand strand, Handle lock) {
+    if (acquireUnlessKept(strand, lock, Mode.READ, PATIENCE_NANOS)) {
+      return true;
+    }
+    // The writer has published nothing yet, so what is saved now is the latest.
+    runner.run(() -> core.quietReads.forgetSounding(strand));
+    runner.blockUntil(() -> core.quietReads.hasSounded(strand, lock));
+    return false;
   }
 
   /** Takes a lock, unless that takes long while its stripe is serving. It ignores interrupts. */

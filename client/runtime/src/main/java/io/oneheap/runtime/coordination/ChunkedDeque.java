@@ -223,6 +223,14 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
     return places;
   }
 
+  /**
+   * Starts a walk that gives one chunk's places at each call, and at last none. The queue may
+   * change between the calls, and the walk still meets each element that stays.
+   */
+  Supplier<List<Place<E>>> chunks(boolean descending) {
+    return new Walk(descending ? BACK : FRONT)::nextPlaces;
+  }
+
   /** Returns those places whose elements are still in the queue. */
   List<Place<E>> stillTaken(List<Place<E>> places) {
     Set<Object> unlinked = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -439,6 +447,14 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
       }
       last = from == FRONT ? ahead.removeFirst() : ahead.removeLast();
       return last;
+    }
+
+    List<Place<E>> nextPlaces() {
+      List<Place<E>> places = new ArrayList<>();
+      for (boolean more = hasNext(); more; more = !ahead.isEmpty()) {
+        places.add(nextPlace());
+      }
+      return places;
     }
 
     @Override

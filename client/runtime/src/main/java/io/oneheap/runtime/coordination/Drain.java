@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code drainTo}. Each element leaves the queue before the target gets it, so no batch
- * that the target's own lock publishes has it in both.
+ * that the target's own lock publishes has it in both. An unshared queue is in no batch.
  */
 final class Drain<E> {
   private final GuardedQueue<E> source;
@@ -79,6 +79,11 @@ final class Drain<E> {
 
   /** As in the JDK, what the target took before it refused an element stays moved. */
   private boolean move() {
+    if (source.hasTwoLocks()
+        && source.gauge.isHeldLocally()
+        && QueueSubstitute.coreOf(target) == null) {
+      return moveBesideAdders();
+    }
     while (moved.size() < limit && source.hasHeadToTake()) {
       Runnable undo = undoOfNextRemoval();
       E element = source.elements.remove();
@@ -95,6 +100,19 @@ final class Drain<E> {
         }
         break;
       }
+      moved.add(element);
+      TaskHooks.take(element, source);
+    }
+    return true;
+  }
+
+  /** The JDK's puts do not wait for a drain, whose target may be waiting for one of them. */
+  private boolean moveBesideAdders() {
+    int most = Math.min(limit, source.elements.size());
+    while (moved.size() < most && source.hasHeadToTake()) {
+      E element = source.elements.element();
+      source.gauge.lendToAdders(() -> target.add(element));
+      source.change(() -> source.elements.peek() == element, source.elements::remove);
       moved.add(element);
       TaskHooks.take(element, source);
     }

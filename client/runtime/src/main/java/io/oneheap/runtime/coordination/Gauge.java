@@ -34,6 +34,7 @@ final class Gauge implements Assembly {
   private final long serial = SERIALS.getAndIncrement();
   private final ReentrantLock local = new ReentrantLock();
   private final Condition changed = local.newCondition();
+  private final Condition returned = local.newCondition();
   private volatile @Nullable Handle attached;
 
   /** Set, under the local lock, once everything that was shared along with this has its handle. */
@@ -42,6 +43,9 @@ final class Gauge implements Assembly {
   // Guarded by the local lock.
   private long localValue;
   private long localChanges;
+
+  /** The thread that is in {@link #lendToAdders}, if any. */
+  private @Nullable Thread lender;
 
   Gauge(long value) {
     localValue = value;
@@ -86,11 +90,28 @@ final class Gauge implements Assembly {
   }
 
   <T extends @Nullable Object> T read(Supplier<T> body) {
-    return locked(Mode.READ, body);
+    return locked(Mode.READ, false, body);
+  }
+
+  /** Does {@link #read} on a shared gauge, but waits at most a second for a writer. */
+  @SuppressWarnings("try") // The hold is only to be closed.
+  int glance(IntSupplier body) {
+    return DroppedFrames.watch(
+        () -> {
+          try (Hold unused = Hold.toReadUnlessKept(settle())) {
+            return Places.unnoted(body::getAsInt);
+          }
+        });
   }
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
   <T> @Nullable T changeIf(BooleanSupplier possible, Supplier<? extends @Nullable T> change) {
+    return changeIf(possible, change, false);
+  }
+
+  /** A change that {@code onlyAdds} to a queue may go ahead during {@link #lendToAdders}. */
+  <T> @Nullable T changeIf(
+      BooleanSupplier possible, Supplier<? extends @Nullable T> change, boolean onlyAdds) {
     // Nodes that keep finding nothing to do can all keep a read grant, and atomically would hold
     // on to a write lock.
     Handle shared = handle;
@@ -101,6 +122,7 @@ final class Gauge implements Assembly {
     }
     return this.<@Nullable T>locked(
         Mode.WRITE,
+        onlyAdds,
         () -> {
           if (possible.getAsBoolean()) {
             return change.get();
@@ -123,13 +145,45 @@ final class Gauge implements Assembly {
             : second == null || first.id() < second.id();
     Gauge outer = inOrder ? one : other;
     Gauge inner = inOrder ? other : one;
-    return outer.<@Nullable T>locked(Mode.WRITE, () -> inner.<@Nullable T>locked(Mode.WRITE, body));
+    return outer.<@Nullable T>locked(
+        Mode.WRITE, false, () -> inner.<@Nullable T>locked(Mode.WRITE, false, body));
+  }
+
+  /** Tells whether the body that calls this runs under the local lock. */
+  boolean isHeldLocally() {
+    return handle == null && local.isHeldByCurrentThread();
+  }
+
+  /**
+   * Runs the program's code from a body that {@link #isHeldLocally}. Meanwhile other threads may
+   * add to the queue, and do nothing else.
+   */
+  @SuppressWarnings("LockNotBeforeTry") // The body's caller unlocks.
+  void lendToAdders(Runnable code) {
+    Thread outer = lender;
+    lender = Thread.currentThread();
+    local.unlock();
+    try {
+      code.run();
+    } finally {
+      local.lock();
+      lender = outer;
+      returned.signalAll();
+    }
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // The caller unlocks.
+  private void lockLocally(boolean onlyAdds) {
+    local.lock();
+    while (!onlyAdds && lender != null && lender != Thread.currentThread()) {
+      returned.awaitUninterruptibly();
+    }
   }
 
   /** A body that changes something returns a result. */
-  private <T extends @Nullable Object> T locked(Mode mode, Supplier<T> body) {
+  private <T extends @Nullable Object> T locked(Mode mode, boolean onlyAdds, Supplier<T> body) {
     if (attached == null) {
-      local.lock();
+      lockLocally(onlyAdds);
       try {
         if (attached == null) {
           return body.get();
@@ -204,7 +258,7 @@ final class Gauge implements Assembly {
     if (shared == null) {
       Sharing.awaitHandles();
       shared = requireNonNull(attached);
-      local.lock();
+      lockLocally(false);
       try {
         handle = shared;
         changed.signalAll();
@@ -227,7 +281,7 @@ final class Gauge implements Assembly {
 
   @Override
   public Object[] oneheapParts() {
-    local.lock();
+    lockLocally(false);
     try {
       return new Object[] {localValue};
     } finally {

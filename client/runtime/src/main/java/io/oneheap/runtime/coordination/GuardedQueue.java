@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
+import io.oneheap.runtime.coordination.ChunkedDeque.Place;
 import io.oneheap.runtime.sharing.Places;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,7 +19,9 @@ import java.util.Spliterators;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.DelayQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +53,11 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   }
 
   private int length(boolean onlyIfEmpty) {
-    int length = read(elements::size);
+    catchUp();
+    if (hasTwoLocks() && gauge.oneheapHandle() == null) {
+      return localLength;
+    }
+    int length = hasTwoLocks() ? gauge.glance(elements::size) : read(elements::size);
     gauge.sawLength(length, onlyIfEmpty);
     return length;
   }
@@ -58,6 +65,16 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   @Override
   public int remainingCapacity() {
     return elements instanceof BinaryHeap ? capacity : capacity - size();
+  }
+
+  /** Tells whether the JDK's queue has a lock for each end, and needs neither for its length. */
+  boolean hasTwoLocks() {
+    return substitute instanceof LinkedBlockingQueue;
+  }
+
+  /** Tells whether the JDK's queue has no lock, so that a slow {@code equals} holds nobody up. */
+  private boolean hasNoLock() {
+    return !(substitute instanceof BlockingQueue) && elements instanceof ChunkedDeque;
   }
 
   /** Tells whether the program can add at either end. */
@@ -71,7 +88,53 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public boolean contains(@Nullable Object element) {
-    return element != null && read(() -> elements.contains(element));
+    if (element == null) {
+      return false;
+    }
+    return hasNoLock() ? find(element, false, any -> true) : read(() -> elements.contains(element));
+  }
+
+  @Override
+  public boolean removeFirstOccurrence(@Nullable Object element) {
+    return (element != null && hasNoLock())
+        ? find(element, false, this::removeAt)
+        : super.removeFirstOccurrence(element);
+  }
+
+  @Override
+  public boolean removeLastOccurrence(@Nullable Object element) {
+    return (element != null && hasNoLock())
+        ? find(element, true, this::removeAt)
+        : super.removeLastOccurrence(element);
+  }
+
+  /** Offers each equal element until one is taken. It reads a chunk at a time under the lock. */
+  private boolean find(Object wanted, boolean descending, Predicate<Place<E>> take) {
+    Supplier<List<Place<E>>> chunks = read(() -> ((ChunkedDeque<E>) elements).chunks(descending));
+    for (List<Place<E>> chunk = read(chunks); !chunk.isEmpty(); chunk = read(chunks)) {
+      for (Place<E> place : chunk) {
+        if (wanted.equals(place.element()) && take.test(place)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean removeAt(Place<E> place) {
+    return removeAt(List.of(place));
+  }
+
+  /** Removes these in one batch, and returns whether any was still there. */
+  boolean removeAt(List<Place<E>> places) {
+    ChunkedDeque<E> chunks = (ChunkedDeque<E>) elements;
+    return change(
+            () -> !chunks.stillTaken(places).isEmpty(),
+            () -> {
+              chunks.stillTaken(places).forEach(chunks::removeAt);
+              return true;
+            })
+        != null;
   }
 
   @Override
@@ -89,7 +152,8 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
             throw full();
           }
           return true;
-        });
+        },
+        true);
     return !all.isEmpty();
   }
 

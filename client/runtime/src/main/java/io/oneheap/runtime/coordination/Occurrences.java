@@ -60,15 +60,8 @@ final class Occurrences<E> {
 
   /** Removes these in one batch, and returns whether any was still there. */
   boolean remove(BitSet indexes) {
-    if (queue.elements instanceof ChunkedDeque<E> chunks) {
-      List<Place<E>> chosen = indexes.stream().mapToObj(places::get).toList();
-      return queue.change(
-              () -> !chunks.stillTaken(chosen).isEmpty(),
-              () -> {
-                chunks.stillTaken(chosen).forEach(chunks::removeAt);
-                return true;
-              })
-          != null;
+    if (queue.elements instanceof ChunkedDeque) {
+      return queue.removeAt(indexes.stream().mapToObj(places::get).toList());
     }
     return queue.change(() -> !find(indexes, 0).isEmpty(), () -> removeFound(indexes)) != null;
   }

@@ -28,6 +28,9 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   private final WaitingLine takers;
   private final WaitingLine putters;
 
+  /** The length after the last change. It is kept only until the queue is shared. */
+  volatile int localLength;
+
   QueueEnds(Gauge gauge, Queue<E> elements, int capacity, boolean fair, boolean delays) {
     this.delays = delays;
     this.gauge = gauge;
@@ -63,13 +66,25 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
   final <T> @Nullable T change(BooleanSupplier possible, Supplier<T> change) {
+    return change(possible, change, false);
+  }
+
+  /** See {@link Gauge#changeIf} for {@code onlyAdds}. */
+  final <T> @Nullable T change(BooleanSupplier possible, Supplier<T> change, boolean onlyAdds) {
     catchUp();
     return gauge.changeIf(
         possible,
         () -> {
           gauge.add(1);
-          return isOneDeque() ? countingElements(change) : change.get();
-        });
+          try {
+            return isOneDeque() ? countingElements(change) : change.get();
+          } finally {
+            if (gauge.isHeldLocally()) {
+              localLength = elements.size();
+            }
+          }
+        },
+        onlyAdds);
   }
 
   /** Tells whether an earlier release stored this queue, with no number for each element. */
@@ -94,7 +109,8 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
         () -> {
           gauge.beforeEnqueue(elements::size);
           return atEnd.test(elements, element);
-        });
+        },
+        true);
   }
 
   /** Lets an element's taker see this thread's drafts. A shared queue publishes them instead. */

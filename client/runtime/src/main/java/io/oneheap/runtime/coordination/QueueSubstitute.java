@@ -163,7 +163,10 @@ final class QueueSubstitute {
       throw new IllegalArgumentException("Too small a capacity: " + size);
     }
     int capacity = prioritized ? Integer.MAX_VALUE : size;
-    return new GuardedQueue<>(substitute, new Gauge(0), elements, capacity, fair);
+    GuardedQueue<Object> queue =
+        new GuardedQueue<>(substitute, new Gauge(0), elements, capacity, fair);
+    queue.localLength = elements.size();
+    return queue;
   }
 
   /** Earlier releases kept all of a queue's elements in one deque. */

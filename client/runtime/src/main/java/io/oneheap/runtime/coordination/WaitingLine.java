@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's threads that wait for the same thing from a {@link Gauge}. Only the first watches it,
- * so a change wakes one thread on each node. A thread that holds shared locks watches for itself,
- * unless the line is fair: it stalls while any of their stripes is down, and would hold up the
- * rest.
+ * so a change wakes one thread on each node. A thread that holds shared locks stalls while any of
+ * their stripes is down, and would hold up the rest. So it watches for itself, or in a fair line
+ * does so once it has stalled.
  */
 final class WaitingLine {
   private final Gauge gauge;
@@ -53,31 +53,52 @@ final class WaitingLine {
     } else if (gauge.oneheapHandle() != null) {
       Waiters.requireAbleToWait();
     }
-    if (!front.isFair()
-        && gauge.oneheapHandle() != null
-        && Shared.node().strand().holds.count() > 0) {
-      waitingApart.incrementAndGet();
-      try {
-        return watch(attempt, limit);
-      } finally {
-        waitingApart.decrementAndGet();
-      }
+    if (!front.isFair() && mayStall()) {
+      return watchApart(attempt, limit);
     } else if (limitNanos == Waiters.FOREVER) {
       front.lockInterruptibly();
     } else if (!front.tryLock(limit.leftNanos(), TimeUnit.NANOSECONDS)) {
       return null;
     }
     try {
-      return watch(attempt, limit);
+      result = watch(attempt, limit, true);
     } finally {
       front.unlock();
     }
+    return result != null || limit.leftNanos() <= 0 ? result : watchApart(attempt, limit);
   }
 
-  private <T> @Nullable T watch(Supplier<@Nullable T> attempt, TimeLimit limit)
+  private boolean mayStall() {
+    return gauge.oneheapHandle() != null && Shared.node().strand().holds.count() > 0;
+  }
+
+  /**
+   * Tells whether an outage has kept this thread from the gauge for 3 s, and would keep no other.
+   */
+  private boolean hasStalled() {
+    return mayStall()
+        && gauge.attempt(() -> gauge.read(() -> true), TimeLimit.of(0)) == null
+        && gauge.version(TimeLimit.of(0)) != null;
+  }
+
+  private <T> @Nullable T watchApart(Supplier<@Nullable T> attempt, TimeLimit limit)
+      throws InterruptedException {
+    waitingApart.incrementAndGet();
+    try {
+      return watch(attempt, limit, false);
+    } finally {
+      waitingApart.decrementAndGet();
+    }
+  }
+
+  /** Returns null once the time has passed, or the thread {@code isFirst} and has stalled. */
+  private <T> @Nullable T watch(Supplier<@Nullable T> attempt, TimeLimit limit, boolean isFirst)
       throws InterruptedException {
     while (true) {
       Object version = gauge.version(limit);
+      if (version != null && isFirst && hasStalled()) {
+        return null;
+      }
       T result = version == null ? null : gauge.attempt(attempt, limit);
       if (result != null) {
         return result;

@@ -4,6 +4,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current thread's hold on a lock that the runtime takes for one call. Only a hold that wrote
@@ -23,6 +24,17 @@ public class Hold implements AutoCloseable {
     this.lock = lock;
     onlyWriteLock = mode == Mode.WRITE && !strand.holdsWriteLock();
     node.acquire(strand, lock, mode);
+  }
+
+  private Hold(Handle readLock) {
+    lock = readLock;
+    onlyWriteLock = false;
+  }
+
+  /** Returns null if a writer keeps the lock for long, and the caller is to read without it. */
+  public static @Nullable Hold toReadUnlessKept(Handle lock) {
+    Hold hold = new Hold(lock);
+    return hold.node.lookUps.acquireToRead(hold.strand, lock) ? hold : null;
   }
 
   public final void written(boolean isWritten) {

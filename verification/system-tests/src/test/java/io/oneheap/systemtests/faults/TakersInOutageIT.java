@@ -14,7 +14,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A taker that holds a lock of a stripe that is down holds up no other taker. */
 class TakersInOutageIT {
@@ -28,9 +27,6 @@ class TakersInOutageIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "fair-waiter-stalls-healthy-queue: nobody may pass the first",
-      withExceptions = AssertionError.class)
   void alsoInAFairLine() {
     takeBehindAStalledTaker(true);
   }
