@@ -2,7 +2,7 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
-import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.ExclusiveLock;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer.ConditionObject;
 import java.util.concurrent.locks.ReentrantLock;
@@ -73,7 +73,7 @@ public final class PlainLocks {
 
   /** A lock that could be shared counts its own holds. */
   private static int holdCount(Object lock) {
-    if (lock instanceof Shareable) {
+    if (lock instanceof ExclusiveLock) {
       return 0;
     } else if (lock instanceof ReentrantLock reentrant) {
       return reentrant.getHoldCount();

@@ -44,12 +44,17 @@ public final class Copier {
    * Takes {@code root} apart.
    *
    * @param share shares an object, or returns false
+   * @param isShared tells whether an object is shared already
    * @throws UnshareableException if some object can be neither shared nor copied, or the graph is
    *     too deep
    */
-  public Packed pack(Object root, Predicate<Object> share, UnknownFields unknown) {
+  public Packed pack(
+      Object root, Predicate<Object> share, Predicate<Object> isShared, UnknownFields unknown) {
     try {
-      Packing packing = new Packing(share, unknown);
+      // A shared object would have only the fields of this release's class.
+      Predicate<Object> shareWhole =
+          part -> !unknown.areReachedFrom(part, shapes, isShared) && share.test(part);
+      Packing packing = new Packing(shareWhole, unknown);
       packing.addObject(root, root.getClass().getTypeName(), false);
       packing.requireNoArrayBehindList();
       @Nullable Object[] tokens = packing.tokens.toArray();

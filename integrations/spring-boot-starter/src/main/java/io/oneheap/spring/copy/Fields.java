@@ -37,6 +37,8 @@ final class Fields {
   /** Also by the name in today's code, which is what earlier releases stored. */
   private final Map<String, Field> accepted = new HashMap<>();
 
+  private final List<StoredField> all = new ArrayList<>();
+
   /** The topmost class that is not the JDK's, if there is one. */
   private Class<?> top;
 
@@ -73,6 +75,7 @@ final class Fields {
         field.setAccessible(true);
         String first = requireNonNull(firstNames.get(field.getName()));
         String firstLong = classes.storedName(owner.getName()) + "#" + first;
+        all.add(new StoredField(field, first, firstLong, longName, stored.containsKey(first)));
         stored.put(stored.containsKey(first) ? firstLong : first, field);
         accepted.put(accepted.containsKey(field.getName()) ? longName : field.getName(), field);
       }
@@ -144,18 +147,31 @@ final class Fields {
     return object;
   }
 
-  /** Takes the fields that the class lacks out of the parts, and returns their names and values. */
+  /**
+   * Takes the fields that the class lacks out of the parts, and returns their names and values.
+   * Throws {@link IllegalArgumentException}, with the reason, if a match is doubtful.
+   */
   List<@Nullable Object> removeUnknown(List<@Nullable Object> parts) {
-    List<@Nullable Object> unknown = new ArrayList<>(0);
-    for (int i = end(parts) - 2; i > 0; i -= 2) {
-      if (!accepted.containsKey(Shape.<String>cast(parts.get(i)))) {
-        List<@Nullable Object> pair = parts.subList(i, i + 2);
-        unknown.addAll(0, pair);
-        pair.clear();
-        parts.set(0, Shape.<Integer>cast(parts.get(0)) - 1);
-      }
+    List<@Nullable Object> pairs = parts.subList(1, end(parts));
+    Map<String, @Nullable Object> known = new LinkedHashMap<>();
+    for (int i = 0; i < pairs.size(); i += 2) {
+      known.put(cast(pairs.get(i)), pairs.get(i + 1));
     }
-    return unknown;
+    all.forEach(field -> field.claimLongName(known));
+    Map<String, @Nullable Object> unknown = new LinkedHashMap<>(known);
+    unknown.keySet().removeAll(accepted.keySet());
+    known.keySet().retainAll(accepted.keySet());
+    all.forEach(field -> field.requireClearMatch(known, unknown));
+    pairs.clear();
+    pairs.addAll(pairsOf(known));
+    parts.set(0, known.size());
+    return pairsOf(unknown);
+  }
+
+  private static List<@Nullable Object> pairsOf(Map<String, @Nullable Object> values) {
+    List<@Nullable Object> pairs = new ArrayList<>(2 * values.size());
+    values.forEach((name, value) -> Collections.addAll(pairs, name, value));
+    return pairs;
   }
 
   /** Undoes {@link #removeUnknown}. */

@@ -23,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -352,7 +353,8 @@ final class Copies {
 
   private Packed pack(Object root, boolean early) {
     try {
-      return store.copier().pack(root, early ? this::shareIfNeeded : session::share, unknown);
+      Predicate<Object> share = early ? this::shareIfNeeded : session::share;
+      return store.copier().pack(root, share, store.hooks()::isShared, unknown);
     } catch (ConcurrentModificationException | IndexOutOfBoundsException e) {
       if (early) {
         throw e;

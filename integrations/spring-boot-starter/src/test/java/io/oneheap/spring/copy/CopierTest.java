@@ -162,7 +162,7 @@ class CopierTest {
   }
 
   private Copier.Packed pack(Object value) {
-    return copier.pack(value, part -> part instanceof Instant, unknown);
+    return copier.pack(value, part -> part instanceof Instant, part -> false, unknown);
   }
 
   @SuppressWarnings("unchecked")

@@ -157,7 +157,7 @@ class FaithfulCopiesTest {
         .isInstanceOf(UnsupportedOperationException.class);
 
     List<String> seats = copy(Arrays.asList("1A", null));
-    Watch watch = copier.pack(seats, part -> false, unknown).watch();
+    Watch watch = copier.pack(seats, part -> false, part -> false, unknown).watch();
     seats.set(1, "2B");
     assertThat(watch.hasChanged()).isTrue();
     assertThat(watch.restore()).isTrue();
@@ -248,6 +248,56 @@ class FaithfulCopiesTest {
   }
 
   @Test
+  void aPartWithSuchAFieldIsNotShared_norIsWhatHoldsIt() {
+    Object[] newer = {'o', Ticket.class.getName(), 5, 2, "railcard", "senior", "seat", "1A"};
+    Ticket plain = new Ticket();
+    List<Object> tickets = new ArrayList<>(List.of(copier.unpack(newer, unknown).root(), plain));
+
+    assertThat(copier.pack(List.of(tickets), part -> true, part -> false, unknown).tokens())
+        .containsSequence("railcard", "senior")
+        .contains(plain);
+  }
+
+  static class Person implements Serializable {
+    int id;
+  }
+
+  static class Member extends Person {
+    @SuppressWarnings("HidingField")
+    int id;
+  }
+
+  static class Clerk extends Person {}
+
+  @Test
+  void aFieldThatIsNoLongerHiddenKeepsItsOwnValue() {
+    String hidden = Person.class.getName() + "#id";
+    Object[] older = {'o', Clerk.class.getName(), 5, 2, "id", 1, hidden, 7};
+    assertThat(((Person) copier.unpack(older, unknown).root()).id).isEqualTo(7);
+  }
+
+  @Test
+  void aStoredNameThatTwoFieldsCouldHaveHadIsRefused() {
+    Object[] older = {'o', Member.class.getName(), 3, 1, "id", 7};
+    assertThatThrownBy(() -> copier.unpack(older, unknown))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContainingAll("Person#id", "another name");
+    Member member = new Member();
+    member.id = 1;
+    ((Person) member).id = 7;
+    assertThat(copy(member)).matches(it -> it.id == 1 && ((Person) it).id == 7);
+  }
+
+  @Test
+  void aMistypedRenameIsRefused() {
+    String name = Ticket.class.getName();
+    copier = copier(Map.of(name + "#seat", "plaec"));
+    assertThatThrownBy(() -> copier.unpack(new Object[] {'o', name, 3, 1, "place", "1A"}, unknown))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContainingAll("plaec", "[place]");
+  }
+
+  @Test
   void aRenamedClassAndFieldAreStoredUnderTheirFirstNames_andReadUnderEither() {
     String name = Ticket.class.getName();
     copier = copier(Map.of(name, "com.example.Pass", name + "#seat", "place"));
@@ -263,7 +313,8 @@ class FaithfulCopiesTest {
     order.lines.add(new Line(order));
     StringBuilder notes = new StringBuilder("a");
     int[] counts = {1};
-    Watch watch = copier.pack(List.of(order, notes, counts), part -> false, unknown).watch();
+    Watch watch =
+        copier.pack(List.of(order, notes, counts), part -> false, part -> false, unknown).watch();
     order.lines.clear();
     order.number = "8";
     notes.append("b");
@@ -291,6 +342,7 @@ class FaithfulCopiesTest {
             value,
             part ->
                 part instanceof BigDecimal || Objects.equals(part, String.CASE_INSENSITIVE_ORDER),
+            part -> false,
             unknown)
         .tokens();
   }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -314,6 +315,7 @@ class LocalLockIT extends RivalSales {
     STRIPED_SEMAPHORE(work -> holding(Striped.semaphore(4, 1).get("show"), work)),
     STRIPED(work -> holding(Striped.lock(4).get("show"), work)),
     WRAPPED(work -> holding(Striped.lazyWeakReadWriteLock(4).get("show").writeLock(), work)),
+    SUBCLASS(work -> holding(new ReentrantLock() {}, work)),
     VIEW(work -> holding(new StampedLock().asWriteLock(), work)),
     STAMPED(
         work -> {
