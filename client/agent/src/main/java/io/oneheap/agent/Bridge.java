@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -43,6 +44,7 @@ enum Bridge {
   ARRAY_FILLED(Consumer.class),
   ENTER_RENDERING(Supplier.class),
   ENTER_STREAM(Function.class),
+  IS_PARALLEL(IntUnaryOperator.class),
   STREAM_SOURCE(BiFunction.class),
   ENTER_FOR_EACH(Function.class),
   ENUM_HASH(ToIntFunction.class),

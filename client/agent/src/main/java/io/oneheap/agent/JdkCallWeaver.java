@@ -4,11 +4,13 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
 import java.util.AbstractCollection;
@@ -23,6 +25,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -54,6 +57,8 @@ final class JdkCallWeaver {
     if (enterStream.apply(List.of().spliterator()) != null) {
       throw new IllegalStateException("A new list is never shared");
     }
+    TaskHooks.isParallel(0);
+    Bridge.IS_PARALLEL.set((IntUnaryOperator) TaskHooks::isParallel);
     Bridge.ENTER_STREAM.set(enterStream);
     Bridge.ENTER_RENDERING.set((Supplier<@Nullable Object>) CallMoments::enterRendering);
   }
@@ -118,6 +123,16 @@ final class JdkCallWeaver {
   }
 
   static void weaveStreams(ClassNode pipeline) {
+    for (MethodNode method : require(pipeline, Set.of("isParallel"))) {
+      for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        if (instruction.getOpcode() == IRETURN) {
+          method.instructions.insertBefore(
+              instruction,
+              Code.listOf(
+                  Bridge.IS_PARALLEL.load(), new InsnNode(SWAP), Bridge.IS_PARALLEL.call()));
+        }
+      }
+    }
     for (MethodNode method : require(pipeline, Set.of("evaluate", "evaluateToArrayNode"))) {
       InsnList enter =
           Code.listOf(

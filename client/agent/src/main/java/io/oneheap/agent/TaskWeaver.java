@@ -164,12 +164,10 @@ final class TaskWeaver {
       case POOL + ".execute", TOMCATS_POOL + ".execute", TIMER + ".sched" ->
           method.instructions.insert(handOver(1));
       // A future may go to any executor, or be run by whichever thread completes its source.
-      case FUTURE_TASK + ".<init>",
-          COROUTINE + ".<init>",
-          STAGE + "Completion.<init>",
-          STAGE + "AsyncSupply.<init>",
-          STAGE + "AsyncRun.<init>" ->
-          handOverOnceMade(method);
+      case FUTURE_TASK + ".<init>", COROUTINE + ".<init>", STAGE + "Completion.<init>" ->
+          handOverOnceMade(method, 0);
+      case STAGE + "AsyncSupply.<init>", STAGE + "AsyncRun.<init>" -> handOverOnceMade(method, 1);
+      case STAGE + "UniCompletion.<init>" -> handOverOnceMade(method, 2);
       case FUTURE_TASK + ".run",
           FUTURE_TASK + ".runAndReset",
           COROUTINE + ".run",
@@ -247,10 +245,17 @@ final class TaskWeaver {
         hook.load(), new VarInsnNode(ALOAD, 0), new VarInsnNode(ALOAD, variable), hook.call());
   }
 
-  private static void handOverOnceMade(MethodNode constructor) {
+  /** {@code future} is the variable of the future that the task completes, which may be itself. */
+  private static void handOverOnceMade(MethodNode constructor, int future) {
     for (AbstractInsnNode instruction : constructor.instructions.toArray()) {
       if (instruction.getOpcode() == RETURN) {
-        constructor.instructions.insertBefore(instruction, handOver(0));
+        constructor.instructions.insertBefore(
+            instruction,
+            Code.listOf(
+                Bridge.HAND_OVER.load(),
+                new VarInsnNode(ALOAD, future),
+                new VarInsnNode(ALOAD, 0),
+                Bridge.HAND_OVER.call()));
       }
     }
   }

@@ -26,6 +26,11 @@ public final class Failures {
           + " under its outermost lock. Those stay saved, and any later ones are dropped."
           + LOOK;
 
+  private static final String TASK_GOES_ON =
+      " A task that the thread handed over under its outermost lock has not finished, and may"
+          + " still save changes."
+          + LOOK;
+
   public static final Supplier<HeapException> EXPIRED =
       () ->
           new LeaseExpiredException(
@@ -87,12 +92,12 @@ public final class Failures {
    * repeated it would do that part twice, so the exception's class must say so.
    */
   public static HeapException in(Section section, HeapException failure) {
-    if (!section.hasSaved || failure instanceof LaterBatchRefusedException) {
+    if (failure instanceof LaterBatchRefusedException || !section.maySave()) {
       return failure;
     }
     String message =
         String.valueOf(failure.getMessage()).replace(DROPPED, "").replace(REPEAT, "")
-            + PARTLY_SAVED;
+            + (section.hasSaved ? PARTLY_SAVED : TASK_GOES_ON);
     HeapException told;
     if (failure instanceof LeaseExpiredException || failure instanceof HeapUnavailableException) {
       told = new PartlySavedException(message);

@@ -30,6 +30,8 @@ public final class Parent {
     }
   }
 
+  final UnfinishedTasks unfinished = new UnfinishedTasks();
+
   private final Runnable onEnd;
   private volatile @Nullable Strand strand;
   private WriteSet drafts = new WriteSet();
@@ -39,6 +41,7 @@ public final class Parent {
     this.strand = strand;
     this.onEnd = onEnd;
     strand.reads.beginTasks();
+    strand.section.tasks = unfinished;
   }
 
   /** Returns null once the section has ended. Any thread may call this. */
@@ -67,7 +70,9 @@ public final class Parent {
 
   public void end() {
     dropped();
-    Objects.requireNonNull(strand).reads.endTasks();
+    Strand ended = Objects.requireNonNull(strand);
+    ended.reads.endTasks();
+    ended.section.tasks = null;
     strand = null;
     onEnd.run();
   }

@@ -31,6 +31,10 @@ public final class Parents {
     public Link(Parent parent) {
       this.parent = parent;
     }
+
+    public UnfinishedTasks unfinished() {
+      return parent.unfinished;
+    }
   }
 
   private final Strand task;

@@ -25,6 +25,9 @@ public final class Section {
   /** Whether any of the section's work is saved. See {@link Failures#in}. */
   public boolean hasSaved;
 
+  /** Set while the section has tasks. */
+  volatile @Nullable UnfinishedTasks tasks;
+
   /** What must leave the section in place of its cause, which says that nothing is saved. */
   public @Nullable HeapException correction;
 
@@ -37,4 +40,10 @@ public final class Section {
   // The last section that the strand offered and then ran in place, until it leaves that lock.
   public long inPlaceLock;
   public @Nullable CallSite inPlaceSite;
+
+  /** Returns whether repeating the section could do some of its work twice. */
+  public boolean maySave() {
+    UnfinishedTasks all = tasks;
+    return (all != null && all.any()) || hasSaved; // A task saves before it finishes.
+  }
 }

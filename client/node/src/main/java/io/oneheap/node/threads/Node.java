@@ -266,7 +266,11 @@ public final class Node implements AutoCloseable {
 
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
-    runner.blockUntil(() -> core.acquire(strand, handle, mode), strand);
+    if (BodyLocks.mayBlock(strand)) {
+      BodyLocks.acquire(runner, strand, handle, mode);
+    } else {
+      runner.blockUntil(() -> core.acquire(strand, handle, mode), strand);
+    }
   }
 
   /** See {@link NodeCore#confirmHold}. */
@@ -303,6 +307,10 @@ public final class Node implements AutoCloseable {
   /** Takes a lock unless the time passes or the thread is interrupted; then it holds nothing. */
   public boolean acquire(Strand strand, Handle handle, Mode mode, long limitNanos)
       throws InterruptedException {
+    if (limitNanos == Bells.FOREVER
+        && BodyLocks.acquireWhileKept(this, runner, strand, handle, mode)) {
+      return true;
+    }
     return runner.blockUntil(
         () -> core.acquire(strand, handle, mode), limitNanos, () -> core.cancel(strand, handle));
   }

@@ -11,6 +11,7 @@ import io.oneheap.node.strand.TaskTable;
 import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.strand.Viewpoint;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,30 @@ public final class Tasks {
   public void handOver(Object taker, Object task) {
     passOn(current.get(), task);
     loans.handOver(taker, task);
+    countAsUnfinished(taker, task);
+  }
+
+  private void countAsUnfinished(Object taker, Object task) {
+    if (task instanceof Runnable || task instanceof ForkJoinTask) {
+      linksOf(task).forEach(link -> link.unfinished().handedOver(taker, task));
+    }
+  }
+
+  /** Precedes giving a future its outcome. */
+  public void completing(Object future) {
+    loans.tell(future);
+    if (openParents.get() > 0) {
+      finished(current.get().parents.links(), future);
+    }
+  }
+
+  private static void finished(List<Link> links, Object task) {
+    links.forEach(link -> link.unfinished().finished(task));
+  }
+
+  /** Returns whether the current thread is in the body of {@code heap.atomically}. */
+  public boolean isInAtomicBody() {
+    return current.get().isAtomic();
   }
 
   /** Has a thread begin to note its reads, if it must first take up those of other threads. */
@@ -85,6 +110,7 @@ public final class Tasks {
     Strand strand = current.get();
     passOn(strand, task);
     loans.handOver(task, task);
+    countAsUnfinished(task, task);
     Viewpoint view = strand.viewpoint();
     if (view.isInMoment() || view.forks.caller != null) {
       Moment moment =
@@ -184,10 +210,13 @@ public final class Tasks {
     }
     Strand strand = current.get();
     resume(strand, List.of());
-    inherit(strand, linksOf(task), null);
+    List<Link> links = linksOf(task);
+    finished(links, Thread.currentThread()); // A pool's thread is no work of its own.
+    inherit(strand, links, null);
     try {
       task.run();
     } finally {
+      finished(links, task);
       resume(strand, List.of());
     }
   }
@@ -197,21 +226,26 @@ public final class Tasks {
    * of another. Returns what to run when the task ends, if anything.
    */
   public @Nullable Runnable begin(Object task) {
-    Runnable end = beginForParents(task);
-    if (!loans.begin(task)) {
+    List<Link> links = linksOf(task);
+    Runnable end = beginForParents(task, links);
+    boolean hasBorrowed = loans.begin(task);
+    if (!hasBorrowed && links.isEmpty()) {
       return end;
     }
+    finished(links, Thread.currentThread()); // From now on the task stands for its thread.
     return () -> {
-      UnsharedLocks.current().giveBack();
+      finished(links, task);
+      if (hasBorrowed) {
+        UnsharedLocks.current().giveBack();
+      }
       if (end != null) {
         end.run();
       }
     };
   }
 
-  private @Nullable Runnable beginForParents(Object task) {
+  private @Nullable Runnable beginForParents(Object task, List<Link> links) {
     hearAt(task);
-    List<Link> links = linksOf(task);
     Fork fork = forked.remove(task);
     if (links.isEmpty() && fork == null) {
       return null;

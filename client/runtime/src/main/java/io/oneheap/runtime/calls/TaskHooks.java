@@ -22,7 +22,10 @@ public final class TaskHooks {
     joined = tasks;
   }
 
-  /** Called as {@code task} is given to {@code taker}, which is the task itself if it is made. */
+  /**
+   * Called as {@code task} is given to {@code taker}, which is the task itself, or its future, if
+   * it is made.
+   */
   public static void handOver(Object taker, @Nullable Object task) {
     Tasks tasks = joined;
     if (tasks != null && task != null && !schedulesVirtualThreads(taker) && !servesOthers(task)) {
@@ -86,7 +89,7 @@ public final class TaskHooks {
     Tasks tasks = joined;
     if (tasks != null) {
       SignalHooks.writing(future);
-      tasks.loans.tell(future);
+      tasks.completing(future);
     }
   }
 
@@ -166,6 +169,15 @@ public final class TaskHooks {
       tasks.fork(task);
       Errands.handOver(task);
     }
+  }
+
+  /**
+   * Filters a stream's answer, as 0 or 1, on whether it is parallel. In an atomic body it is not:
+   * the parts on other threads would be outside the batch, and would wait for the body's locks.
+   */
+  public static int isParallel(int answer) {
+    Tasks tasks = joined;
+    return answer != 0 && tasks != null && tasks.isInAtomicBody() ? 0 : answer;
   }
 
   /** Called as {@code ForkJoinTask.invoke} ends, which is how a parallel stream runs. */

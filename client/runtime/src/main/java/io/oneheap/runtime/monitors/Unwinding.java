@@ -57,7 +57,7 @@ public final class Unwinding {
       HeapException told = strand.section.correction;
       if (told != null && refusal.equals(told.getCause())) {
         strand.section.correction = null;
-        if (!strand.section.hasSaved) {
+        if (!strand.section.maySave()) {
           correct(thrown, told);
         }
       }

@@ -9,23 +9,31 @@ import io.oneheap.LaterBatchRefusedException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Stranger;
 import io.oneheap.systemtests.harness.TestCluster;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task's refusal that leaves the block around it tells whether that block has saved anything. */
 class RethrownRefusalsIT {
+  private static final Executor OWN_THREAD = task -> new Thread(task).start();
+
   @RegisterExtension static final TestCluster cluster = new TestCluster();
   private static TestNode node;
 
@@ -99,35 +107,102 @@ class RethrownRefusalsIT {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"future", "stage", "pool", "submit", "thread", "fork"})
+  void aTaskThatIsStillRunningCountsToo(String kind) {
+    node.run(heap -> assertLateTaskCounts(heap.root("late " + kind, Order::new), kind));
+  }
+
   @Test
   @ExpectedToFail(
-      value = "late-fork-saves-after-plain-exception: the task saves once the block has ended",
+      value = "late-fork-saves-after-plain-exception: nothing tells when a queue's item is done",
       withExceptions = AssertionError.class)
-  void aTaskThatIsStillRunningCountsToo() {
+  void soDoesAnItemInAQueue() {
+    node.run(heap -> assertLateTaskCounts(heap.root("late item", Order::new), "queue"));
+  }
+
+  private static void assertLateTaskCounts(Order order, String kind) {
+    var blockHasEnded = new CompletableFuture<Boolean>();
+    var debited = new CompletableFuture<Boolean>();
+    Runnable slow =
+        () -> {
+          blockHasEnded.join();
+          order.debits.add();
+          debited.complete(true);
+        };
+    ExecutorService pool = Executors.newCachedThreadPool();
+    Executor executor = executorOf(kind, pool);
+    Throwable thrown =
+        catchThrowable(
+            () -> {
+              synchronized (order) {
+                executor.execute(slow);
+                debitAndReserve(order, false);
+              }
+            });
+    blockHasEnded.complete(true);
+    debited.join();
+    pool.shutdown();
+    assertThat(order.debits.count).isOne();
+    assertThat(thrown).isInstanceOf(LaterBatchRefusedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"future", "stage", "submit", "thread", "stream"})
+  void aTaskThatHasEndedAndOnlyReadDoesNot(String kind) {
     node.run(
         heap -> {
-          Order order = heap.root("late", Order::new);
-          var blockHasEnded = new CompletableFuture<Boolean>();
-          var slowTasks = new ArrayList<CompletableFuture<?>>();
-          Runnable slow =
-              () -> {
-                blockHasEnded.join();
-                order.debits.add();
-              };
-          Throwable thrown =
-              catchThrowable(
+          Order order = heap.root("ended " + kind, Order::new);
+          ExecutorService pool = Executors.newCachedThreadPool();
+          assertThatThrownBy(
                   () -> {
                     synchronized (order) {
-                      slowTasks.add(
-                          CompletableFuture.runAsync(slow, task -> new Thread(task).start()));
+                      runToEnd(kind, pool, () -> assertThat(order.debits.count).isZero());
                       debitAndReserve(order, false);
                     }
-                  });
-          blockHasEnded.complete(true);
-          slowTasks.forEach(CompletableFuture::join);
-          assertThat(order.debits.count).isOne();
-          assertThat(thrown).isInstanceOf(LaterBatchRefusedException.class);
+                  })
+              .isExactlyInstanceOf(BatchRefusedException.class);
+          pool.shutdown();
         });
+  }
+
+  private static void runToEnd(String kind, ExecutorService pool, Runnable task) throws Exception {
+    switch (kind) {
+      case "future" -> CompletableFuture.runAsync(task, OWN_THREAD).join();
+      case "stage" -> CompletableFuture.runAsync(task, pool).thenRunAsync(task, pool).join();
+      case "submit" -> pool.submit(task).get();
+      case "stream" -> IntStream.range(0, 100).parallel().forEach(i -> task.run());
+      default -> {
+        Thread thread = new Thread(task);
+        thread.start();
+        thread.join();
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static Executor executorOf(String kind, ExecutorService pool) {
+    var queue = new LinkedBlockingQueue<Runnable>();
+    if (kind.equals("queue")) {
+      pool.submit(Executors.callable(() -> takeFrom(queue).run()));
+    }
+    return switch (kind) {
+      case "future" -> task -> CompletableFuture.runAsync(task, OWN_THREAD);
+      case "stage" -> task -> CompletableFuture.runAsync(() -> {}, pool).thenRunAsync(task, pool);
+      case "pool" -> pool;
+      case "submit" -> pool::submit;
+      case "thread" -> OWN_THREAD;
+      case "fork" -> task -> ForkJoinTask.adapt(task).fork();
+      default -> queue::add;
+    };
+  }
+
+  private static Runnable takeFrom(BlockingQueue<Runnable> queue) {
+    try {
+      return queue.take();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static void bookAndWrap(Order order, Function<Throwable, Exception> wrap)

@@ -1,0 +1,116 @@
+package io.oneheap.systemtests.tasks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Parallel streams and other tasks inside {@code heap.atomically}. */
+class AtomicBodyTasksIT {
+  private static final int SEATS = 64;
+  private static final Executor OWN_THREAD = task -> new Thread(task).start();
+
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+  private static TestNode node;
+
+  static final class Rate {
+    private int percent = 2;
+
+    synchronized int percent() {
+      return percent;
+    }
+  }
+
+  static final class Show {
+    final Rate rate = new Rate();
+    final ReentrantLock lock = new ReentrantLock();
+    final AtomicLong takings = new AtomicLong();
+    final Map<Integer, String> seats = new ConcurrentHashMap<>();
+
+    void touchLock() {
+      lock.lock();
+      lock.unlock();
+    }
+  }
+
+  @BeforeAll
+  static void startNode() {
+    node = cluster.node("-Djava.util.concurrent.ForkJoinPool.common.parallelism=3");
+  }
+
+  /** Each part is slow enough for other threads to take some, if they may. */
+  private static void forEachSeat(IntConsumer work) {
+    IntStream.range(0, SEATS)
+        .parallel()
+        .forEach(work.andThen(i -> LockSupport.parkNanos(1_000_000)));
+  }
+
+  @Test
+  void aBodyThatThrowsKeepsNoWriteOfItsParallelStream() {
+    node.run(
+        heap -> {
+          Show show = heap.root("declined", Show::new);
+          Runnable body =
+              () -> {
+                forEachSeat(seat -> show.seats.put(seat, "pat"));
+                throw new IllegalStateException("declined");
+              };
+          assertThatThrownBy(() -> heap.atomically(List.of(show), body)).hasMessage("declined");
+          assertThat(show.seats).isEmpty();
+        });
+  }
+
+  @Test
+  void aStreamsPartsMayUseOneLock() {
+    node.run(
+        heap -> {
+          Show show = heap.root("paid", Show::new);
+          heap.atomically(
+              List.of(show),
+              () -> forEachSeat(seat -> show.takings.addAndGet(show.rate.percent())));
+          assertThat(show.takings).hasValue(2 * SEATS);
+          assertThat(IntStream.range(0, SEATS).parallel().isParallel()).isTrue();
+        });
+  }
+
+  @Test
+  void aTaskThatWouldWaitForEverForALockThatItsBodyKeepsThrows() {
+    node.run(
+        heap -> {
+          Show show = heap.root("kept", Show::new);
+          Runnable body =
+              () -> {
+                assertThat(show.rate.percent()).isEqualTo(2);
+                show.touchLock();
+                List<CompletableFuture<Void>> tasks =
+                    Stream.<Runnable>of(show.rate::percent, show::touchLock)
+                        .map(task -> CompletableFuture.runAsync(task, OWN_THREAD))
+                        .toList();
+                for (var task : tasks) {
+                  assertThatThrownBy(task::join)
+                      .hasCauseInstanceOf(UnshareableException.class)
+                      .hasMessageContaining("keeps until it ends");
+                }
+              };
+          heap.atomically(List.of(show), body);
+          CompletableFuture.runAsync(show::touchLock, OWN_THREAD).join();
+          assertThat(CompletableFuture.supplyAsync(show.rate::percent).join()).isEqualTo(2);
+        });
+  }
+}
