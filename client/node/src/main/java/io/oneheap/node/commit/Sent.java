@@ -21,8 +21,10 @@ abstract sealed class Sent permits SentBatch, SentPart {
 
   abstract void onRefused(Refusal reason);
 
-  /** A welcome or an expiry has counted this among what the stripe got, and said nothing else. */
-  abstract void onCounted(long through);
+  /**
+   * The stripe has got this, and has not refused it. After an expiry, the stamp may be too late.
+   */
+  abstract void onCounted(long stamp);
 
   /** The node has expired. Unless the stripe has {@code forgotten}, this never took effect. */
   abstract void onLost(boolean forgotten);

@@ -59,8 +59,8 @@ final class SentBatch extends Sent {
   }
 
   @Override
-  void onCounted(long through) {
-    onSaved(through, false);
+  void onCounted(long stamp) {
+    onSaved(stamp, false);
   }
 
   @Override

@@ -68,7 +68,7 @@ final class SentPart extends Sent {
 
   /** A stripe retells every part that it has not aborted. */
   @Override
-  void onCounted(long through) {
+  void onCounted(long stamp) {
     onDecided(Part.ABORTED, false);
   }
 

@@ -136,6 +136,11 @@ public final class Window {
     }
   }
 
+  /** A moment may lie between a batch's own stamp and the welcome's, and must have it once. */
+  public void onCounted(long number, long stamp) {
+    retold.put(number, sent -> sent.onCounted(stamp));
+  }
+
   public void onRefused(long number, Refusal reason) {
     hear(number, sent -> sent.onRefused(reason));
   }

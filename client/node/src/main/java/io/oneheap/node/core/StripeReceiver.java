@@ -133,6 +133,12 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void counted(long number, long stamp) {
+    link.expectActive();
+    window.onCounted(number, stamp);
+  }
+
+  @Override
   public void refused(long number, Refusal reason) {
     link.expectActive();
     window.onRefused(number, reason);

@@ -21,6 +21,7 @@ public final class CommitCodec {
   private static final int ASK_OUTCOME = Tags.COMMIT + 9;
   private static final int DECIDED_LATE = Tags.COMMIT + 10;
   private static final int KEEP_LOCKS = Tags.COMMIT + 12;
+  private static final int COUNTED = Tags.COMMIT + 13;
 
   private CommitCodec() {}
 
@@ -87,6 +88,11 @@ public final class CommitCodec {
     }
 
     @Override
+    default void counted(long number, long stamp) {
+      begin(COUNTED).writeVar(number).writeVar(stamp);
+    }
+
+    @Override
     default void refused(long number, Refusal reason) {
       begin(REFUSED).writeVar(number).writeChoice(reason);
     }
@@ -110,6 +116,7 @@ public final class CommitCodec {
   static void readToNode(int tag, Input in, CommitMessages.ToNode to) {
     switch (tag) {
       case SAVED -> to.saved(in.readVar(), in.readVar());
+      case COUNTED -> to.counted(in.readVar(), in.readVar());
       case REFUSED -> to.refused(in.readVar(), Refusal.read(in));
       case PREPARED -> to.prepared(in.readVar(), in.readVar());
       case DECIDED -> to.decided(in.readVar(), in.readVar());

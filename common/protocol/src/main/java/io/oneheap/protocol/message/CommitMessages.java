@@ -62,6 +62,12 @@ public final class CommitMessages {
      */
     void saved(long number, long stamp);
 
+    /**
+     * Tells the stamp of a batch whose result may have been lost with a connection. It comes ahead
+     * of a welcome, and of any other word on that batch or part.
+     */
+    void counted(long number, long stamp);
+
     /** A batch or a part never takes effect, and that is saved. */
     void refused(long number, Refusal reason);
 

@@ -9,6 +9,7 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Progress;
+import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
@@ -318,6 +319,14 @@ public final class SavedState implements Records.Visitor {
   @Override
   public void forgetCommits(PartId first, long last) {
     parts.forget(first.incarnation(), first.number(), last);
+  }
+
+  /** Tells a live node the stamps of the batches that it has not confirmed. */
+  public void tellStamps(Incarnation sender, ToNode node) {
+    UnconfirmedBatches trail = trails.get(sender.id);
+    if (trail != null) {
+      trail.tellStamps(sender.lastBatch(), node);
+    }
   }
 
   /** Counts a node's next batch or part, and returns that node. */

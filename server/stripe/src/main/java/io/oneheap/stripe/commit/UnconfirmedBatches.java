@@ -3,6 +3,7 @@ package io.oneheap.stripe.commit;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.message.ToNode;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Records;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -62,6 +63,13 @@ final class UnconfirmedBatches {
     }
     while (!covered.isEmpty() && covered.get(covered.firstLongKey()).byBatch() <= confirmed) {
       covered.removeFirst();
+    }
+  }
+
+  void tellStamps(long lastBatch, ToNode node) {
+    long number = lastBatch - stamps.size();
+    for (long stamp : stamps) {
+      node.counted(++number, stamp);
     }
   }
 

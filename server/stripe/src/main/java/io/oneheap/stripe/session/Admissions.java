@@ -171,6 +171,7 @@ final class Admissions {
     Incarnation incarnation = saved.roster().live(node.member.incarnation);
     ToNode to = session.outbox().now();
     to.era(saved.eraName());
+    saved.tellStamps(incarnation, to);
     incarnation.tellRefusals(to);
     saved.parts().retell(incarnation.id, to);
     to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through(), active.time.get());

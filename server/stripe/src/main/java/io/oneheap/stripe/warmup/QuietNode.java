@@ -36,6 +36,9 @@ abstract class QuietNode implements ToNode {
   public void answerForgotten(long number) {}
 
   @Override
+  public void counted(long number, long stamp) {}
+
+  @Override
   public void decidedLate(long incarnation, long number, long stamp) {}
 
   @Override

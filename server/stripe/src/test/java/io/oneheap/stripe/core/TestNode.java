@@ -249,6 +249,9 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
+  public void counted(long number, long stamp) {}
+
+  @Override
   public void refused(long number, Refusal reason) {
     heard.add("refused " + number + " " + reason);
   }
