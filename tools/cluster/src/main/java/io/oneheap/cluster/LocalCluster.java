@@ -302,7 +302,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Throws if a stripe that runs belongs to another heap than the first, so serves no node. */
+  /** Throws if a stripe that runs serves no node, being of another heap or of an older state. */
   public void requireOneHeap() {
     List<ServerStatus> all = servers.stream().flatMap(one -> one.status().stream()).toList();
     for (ServerStatus status : all) {
@@ -311,6 +311,8 @@ public final class LocalCluster implements AutoCloseable {
       if (problem.isPresent()) {
         throw new ClusterException(
             "Server " + status.servers().get(status.self()) + " " + problem.get() + ".");
+      } else if (status.lacksData()) {
+        throw new ClusterException("Stripe " + status.stripe() + " " + ServerStatus.LACKS_DATA);
       }
     }
   }

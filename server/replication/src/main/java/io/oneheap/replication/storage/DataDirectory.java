@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** The explicit commands on a stopped server's directory. Their exceptions are fit to show. */
 public final class DataDirectory {
+  /** Stands for the log's end while a restart from a survivor is under way. No log reaches it. */
+  private static final long CUT_SHORT = Long.MAX_VALUE;
+
   private DataDirectory() {}
 
   /** Returns whether the directory holds no heap, whole or damaged. */
@@ -53,7 +56,7 @@ public final class DataDirectory {
     Point end = contents.history().end();
     long view = Math.max(old.view(), end.view());
     // The old heap must never see the records, and the new one must not start without them.
-    Identity.first(newHeap, view, DiskTrust.PARTIAL, Long.MAX_VALUE).create(directory);
+    Identity.first(newHeap, view, DiskTrust.PARTIAL, CUT_SHORT).create(directory);
     contents.eraseBeyondEnd(directory);
     long newEnd = end.position();
     if (records.length > 0) {
@@ -61,8 +64,16 @@ public final class DataDirectory {
     }
     Identity.first(newHeap, view, DiskTrust.SOLE, newEnd).create(directory);
     long savedOnce = Math.max(contents.savedBeyond(), old.notes().log().saved());
+    boolean wasCatchingUp =
+        old.trust() == DiskTrust.PARTIAL && old.notes().log().filesEnd() != CUT_SHORT;
     return new Survivor(
-        old.heap(), newHeap, end.view(), contents.saved(), end.position(), savedOnce);
+        old.heap(),
+        newHeap,
+        end.view(),
+        contents.saved(),
+        end.position(),
+        savedOnce,
+        wasCatchingUp);
   }
 
   /** Adds a view that has only these records, and returns where the log then ends. */

@@ -11,20 +11,33 @@ import io.oneheap.protocol.net.StripeId;
  * @param saved the position up to which the survivor knows that its log was saved
  * @param end where its log ends; records after {@code saved} are kept, acknowledged or not
  * @param savedOnce how far its files show that the log was saved, even if damage ends it sooner
+ * @param wasCatchingUp whether the server had started empty or damaged, and not caught up since
  */
 public record Survivor(
-    long oldHeap, long newHeap, long view, long saved, long end, long savedOnce) {
+    long oldHeap,
+    long newHeap,
+    long view,
+    long saved,
+    long end,
+    long savedOnce,
+    boolean wasCatchingUp) {
   /** Says what is kept and what may be lost, for an operator. */
   public String report() {
-    String damage =
-        savedOnce <= end
-            ? ""
-            : " This server's log was damaged there: at least %d more bytes had been saved, and are lost."
-                .formatted(savedOnce - end);
     return ("Heap %016x is now heap %016x. It keeps this server's log up to position %d, of view %d;"
             + " the last %d bytes may hold changes that were never acknowledged.%s Any change that"
             + " the other two servers saved without this one is lost. Start them with empty"
             + " directories, and restart every node.")
-        .formatted(StripeId.heap(oldHeap), StripeId.heap(newHeap), end, view, end - saved, damage);
+        .formatted(
+            StripeId.heap(oldHeap), StripeId.heap(newHeap), end, view, end - saved, damage());
+  }
+
+  private String damage() {
+    if (savedOnce > end) {
+      return " This server's log was damaged there: at least %d more bytes had been saved, and are lost."
+          .formatted(savedOnce - end);
+    }
+    return wasCatchingUp
+        ? " This server started empty or found its log damaged, and never caught up, so it may lack much that it had saved."
+        : "";
   }
 }

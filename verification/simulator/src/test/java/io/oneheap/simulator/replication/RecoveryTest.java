@@ -141,11 +141,30 @@ class RecoveryTest extends Story {
     awaitHealth();
 
     assertThat(survivor.oldHeap()).isEqualTo(ToyStripe.HEAP);
-    assertThat(survivor.report()).contains("is lost");
+    assertThat(survivor.report()).contains("is lost").doesNotContain("damaged");
     assertThat(stripe.servers).allMatch(server -> server.replica().heap() == 7);
     restartEmpty(b);
     restartEmpty(c);
     assertNothingIsSavedFor(10 * SECOND);
+  }
+
+  @Test
+  void theOperatorIsToldIfTheSurvivorHadFoundItsLogDamaged() throws IOException {
+    outrunTheLog();
+    restartEmpty(b);
+    restartEmpty(c);
+    a.stop(Death.KILL);
+    var files = a.disk.files();
+    for (String name : Set.copyOf(files.list().keySet())) {
+      if (name.startsWith("log")) {
+        files.delete(name);
+      }
+    }
+    a.start();
+    assertNothingIsSavedFor(SECOND);
+    a.stop(Death.KILL);
+
+    assertThat(DataDirectory.restartFromSurvivor(files, 7).report()).contains("log damaged");
   }
 
   @Test

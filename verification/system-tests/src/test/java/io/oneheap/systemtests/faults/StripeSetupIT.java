@@ -118,6 +118,7 @@ class StripeSetupIT {
         Program.oneheap(folder, "status", "--servers", servers.addresses()).finish();
     assertThat(status.exitCode()).isOne();
     assertThat(status.err()).contains("Stripe 1 lacks data", "latest directories");
+    assertThatThrownBy(servers::requireOneHeap).hasMessageContaining("Stripe 1 lacks data");
 
     servers.killAll();
     servers.restartFrom(0);
