@@ -9,15 +9,21 @@ import jakarta.servlet.FilterRegistration;
 import jakarta.servlet.ServletContainerInitializer;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletRegistration;
-import java.net.InetSocketAddress;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.catalina.Context;
 import org.apache.catalina.startup.Tomcat;
+import org.apache.coyote.http2.Http2Protocol;
+import org.apache.tomcat.util.descriptor.web.ErrorPage;
+import org.eclipse.jetty.ee11.servlet.ErrorPageErrorHandler;
 import org.eclipse.jetty.ee11.servlet.ServletContextHandler;
+import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
+import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
 
 /** Runs a servlet in Tomcat or Jetty, with no Spring Boot. */
 public final class PlainSite implements ServletContainerInitializer {
@@ -31,7 +37,16 @@ public final class PlainSite implements ServletContainerInitializer {
     if (options.get("--container").equals("jetty")) {
       ServletContextHandler context = new ServletContextHandler(ServletContextHandler.SESSIONS);
       context.addServletContainerInitializer(new PlainSite());
-      Server jetty = new Server(new InetSocketAddress(host, port));
+      ErrorPageErrorHandler errors = new ErrorPageErrorHandler();
+      errors.addErrorPage(500, LatePages.ERROR_PAGE);
+      context.setErrorHandler(errors);
+      Server jetty = new Server();
+      ServerConnector connector =
+          new ServerConnector(
+              jetty, new HttpConnectionFactory(), new HTTP2CServerConnectionFactory());
+      connector.setHost(host);
+      connector.setPort(port);
+      jetty.addConnector(connector);
       jetty.setHandler(context);
       jetty.start();
     } else {
@@ -39,7 +54,13 @@ public final class PlainSite implements ServletContainerInitializer {
       tomcat.setBaseDir(options.get("--logging.file.name") + ".tomcat");
       tomcat.setPort(port);
       tomcat.getConnector().setProperty("address", host);
-      tomcat.addContext("", null).addServletContainerInitializer(new PlainSite(), null);
+      tomcat.getConnector().addUpgradeProtocol(new Http2Protocol());
+      Context context = tomcat.addContext("", null);
+      context.addServletContainerInitializer(new PlainSite(), null);
+      ErrorPage errors = new ErrorPage();
+      errors.setErrorCode(500);
+      errors.setLocation(LatePages.ERROR_PAGE);
+      context.addErrorPage(errors);
       tomcat.start();
       tomcat.getServer().await();
     }
@@ -54,6 +75,9 @@ public final class PlainSite implements ServletContainerInitializer {
     ServletRegistration.Dynamic pages = context.addServlet("pages", new PlainPages());
     pages.setAsyncSupported(true);
     pages.addMapping("/");
+    ServletRegistration.Dynamic late = context.addServlet("late", new LatePages());
+    late.setAsyncSupported(true);
+    late.addMapping("/late/*");
     FilterRegistration.Dynamic filter = context.addFilter("oneheap", OneHeapServletFilter.class);
     filter.setAsyncSupported(true);
     filter.addMappingForUrlPatterns(EnumSet.of(REQUEST, ASYNC, ERROR), false, "/*");

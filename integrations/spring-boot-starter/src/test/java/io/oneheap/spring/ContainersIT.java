@@ -9,6 +9,13 @@ import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpClient.Version;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** The servlet filter, on a Tomcat and a Jetty that share sessions. */
 @Timeout(180)
@@ -30,6 +39,8 @@ class ContainersIT {
   private static final String JARS =
       ".*/(tomcat-embed-core|jakarta.annotation|jetty|slf4j-api|commons-logging"
           + "|spring-(core|beans|context|expression|session-core))-[^/]*";
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static LocalCluster servers;
   private static SiteNode tomcat;
@@ -116,6 +127,76 @@ class ContainersIT {
     assertThat(List.of(tomcat, jetty))
         .map(node -> user.visit(node, path).statusCode())
         .containsOnly(500);
+  }
+
+  @CartesianTest
+  void theThreadOfAFailedRequestReachesNoOtherRequest(
+      @Values(strings = {"tomcat", "jetty"}) String container,
+      @CartesianTest.Enum Version version,
+      @Values(
+              strings = {
+                "plain",
+                "flushed",
+                "throws",
+                "worker",
+                "worker-flushed",
+                "flushed-throws"
+              })
+          String how)
+      throws Exception {
+    SiteNode node = container.equals("jetty") ? jetty : tomcat;
+    HttpClient proxy = HttpClient.newBuilder().version(version).build();
+    proxy.send(user.request(node, "/heard").build(), BodyHandlers.discarding()); // It upgrades.
+    HttpRequest alice = post(node, "/late/alice?how=" + how, "alice");
+    if (how.contains("flushed")) {
+      assertThatThrownBy(() -> proxy.send(alice, BodyHandlers.discarding()))
+          .isInstanceOf(IOException.class)
+          .isNotInstanceOf(HttpTimeoutException.class);
+    } else {
+      assertThat(proxy.send(alice, BodyHandlers.discarding()).statusCode()).isEqualTo(500);
+    }
+
+    HttpResponse<String> bob = proxy.send(post(node, "/late/bob", "bob"), BodyHandlers.ofString());
+    assertThat(bob.version()).isEqualTo(version);
+    assertThat(bob.statusCode()).isEqualTo(200);
+    assertThat(bob.headers().map().toString()).doesNotContainIgnoringCase("alice");
+    // The answer may leave before the request is complete, and Alice's header is there till then.
+    assertThat(bob.body())
+        .matches(
+            "bob null\nreturns( IOException){5} (IllegalStateException|alice)"
+                + " (IllegalStateException|returns) \\[alice] returns");
+  }
+
+  @CartesianTest
+  void anErrorPageMayBeAsynchronous(
+      @Values(strings = {"/late/throw", "/late/fail", "/late/failLater"}) String path,
+      @Values(strings = {"write", "dispatch"}) String end) {
+    assertThat(errorPage(jetty, path, end)).isEqualTo("500 sorry");
+    // Tomcat closes the output as soon as the error page's first dispatch returns.
+    assertThat(errorPage(tomcat, path, end.replace("write", "complete"))).startsWith("500");
+  }
+
+  private String errorPage(SiteNode node, String path, String end) {
+    HttpRequest.Builder request = user.request(node, path).header("X-Error-Page", end);
+    HttpResponse<String> page =
+        user.send(request.timeout(PATIENCE), BodyHandlers.ofString()).join();
+    return page.statusCode() + " " + page.body();
+  }
+
+  @Test
+  void anotherThreadReadsTheBodyOfARequestThatHasNotFailed() {
+    for (SiteNode node : List.of(tomcat, jetty)) {
+      assertThat(user.post(node, "/late/echo", "none", "a\nb\nc").body()).isEqualTo("a[b, c]");
+    }
+  }
+
+  private static HttpRequest post(SiteNode node, String path, String name) {
+    return new Client()
+        .request(node, path)
+        .header("X-Name", name)
+        .timeout(PATIENCE)
+        .POST(BodyPublishers.ofString(name))
+        .build();
   }
 
   @Test

@@ -4,16 +4,16 @@ import io.oneheap.HeapException;
 import io.oneheap.spring.stored.StoredSession;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ServletContext;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.web.http.HttpSessionIdResolver;
-import org.springframework.util.ReflectionUtils;
 
 /**
  * Which session one HTTP request has, through all its dispatches. Once another request has ended
@@ -30,6 +30,8 @@ final class Exchange {
 
   private final Store store;
   private final Visit visit;
+  private final Fence fence;
+  private final AsyncPhase async;
   private final ResponseGate gate;
   private final HttpSessionIdResolver idResolver;
   private final HttpServletRequest request;
@@ -46,17 +48,7 @@ final class Exchange {
   private volatile @Nullable StoredSession requested;
 
   private volatile @Nullable SessionBusyException outrun;
-  private volatile @Nullable SavingAsyncContext async;
-  private volatile boolean aborting;
-
-  /** Whether the dispatch under way has called {@code startAsync}. */
-  private volatile boolean wentAsync;
-
-  /** Set by whichever comes first after {@code startAsync}: {@code dispatch} or a failed save. */
-  private final AtomicBoolean isHandedBack = new AtomicBoolean();
-
-  /** The container has been told to complete the request. */
-  private final AtomicBoolean isCompleted = new AtomicBoolean();
+  private volatile boolean isTakenOver;
 
   Exchange(
       Store store,
@@ -65,12 +57,22 @@ final class Exchange {
       HttpServletResponse response) {
     this.store = store;
     this.visit = Visit.ofRequest(store);
-    this.gate = new ResponseGate(visit, this::prepareResponse, store.locks().limit());
+    this.fence = new Fence(visit::hasEverFailed);
+    this.async = new AsyncPhase(visit, fence, response);
+    this.gate = new ResponseGate(visit, fence, async, this::prepareResponse, store.locks().limit());
     this.idResolver = idResolver;
-    this.request = request;
-    this.response = response;
+    this.request = new FencedRequest(request, fence, gate);
+    this.response = new FencedResponse(response, fence);
     this.context = request.getServletContext();
-    this.cookie = new SessionCookie(idResolver, request, response);
+    this.cookie = new SessionCookie(idResolver, this.request, this.response);
+  }
+
+  Fence fence() {
+    return fence;
+  }
+
+  AsyncPhase async() {
+    return async;
   }
 
   Visit visit() {
@@ -90,39 +92,40 @@ final class Exchange {
   /** Saves, releases the locks, and sends what other threads have written meanwhile. */
   void endDispatch() throws IOException {
     boolean accessed = visit.holdsLock();
-    SavingAsyncContext started = wentAsync ? async : null;
-    wentAsync = false;
+    isTakenOver = false;
+    boolean wentAsync = async.endDispatch();
     try {
       saveAndSend();
     } catch (RuntimeException e) {
-      if (started == null || !visit.hasFailed() || isCompleted.get() || response.isCommitted()) {
+      if (!wentAsync || !visit.hasFailed() || async.isCompleted()) {
         throw e;
       }
-      // The container's error page would race the thread that has the response.
-      LOG.error("An asynchronous request failed, since its session could not be saved", e);
-      if (!isHandedBack.getAndSet(
-          true)) { // Or else the next dispatch is on its way, and will fail.
-        completeAsFailed(started.container());
-      }
+      async.fail(e); // The container's error page would race the thread that has the response.
+      isTakenOver = async.isCompleted();
       return;
     }
     if (!request.isAsyncStarted()) { // Otherwise the response is another thread's by now.
       cookie.send();
-      if (async == null) {
+      if (!async.hasBegun()) {
         end(accessed);
       }
     }
   }
 
+  /** Returns whether {@link #endDispatch} has just ended the request as an error. */
+  boolean isTakenOver() {
+    return isTakenOver;
+  }
+
   private void saveAndSend() throws IOException {
     boolean saved = false;
     try {
-      visit.endDispatch(async == null);
+      visit.endDispatch(!async.hasBegun());
       saved = true;
     } finally {
       if (!saved) {
         gate.drop();
-        if (async != null && !response.isCommitted()) {
+        if (async.hasBegun() && !response.isCommitted()) {
           // Jetty ignores the exception of a dispatch that has already called complete().
           response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
         }
@@ -160,23 +163,19 @@ final class Exchange {
   /** Saves, and notes the session while it still has the requested id. */
   void beforeAsync() {
     prepareResponse();
-    wentAsync = true;
-    isHandedBack.set(false);
     if (!searched && requested == null) {
       requestedIds().stream().limit(1).forEach(id -> requested = store.table().find(id));
     }
   }
 
+  AsyncContext started(AsyncContext container, ServletRequest request, ServletResponse response) {
+    AsyncContext wrapped = wrap(container);
+    async.begin(wrapped, request, response);
+    return wrapped;
+  }
+
   AsyncContext wrap(AsyncContext container) {
-    if (container instanceof SavingAsyncContext) {
-      return container;
-    }
-    SavingAsyncContext known = async;
-    if (known == null || !known.container().equals(container)) {
-      known = new SavingAsyncContext(container, this);
-      async = known;
-    }
-    return known;
+    return async.wrap(container, this);
   }
 
   /** Runs work of this request on another thread. */
@@ -185,66 +184,13 @@ final class Exchange {
     try {
       work.run();
     } catch (RuntimeException e) {
-      if (!isCompleted.get() || !visit.hasFailed()) {
+      if (!async.hasEndedAsFailed()) {
         throw e;
       }
       // Tomcat would set an error on the response, which may be another request's by now.
       LOG.warn("A task threw after its request had failed", e);
     } finally {
       leave.run();
-    }
-  }
-
-  /** Completes an asynchronous request, as an error if it cannot be saved. */
-  void complete(AsyncContext container) {
-    try {
-      gate.commit(
-          () -> {
-            isCompleted.set(true);
-            container.complete();
-          });
-    } catch (IOException | RuntimeException e) {
-      if (!visit.hasFailed()) {
-        ReflectionUtils.rethrowRuntimeException(e);
-      }
-      LOG.error("An asynchronous request failed, since its session could not be saved", e);
-      completeAsFailed(container);
-    }
-  }
-
-  /** The program cannot know that a failed save has completed its request, so that is no error. */
-  void dispatch(Runnable dispatch) {
-    if (!isHandedBack.getAndSet(true) || !visit.hasFailed()) {
-      dispatch.run();
-    }
-  }
-
-  private void completeAsFailed(AsyncContext container) {
-    if (visit.hasErrorPage() || isCompleted.getAndSet(true)) {
-      return; // The container completes a request after its error page.
-    } else if (!resetToError()) {
-      aborting = true; // Only an exception from a dispatch makes a container break off.
-      container.dispatch();
-    } else {
-      container.complete();
-    }
-  }
-
-  /** Returns false if the response is committed, as another thread's write may do meanwhile. */
-  private boolean resetToError() {
-    try {
-      response.reset();
-    } catch (IllegalStateException committed) {
-      return false;
-    }
-    response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
-    return !response.isCommitted();
-  }
-
-  /** Throws in the dispatch that {@link #complete} has asked for. */
-  void requireUnaborted() {
-    if (aborting) {
-      visit.requireUnfailed();
     }
   }
 

@@ -17,6 +17,11 @@ import org.springframework.session.web.http.HttpSessionIdResolver;
 record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) implements Filter {
   private static final Log LOG = LogFactory.getLog(OneHeapSessionFilter.class);
 
+  /** The rest of the filter chain. */
+  private interface Rest {
+    void run() throws IOException, ServletException;
+  }
+
   @Override
   public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
       throws IOException, ServletException {
@@ -27,20 +32,49 @@ record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) imple
             ? known
             : new Exchange(store, idResolver, asked, http);
     request.setAttribute(Exchange.ATTRIBUTE, exchange);
-    SavingResponse saving = new SavingResponse(http, exchange.gate());
-    SessionRequest withSession = new SessionRequest(asked, saving, exchange);
+    if (request.getDispatcherType() != DispatcherType.ERROR || exchange.visit().isDispatching()) {
+      serve(exchange, asked, http, chain);
+      return;
+    }
+    exchange.visit().beginErrorPage();
+    exchange.async().beginErrorPage();
+    exchange.fence().admit(true); // Tomcat may show an error page after completion.
+    try {
+      serve(exchange, asked, http, chain);
+    } finally {
+      exchange.fence().admit(false);
+    }
+  }
+
+  private static void serve(
+      Exchange exchange, HttpServletRequest asked, HttpServletResponse http, FilterChain chain)
+      throws IOException, ServletException {
+    Fence fence = exchange.fence();
+    SavingResponse saving = new SavingResponse(new FencedResponse(http, fence), exchange.gate());
+    SessionRequest withSession =
+        new SessionRequest(new FencedRequest(asked, fence, exchange.gate()), saving, exchange);
     Visit visit = exchange.visit();
     if (visit.isDispatching()) {
       chain.doFilter(withSession, saving); // A forward, an include or a nested error page.
       return;
     }
-    if (request.getDispatcherType() == DispatcherType.ERROR) {
-      visit.beginErrorPage();
-    }
-    exchange.requireUnaborted();
+    exchange.async().requireUnaborted();
     visit.beginDispatch();
     try {
-      chain.doFilter(withSession, saving);
+      dispatch(exchange, http, () -> chain.doFilter(withSession, saving));
+    } catch (IOException | ServletException | RuntimeException e) {
+      if (!exchange.isTakenOver()) {
+        throw e;
+      }
+      // The container would end the request again, and Tomcat ends an HTTP/2 stream as a success.
+      LOG.warn("An asynchronous request threw, and its session could not be saved", e);
+    }
+  }
+
+  private static void dispatch(Exchange exchange, HttpServletResponse http, Rest rest)
+      throws IOException, ServletException {
+    try {
+      rest.run();
     } catch (ServletException | RuntimeException e) {
       SessionBusyException busy = exchange.busy();
       if (busy == null || http.isCommitted()) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ final class ResponseGate {
   private static final long MOST_BYTES_PUT_OFF = 16 << 20;
 
   private final Visit visit;
+  private final Fence fence;
+  private final AsyncPhase async;
   private final Runnable save;
   private final Duration limit;
 
@@ -35,8 +38,10 @@ final class ResponseGate {
     void run() throws IOException;
   }
 
-  ResponseGate(Visit visit, Runnable save, Duration limit) {
+  ResponseGate(Visit visit, Fence fence, AsyncPhase async, Runnable save, Duration limit) {
     this.visit = visit;
+    this.fence = fence;
+    this.async = async;
     this.save = save;
     this.limit = limit;
   }
@@ -47,7 +52,7 @@ final class ResponseGate {
 
   /** The container may be turning such a response into an error on another thread. */
   boolean hasFailed() {
-    return visit.hasFailed() && !visit.isDispatching();
+    return (visit.hasFailed() && !visit.isDispatching()) || fence.isClosed();
   }
 
   /** Holds the monitor, so the change cannot follow {@link #drop} and undo the error's status. */
@@ -57,15 +62,53 @@ final class ResponseGate {
     }
   }
 
-  /** Refuses output as a container does once the client has gone. */
+  /** Refuses input and output as a container does once the client has gone. */
   void requireUnfailed() throws IOException {
     try {
       if (!visit.isDispatching()) {
         visit.requireUnfailed();
       }
     } catch (IllegalStateException e) {
-      throw new IOException(e.getMessage(), e.getCause());
+      IOException refusal = new IOException(e.getMessage(), e.getCause());
+      if (!visit.hasDispatcher()) { // Or else that thread will find the failure.
+        async.fail(refusal); // After this exception, a program may leave that to the container.
+      }
+      throw refusal;
     }
+  }
+
+  /** Makes a call on one of the container's streams. */
+  <T extends @Nullable Object> T get(Fence.Call<T, IOException> call) throws IOException {
+    return fence.<T, IOException>pass(
+        () -> {
+          requireUnfailed();
+          return call.run();
+        },
+        () -> {
+          throw Fence.refusal();
+        });
+  }
+
+  void run(Step step) throws IOException {
+    get(
+        () -> {
+          step.run();
+          return true;
+        });
+  }
+
+  /** For a stream's call that cannot throw {@code IOException}. */
+  boolean ask(BooleanSupplier question, boolean ifFailed) {
+    return fence.pass(() -> hasFailed() ? ifFailed : question.getAsBoolean(), () -> ifFailed);
+  }
+
+  void tell(Runnable call) {
+    ask(
+        () -> {
+          call.run();
+          return true;
+        },
+        false);
   }
 
   void commit(Step step) throws IOException {
@@ -81,9 +124,14 @@ final class ResponseGate {
     if ((commits || isClosed()) && putOff(bytes, commits, later)) {
       return;
     } else if (commits) {
-      save.run();
+      try {
+        save.run();
+      } catch (RuntimeException e) {
+        requireUnfailed();
+        throw e;
+      }
     }
-    step.run();
+    run(step);
   }
 
   private synchronized boolean putOff(long bytes, boolean commits, Supplier<Step> later)

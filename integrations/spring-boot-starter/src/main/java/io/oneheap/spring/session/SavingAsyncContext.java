@@ -13,7 +13,7 @@ import java.io.IOException;
 record SavingAsyncContext(AsyncContext container, Exchange exchange) implements AsyncContext {
   @Override
   public void complete() {
-    exchange.complete(container);
+    exchange.async().complete(container, exchange.gate());
   }
 
   @Override
@@ -39,12 +39,12 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
 
   @Override
   public ServletRequest getRequest() {
-    return container.getRequest();
+    return exchange.async().ask(container::getRequest, AsyncEvent::getSuppliedRequest);
   }
 
   @Override
   public ServletResponse getResponse() {
-    return container.getResponse();
+    return exchange.async().ask(container::getResponse, AsyncEvent::getSuppliedResponse);
   }
 
   @Override
@@ -54,17 +54,17 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
 
   @Override
   public void dispatch() {
-    exchange.dispatch(container::dispatch);
+    exchange.async().dispatch(container::dispatch);
   }
 
   @Override
   public void dispatch(String path) {
-    exchange.dispatch(() -> container.dispatch(path));
+    exchange.async().dispatch(() -> container.dispatch(path));
   }
 
   @Override
   public void dispatch(ServletContext context, String path) {
-    exchange.dispatch(() -> container.dispatch(context, path));
+    exchange.async().dispatch(() -> container.dispatch(context, path));
   }
 
   @Override

@@ -37,7 +37,6 @@ final class SavingResponse extends HttpServletResponseWrapper {
   }
 
   private void output(long mostBytes, Step step, Supplier<Step> later) throws IOException {
-    gate.requireUnfailed(); // The container may have recycled the response.
     written += mostBytes;
     // Jetty does not buffer a write of over a quarter of its buffer.
     boolean overflows = written >= getBufferSize() || mostBytes > getBufferSize() / 4;
@@ -49,7 +48,9 @@ final class SavingResponse extends HttpServletResponseWrapper {
     try {
       output(0, step);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      if (!gate.hasFailed()) { // Or else the output that follows will throw.
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
@@ -159,7 +160,7 @@ final class SavingResponse extends HttpServletResponseWrapper {
       @Override
       public boolean checkError() {
         flush();
-        return gate.hasFailed() || (!gate.isClosed() && writer.checkError());
+        return gate.ask(() -> !gate.isClosed() && writer.checkError(), true);
       }
     };
   }
@@ -245,12 +246,12 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
     @Override
     public boolean isReady() {
-      return out.isReady();
+      return gate.ask(out::isReady, true);
     }
 
     @Override
     public void setWriteListener(WriteListener listener) {
-      out.setWriteListener(listener);
+      gate.tell(() -> out.setWriteListener(listener));
     }
   }
 }

@@ -79,12 +79,12 @@ final class SessionRequest extends HttpServletRequestWrapper implements AsyncLis
     if (!(context instanceof SavingAsyncContext)) { // Or else an earlier dispatch's wrapper has.
       context.addListener(this);
     }
-    return exchange.wrap(context);
+    return exchange.started(context, request, response);
   }
 
   @Override
   public AsyncContext getAsyncContext() {
-    return exchange.wrap(super.getAsyncContext());
+    return exchange.wrap(exchange.async().ask(super::getAsyncContext, AsyncEvent::getAsyncContext));
   }
 
   /** The container itself completes a request at a time-out or an error. */

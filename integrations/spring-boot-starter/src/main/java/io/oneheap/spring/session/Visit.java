@@ -83,6 +83,10 @@ final class Visit {
     return Thread.currentThread().equals(dispatcher);
   }
 
+  boolean hasDispatcher() {
+    return dispatcher != null;
+  }
+
   boolean isOpen() {
     return !over;
   }
@@ -288,8 +292,9 @@ final class Visit {
     return cause != null || Thread.currentThread().equals(pardoned) ? cause : beforeErrorPage;
   }
 
-  boolean hasErrorPage() {
-    return pardoned != null;
+  /** Unlike {@link #hasFailed}, it gives the error page's thread the same answer as any other. */
+  boolean hasEverFailed() {
+    return failure != null || beforeErrorPage != null;
   }
 
   void requireUnfailed() {
@@ -305,6 +310,11 @@ final class Visit {
     beforeErrorPage = failure != null ? failure : beforeErrorPage;
     pardoned = Thread.currentThread();
     failure = null;
+  }
+
+  /** For an error page that has threads of its own. */
+  void pardonAllThreads() {
+    beforeErrorPage = null;
   }
 
   /** Returns the sessions of this request, and of those that it was called in. */
