@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.concurrent.Future;
 
 /**
- * One thread initialises a class, which takes a shared lock. Its holder reads a stored constant.
+ * A thread that holds the orders' lock reads a stored constant, whose class's initializer takes the
+ * log's. Another thread takes those two locks in the other order.
  */
 public class Orders {
   private Source source;
-  private int starts;
 
   private static final class Source {
     final String name;
@@ -18,15 +18,23 @@ public class Orders {
     }
   }
 
+  private static final class Log {
+    int lines;
+  }
+
   private static final class Importer {
     static final Source SOURCE = new Source("import");
 
     static {
-      Orders orders = Kit.root(System.getProperty("root"), Orders::new);
-      synchronized (orders) {
-        orders.starts++;
+      Log log = log();
+      synchronized (log) {
+        log.lines++;
       }
     }
+  }
+
+  private static Log log() {
+    return Kit.root(System.getProperty("root") + " log", Log::new);
   }
 
   public static void main(String[] args) {
@@ -36,8 +44,8 @@ public class Orders {
           if (args[0].equals("read")) {
             Future<?> reader = Kit.start(orders::sourceName);
             Thread.sleep(1000);
-            Future<?> importer = Kit.start(() -> Importer.SOURCE.name);
-            List<Object> ends = List.of(Kit.outcome(10, reader), Kit.outcome(2, importer));
+            Future<?> logger = Kit.start(orders::logSource);
+            List<Object> ends = List.of(Kit.outcome(6, reader), Kit.outcome(8, logger));
             Kit.expect("both threads end: " + ends, ends.equals(List.of("import", "import")));
           } else {
             Source source = args[0].equals("constant") ? Importer.SOURCE : new Source("import");
@@ -51,5 +59,11 @@ public class Orders {
   private synchronized String sourceName() throws InterruptedException {
     Thread.sleep(2000);
     return source.name;
+  }
+
+  private String logSource() throws InterruptedException {
+    synchronized (log()) {
+      return sourceName();
+    }
   }
 }

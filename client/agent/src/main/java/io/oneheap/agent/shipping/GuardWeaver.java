@@ -177,10 +177,13 @@ final class GuardWeaver {
   }
 
   /** Suspends the guards meanwhile, since a trap would break the class for good. */
-  static void weaveInitialiser(MethodNode initialiser) {
+  static void weaveInitialiser(String owner, MethodNode initialiser) {
     Function<Temporary, InsnList> end =
         suspended -> Code.listOf(suspended.load(), hook("endInitialiser", Code.OBJECT));
-    InsnList begin = Code.listOf(Code.hook(Traps.class, "beginInitialiser", Code.OBJECT));
+    InsnList begin =
+        Code.listOf(
+            new LdcInsnNode(Type.getObjectType(owner).getClassName()),
+            Code.hook(Traps.class, "beginInitialiser", Code.OBJECT, Type.getType(String.class)));
     Bracket.weave(initialiser, Code.OBJECT, begin, end, end);
   }
 

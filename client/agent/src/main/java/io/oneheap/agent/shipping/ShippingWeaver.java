@@ -93,7 +93,7 @@ public final class ShippingWeaver {
    */
   public void finish(MethodNode method, int access, boolean delegated) {
     if (method.name.equals(INITIALISER)) {
-      GuardWeaver.weaveInitialiser(method);
+      GuardWeaver.weaveInitialiser(node.name, method);
     } else if ((access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
       Site.Form form = delegated ? Site.Form.DELEGATED : Site.Form.METHOD;
       node.methods.add(MethodOutliner.weave(node.name, method, form));

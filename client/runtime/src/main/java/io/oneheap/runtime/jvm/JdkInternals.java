@@ -37,6 +37,13 @@ public final class JdkInternals {
   private static final MethodHandle PUT =
       unsafe("putReference", methodType(void.class, Object.class, long.class, Object.class));
 
+  private static final MethodHandle STATIC_BASE =
+      unsafe("staticFieldBase", methodType(Object.class, Field.class));
+  private static final MethodHandle STATIC_OFFSET =
+      unsafe("staticFieldOffset", methodType(long.class, Field.class));
+  private static final MethodHandle GET_VOLATILE =
+      unsafe("getReferenceVolatile", methodType(Object.class, Object.class, long.class));
+
   private static final MethodHandle GET_LONG =
       unsafe("getLongVolatile", methodType(long.class, Object.class, long.class));
   private static final MethodHandle REPLACE_LONG =
@@ -201,6 +208,15 @@ public final class JdkInternals {
     Class<?> type = field.getType().isPrimitive() ? field.getType() : Object.class;
     return JdkInternals.<@Nullable Object>call(
         () -> GETS.computeIfAbsent(type, JdkInternals::get).invoke(owner, offsetOf(field)));
+  }
+
+  /** Reads a static field without initialising its class. A primitive one gives null. */
+  public static @Nullable Object peekStatic(Field field) {
+    if (field.getType().isPrimitive()) {
+      return null;
+    }
+    return JdkInternals.<@Nullable Object>call(
+        () -> GET_VOLATILE.invoke(STATIC_BASE.invoke(field), STATIC_OFFSET.invoke(field)));
   }
 
   private static MethodHandle get(Class<?> type) {

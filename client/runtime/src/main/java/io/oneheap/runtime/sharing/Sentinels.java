@@ -58,7 +58,7 @@ public final class Sentinels implements ValueKind, Catalog {
   public Object make(@Nullable Object[] parts) {
     Object plain = requireNonNull(parts[2]);
     Field field = fieldOf((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
-    Object own = field == null ? null : StaticConstants.valueOf(field);
+    Object own = field == null ? null : ConstantFields.read(field);
     return own != null && own.equals(plain) ? own : plain;
   }
 

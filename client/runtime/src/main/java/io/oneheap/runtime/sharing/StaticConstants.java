@@ -6,7 +6,6 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Composite;
 import io.oneheap.runtime.jvm.Installation;
-import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
@@ -264,40 +263,12 @@ public final class StaticConstants implements ValueKind, Catalog {
     if (field == null) {
       return own;
     }
-    own = valueOf(field);
+    own = ConstantFields.read(field);
     if (own == null
         || !(own instanceof Shareable || own.getClass() == Object.class || isEmptyArray(own))) {
       return null;
     }
     FOUND.put(name, own);
-    return own;
-  }
-
-  /** Reads the field that a stored constant names, which initialises its class. */
-  static @Nullable Object valueOf(Field field) {
-    Class<?> declarer = field.getDeclaringClass();
-    Object own;
-    try {
-      own = Constants.valueOf(field);
-    } catch (LinkageError failed) {
-      UnshareableException refusal =
-          new UnshareableException(
-              ("The heap holds the constant %s.%s, but that class's static initializer failed on"
-                      + " this node: %s. Let it succeed here and restart the node, or move the"
-                      + " constant to a class of its own.")
-                  .formatted(
-                      declarer.getName(),
-                      field.getName(),
-                      Objects.requireNonNullElse(failed.getCause(), failed)));
-      refusal.initCause(failed);
-      throw refusal;
-    }
-    if (own == null && !JdkInternals.isInitialised(declarer)) {
-      throw new UnshareableException(
-          ("The heap holds the constant %s.%s, which that class's static initializer reads before"
-                  + " it has made it. Declare it above the code that reads the heap.")
-              .formatted(declarer.getName(), field.getName()));
-    }
     return own;
   }
 

@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.sharing.ConstantFields;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.types.WovenFields;
@@ -171,7 +172,14 @@ public final class Traps {
    * have its writes undone with a call's. On an executor, only a library's initialiser or native
    * code gets here. Returns what {@link #endInitialiser} needs.
    */
-  public static @Nullable Object beginInitialiser() {
+  public static Object beginInitialiser(String className) {
+    ConstantFields.beginInitializer(className);
+    return new Begun(className, suspendCall());
+  }
+
+  private record Begun(String className, @Nullable Runnable resume) {}
+
+  private static @Nullable Runnable suspendCall() {
     ServedBody body = ServedBody.ofAnyCall();
     if (body == null) {
       return Delegation.suspendBody();
@@ -181,16 +189,17 @@ public final class Traps {
     Strand own = node.newStrand();
     own.barredLock = body.lock;
     Strand executors = node.swapStrand(own);
-    return (Runnable)
-        () -> {
-          node.swapStrand(executors);
-          ExecutorThread.guard(body);
-        };
+    return () -> {
+      node.swapStrand(executors);
+      ExecutorThread.guard(body);
+    };
   }
 
-  public static void endInitialiser(@Nullable Object begun) {
-    if (begun instanceof Runnable resume) {
-      resume.run();
+  public static void endInitialiser(Object state) {
+    Begun begun = (Begun) state;
+    ConstantFields.endInitializer(begun.className);
+    if (begun.resume != null) {
+      begun.resume.run();
     }
   }
 }

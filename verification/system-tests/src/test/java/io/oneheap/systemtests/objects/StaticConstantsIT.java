@@ -2,7 +2,6 @@ package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
@@ -190,68 +189,6 @@ class StaticConstantsIT extends TwoNodes {
                 assertThat(stored.get(i)).isSameAs(Marks.all().get(i));
               }
               assertThat(stored.get(0) == "none" || stored.get(1) == (Object) 0).isFalse();
-            });
-  }
-
-  static class Importer {
-    static final Customer SOURCE = new Customer("import");
-
-    static {
-      System.setProperty("importer", "started");
-    }
-  }
-
-  @Test
-  @ExpectedToFail("Only the initializer can make the object that the node may name later")
-  void aReadRunsNoInitializerThatHasAnEffect() {
-    share(() -> new Box(Importer.SOURCE))
-        .on(
-            bob,
-            box -> {
-              assertThat(box.<Customer>get().name).isEqualTo("import");
-              assertThat(System.getProperty("importer")).isNull();
-            });
-  }
-
-  /** Only Alice has the setting. */
-  static class Exporter {
-    static final Customer TARGET = new Customer("export");
-    static final int PORT = Integer.parseInt(System.getProperty("exporter.port"));
-  }
-
-  @Test
-  void anInitializerThatFailsOnTheReaderIsNamed() {
-    alice.run(heap -> System.setProperty("exporter.port", "1"));
-    Root<Box> root = share(() -> new Box(Exporter.TARGET));
-    for (int read = 0; read < 2; read++) {
-      root.on(
-          bob,
-          box ->
-              assertThatThrownBy(box::get)
-                  .isInstanceOf(UnshareableException.class)
-                  .hasMessageContainingAll("Exporter.TARGET", "initializer", "class of its own"));
-    }
-  }
-
-  /** On Bob, it reads its own stored constant before it has made it. */
-  static class Hasty {
-    static final Throwable REFUSAL = catchThrowable(() -> Inbox.box.get());
-    static final Customer LATE = new Customer("late");
-  }
-
-  static class Inbox {
-    static Box box = new Box();
-  }
-
-  @Test
-  void anInitializerCannotReadAConstantThatItHasYetToMake() {
-    share(() -> new Box(Hasty.LATE))
-        .on(
-            bob,
-            box -> {
-              Inbox.box = box;
-              assertThat(Hasty.REFUSAL).hasMessageContainingAll("Hasty.LATE", "Declare it");
-              assertThat(box.value).isSameAs(Hasty.LATE);
             });
   }
 

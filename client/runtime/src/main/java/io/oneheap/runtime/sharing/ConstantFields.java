@@ -1,0 +1,157 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.spi.ExecutorThread;
+import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the static field that a stored constant names. The reader's code may never use that class,
+ * so its initializer may need the reader's locks, or fail on this node. The JVM's wait for a class
+ * has no end, so this waits only for the field, and not for ever. Not for programs.
+ */
+public final class ConstantFields {
+  private static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** The thread in each initializer of the named packages, by the class's name. */
+  private static final Map<String, Thread> RUNNING = new ConcurrentHashMap<>();
+
+  private static final Set<Field> FAILED = ConcurrentHashMap.newKeySet();
+
+  private ConstantFields() {}
+
+  public static void beginInitializer(String className) {
+    RUNNING.put(className, Thread.currentThread());
+  }
+
+  public static void endInitializer(String className) {
+    RUNNING.remove(className, Thread.currentThread());
+  }
+
+  /** Returns the field's value, or null if its initializer has failed before making it. */
+  static @Nullable Object read(Field field) {
+    Class<?> declarer = field.getDeclaringClass();
+    if (JdkInternals.isInitialised(declarer) || FAILED.contains(field)) {
+      return JdkInternals.peekStatic(field);
+    }
+    ExecutorThread.using(declarer);
+    Object own = awaitOtherThread(field);
+    if (own == null) {
+      initializeOutsideSnapshot(field);
+      own = JdkInternals.peekStatic(field);
+    }
+    if (own == null && !JdkInternals.isInitialised(declarer) && !FAILED.contains(field)) {
+      throw refusal(
+          field, "reads it before it has made it. Declare it above the code that reads the heap.");
+    }
+    return own;
+  }
+
+  /** Returns the value once it is made, or null once no other thread is about to make it. */
+  private static @Nullable Object awaitOtherThread(Field field) {
+    Class<?> declarer = field.getDeclaringClass();
+    Thread started =
+        runnerOf(declarer) == null && holdsOnlyReadLocks() ? startInitializer(field) : null;
+    for (long stuckNanos = 0; stuckNanos < PATIENCE.toNanos(); ) {
+      Thread runner = runnerOf(declarer);
+      if (runner == null && started != null && started.isAlive()) {
+        runner = started;
+      }
+      Object made = JdkInternals.peekStatic(field);
+      if (made != null || runner == null || runner == Thread.currentThread()) {
+        return made;
+      }
+      long before = System.nanoTime();
+      LockSupport.parkNanos(POLL_NANOS);
+      if (runner.getState() != Thread.State.RUNNABLE && !Shared.node().lookUps.isAnyStripeAway()) {
+        stuckNanos += System.nanoTime() - before;
+      }
+    }
+    throw refusal(
+        field,
+        ("has been waiting for %d s and has not made it. It may need a lock that this thread"
+                + " holds. Try again, or move the constant to a class of its own.")
+            .formatted(PATIENCE.toSeconds()));
+  }
+
+  /** A class waits for its superclasses. */
+  private static @Nullable Thread runnerOf(@Nullable Class<?> type) {
+    if (type == null || JdkInternals.isInitialised(type)) {
+      return null;
+    }
+    Thread runner = RUNNING.get(type.getName());
+    return runner != null ? runner : runnerOf(type.getSuperclass());
+  }
+
+  /**
+   * On such a thread an initializer could not write under those locks. On any other it stays, since
+   * there it can take again what the reader holds.
+   */
+  private static boolean holdsOnlyReadLocks() {
+    Strand strand = Shared.node().strand();
+    return strand.holds.count() > 0
+        && !strand.holdsWriteLock()
+        && !ThreadLocks.current().any()
+        && !RUNNING.containsValue(Thread.currentThread());
+  }
+
+  /** The new thread passes on what it inherits to any that the initializer starts. */
+  private static Thread startInitializer(Field field) {
+    Thread thread = new Thread(() -> initialize(field), "oneheap-initializer");
+    thread.start();
+    return thread;
+  }
+
+  /**
+   * It runs only once, so it must be able to write. Another strand would lack the reader's locks.
+   */
+  private static void initializeOutsideSnapshot(Field field) {
+    Node node = Shared.node();
+    if (!node.strand().isInSnapshot() || node.strand().holds.count() > 0) {
+      initialize(field);
+      return;
+    }
+    Strand readers = node.swapStrand(node.newStrand());
+    try {
+      initialize(field);
+    } finally {
+      node.swapStrand(readers);
+    }
+  }
+
+  private static void initialize(Field field) {
+    try {
+      Constants.valueOf(field);
+    } catch (LinkageError failed) {
+      if (FAILED.add(field)) {
+        System.getLogger("io.oneheap")
+            .log(
+                System.Logger.Level.WARNING,
+                about(
+                    field,
+                    "failed on this node. The constant can be read, but that class cannot be used"
+                        + " until a restart. Move the constant to a class of its own."),
+                Objects.requireNonNullElse(failed.getCause(), failed));
+      }
+    }
+  }
+
+  private static UnshareableException refusal(Field field, String fault) {
+    return new UnshareableException(about(field, fault));
+  }
+
+  private static String about(Field field, String fault) {
+    return "The heap holds the constant %s.%s, but that class's static initializer %s"
+        .formatted(field.getDeclaringClass().getName(), field.getName(), fault);
+  }
+}

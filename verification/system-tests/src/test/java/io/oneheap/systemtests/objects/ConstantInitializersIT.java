@@ -1,0 +1,212 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.oneheap.Heap;
+import io.oneheap.systemtests.objects.StaticConstantsIT.Customer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What happens when a node reads a stored constant before its own initializer has made it. */
+class ConstantInitializersIT extends TwoNodes {
+  static class Importer {
+    static final Customer SOURCE = new Customer("import");
+
+    static {
+      System.setProperty("importer", "started");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Only the initializer can make the object that the node may name later")
+  void aReadRunsNoInitializerThatHasAnEffect() {
+    share(() -> new Box(Importer.SOURCE))
+        .on(
+            bob,
+            box -> {
+              assertThat(box.<Customer>get().name).isEqualTo("import");
+              assertThat(System.getProperty("importer")).isNull();
+            });
+  }
+
+  /** Only Alice has the setting. */
+  static class Exporter {
+    static final Customer TARGET = new Customer("export");
+    static final int PORT = Integer.parseInt(System.getProperty("exporter.port"));
+    static final Customer SPARE = new Customer("spare");
+    static final String NO_TARGET = new String("none");
+  }
+
+  @Test
+  void aConstantIsReadThoughItsInitializerFailsOnTheReader() {
+    alice.run(heap -> System.setProperty("exporter.port", "1"));
+    Root<Map<Customer, String>> root =
+        share(
+            () ->
+                new ConcurrentHashMap<>(
+                    Map.of(Exporter.TARGET, Exporter.NO_TARGET, Exporter.SPARE, "none")));
+    for (int read = 0; read < 2; read++) {
+      root.on(
+          bob,
+          map -> {
+            assertThat(map.keySet()).map(key -> key.name).containsOnly("export", "spare");
+            map.keySet().forEach(key -> assertThat(map.put(key, "none")).isEqualTo("none"));
+          });
+    }
+    root.on(alice, map -> assertThat(map).containsOnlyKeys(Exporter.TARGET, Exporter.SPARE));
+  }
+
+  /** What the initializers below do. On Alice, that is nothing. */
+  static class Startup {
+    static volatile Runnable work = () -> {};
+  }
+
+  static class Early {
+    static final Customer SOURCE = new Customer("early");
+
+    static {
+      Startup.work.run();
+    }
+  }
+
+  static class Late {
+    static {
+      Startup.work.run();
+    }
+
+    static final Customer SOURCE = new Customer("late");
+  }
+
+  /** Takes a box's lock, and reads it once another thread's initializer is about to want that. */
+  private static void readBesideInitializer(Box box, Supplier<Object> constant, Runnable read)
+      throws Exception {
+    Semaphore hasBegun = new Semaphore(0);
+    Startup.work =
+        () -> {
+          hasBegun.release();
+          synchronized (box) {
+            box.count++;
+          }
+        };
+    FutureTask<Object> user = new FutureTask<>(constant::get);
+    synchronized (box) {
+      new Thread(user).start();
+      hasBegun.acquire();
+      read.run();
+    }
+    assertThat(user.get()).isSameAs(box.value);
+    assertThat(box.count()).isOne();
+  }
+
+  @Test
+  void aReadDoesNotWaitForAnInitializerThatHasMadeTheConstant() {
+    share(() -> new Box(Early.SOURCE))
+        .on(
+            bob,
+            box ->
+                readBesideInitializer(
+                    box,
+                    () -> Early.SOURCE,
+                    () -> assertThat(box.<Customer>get().name).isEqualTo("early")));
+  }
+
+  @Test
+  void aReadGivesWayToAnInitializerThatNeedsItsLockFirst() {
+    share(() -> new Box(Late.SOURCE))
+        .on(
+            bob,
+            box ->
+                readBesideInitializer(
+                    box,
+                    () -> Late.SOURCE,
+                    () ->
+                        assertThatThrownBy(box::get)
+                            .hasMessageContainingAll("Late.SOURCE", "Try again")));
+  }
+
+  static class Counted {
+    static {
+      Startup.work.run();
+    }
+
+    static final Customer SOURCE = new Customer("counted");
+  }
+
+  @Test
+  void anInitializerThatWritesIsNoPartOfTheReadersSnapshot() {
+    share(() -> new Box(Counted.SOURCE))
+        .on(
+            bob,
+            box -> {
+              Startup.work =
+                  () -> {
+                    synchronized (box) {
+                      box.count++;
+                    }
+                  };
+              Supplier<List<Object>> both = () -> List.of(box.value, box.count);
+              assertThat(Heap.connect().snapshot(both)).containsExactly(Counted.SOURCE, 0);
+              assertThat(box.count()).isOne();
+            });
+  }
+
+  static class Writing {
+    static final Customer SOURCE = new Customer("writing");
+
+    static {
+      Startup.work.run();
+    }
+  }
+
+  record Guarded(ReadWriteLock lock, Box box) {}
+
+  @Test
+  void norDoesItRunUnderTheReadersReadLock() {
+    share(() -> new Guarded(new ReentrantReadWriteLock(), new Box(Writing.SOURCE)))
+        .on(
+            bob,
+            guarded -> {
+              Startup.work =
+                  () -> {
+                    guarded.lock.writeLock().lock();
+                    guarded.lock.writeLock().unlock();
+                  };
+              guarded.lock.readLock().lock();
+              Object read = guarded.box.value;
+              guarded.lock.readLock().unlock();
+              assertThat(read).isSameAs(Writing.SOURCE);
+            });
+  }
+
+  /** On Bob, it reads its own stored constant before it has made it. */
+  static class Hasty {
+    static final Throwable REFUSAL = catchThrowable(() -> Inbox.box.get());
+    static final Customer LATE = new Customer("late");
+  }
+
+  static class Inbox {
+    static Box box = new Box();
+  }
+
+  @Test
+  void anInitializerCannotReadAConstantThatItHasYetToMake() {
+    share(() -> new Box(Hasty.LATE))
+        .on(
+            bob,
+            box -> {
+              Inbox.box = box;
+              assertThat(Hasty.REFUSAL).hasMessageContainingAll("Hasty.LATE", "Declare it");
+              assertThat(box.value).isSameAs(Hasty.LATE);
+            });
+  }
+}
