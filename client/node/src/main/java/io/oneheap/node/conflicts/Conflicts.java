@@ -196,38 +196,19 @@ public final class Conflicts {
    * has outdated this node's copy by now, so the other objects are not named.
    */
   public Supplier<HeapException> explain(Batch batch, List<Handle> edited) {
-    List<List<String>> suspects = new ArrayList<>();
-    List<List<String>> others = new ArrayList<>();
+    Suspects suspects = new Suspects(names);
+    Suspects others = new Suspects(names);
     for (Handle handle : edited) {
       if (handle.hasOverlays && !Ids.isBucket(handle.id())) {
         Edit edit = copies.overlays(handle).of(batch);
         boolean suspect =
             !handle.followed
                 || recent.unseen(handle, Edit.ANY_SLOT, change -> change.batch() != null) != null;
-        (suspect ? suspects : others)
-            .add(
-                Arrays.stream(edit.isResizing() ? new int[] {Edit.ANY_SLOT} : edit.slots())
-                    .limit(MAX_NAMED + 1)
-                    .mapToObj(slot -> names.ofSlot(handle, slot))
-                    .toList());
+        (suspect ? suspects : others).add(handle, edit.isResizing() ? NO_SLOTS : edit.slots());
       }
     }
-    String where = anyOf(suspects.isEmpty() ? others : suspects);
+    String where = (suspects.isEmpty() ? others : suspects).describe();
     return Failures.conflict(where, nameLocks(batch.locks), null);
-  }
-
-  /** Names one slot of each object before a second of any. */
-  static String anyOf(List<List<String>> slotsByObject) {
-    List<String> all =
-        IntStream.rangeClosed(0, MAX_NAMED)
-            .boxed()
-            .flatMap(
-                rank -> slotsByObject.stream().flatMap(slots -> slots.stream().skip(rank).limit(1)))
-            .distinct()
-            .toList();
-    return all.size() <= MAX_NAMED
-        ? String.join(" or ", all)
-        : String.join(" or ", all.subList(0, MAX_NAMED)) + " or another slot that it wrote";
   }
 
   private String nameLocks(long[] ids) {
