@@ -3,5 +3,5 @@
 - **Found** by a model acting as a tester of the fixes to renderings and handovers.
 - **Showed:** a reader saw a total that was never saved, after a `notifyAll` limiter, a growing pool or a cached future.
 - **Cause:** each looks like a queue of work, whose taker needs the block's writes.
-- **Fix:** none. It is [pool-shows-half-block](bug-pool-shows-half-block.md).
-- **Test:** that bug's expected failures.
+- **Fix:** see [pool-shows-half-block](bug-pool-shows-half-block.md).
+- **Test:** `ChanceMeetingsIT`.

@@ -1,9 +1,16 @@
-# A hand-written limiter shows half of a block (open)
+# A limiter, a pool or a cached future showed half of a block (fixed, unless the block waits for a thread)
 
-Found while fixing [snapshot-shows-half-after-semaphore](bug-snapshot-shows-half-after-semaphore.md). The last release has it too, for monitors and queues.
+Found while fixing [snapshot-shows-half-after-semaphore](bug-snapshot-shows-half-after-semaphore.md). A model acting as a tester showed the pool and the future.
+The last release has it for monitors and queues.
 
-- **Shows:** a block gives a permit back to the application's own limiter, which calls `notify`. The next thread to enter that monitor becomes the block's task, and reads its drafts.
-  So does one that takes an item which the block has added to a pool's queue without taking it from there, or a permit that it has added to an empty semaphore, or that joins a cached future which the block has completed. A model acting as a tester showed the pool and the future.
-- **Why it stays:** a hand-written queue of work does just the same, and there the block may be waiting for the reader. `QueuedWorkIT` requires the draft for it, as the last release gave. Waiting for the save would give that worker an old value.
-  Earlier visits to the monitor do not tell the two apart, since a producer may ask for the queue's size. Nothing was built.
-- **Test:** `OrderingsIT.norDoesOneThatSharesAHandWrittenLimiter` and the two tests after it are expected to fail.
+- **Showed:** a transfer used a hand-written limiter between its debit and its credit, and an audit that used it too read a total of 70. So did one that took a buffer which the block had added to a pool, or that joined a future which the block had completed.
+- **Cause:** each looks like a queue of work, so the reader became the block's task and read its drafts.
+- **Fix:** such a task now waits for the block's end before it reads what the block has written. That is always right, unless the block is waiting for it. So the task watches the block's thread, and reads the drafts if that waits for a thread, polls, or wants the task's lock. [tasks.md](../docs/tasks.md#tasks-by-chance) has the rules. They are stricter for latches, futures and the like, through which the last release showed no draft.
+- **Measured:** two threads transferred through a limiter for 3 s, beside three auditors. Of about 1,700 totals, 309 were wrong before and none after; of 1,400 snapshots, 18 and none. A block that calls a slow HTTP gateway shows nothing.
+- **Cost:** such a read stalls for the rest of the block, and looks at that thread's stack up to ten times a second. A block that polls for its worker's answer lost up to 15 ms. A signalled thread throws after 10 s, where it used to read the draft.
+- **Test:** `ChanceMeetingsIT`.
+
+**What remains.**
+
+- A block that waits for any thread still shows its drafts. The three expected failures of this name in `OrderingsIT` show it. No fix is left to try. They are, step for step, the programs of `QueuedWorkIT` and `SignalsIT`, which need the draft, and the JDK does not record which thread will end a wait. An exception there would stop every block that queues a job and awaits it.
+- [told-call-shows-two-moments](bug-told-call-shows-two-moments.md).

@@ -1,6 +1,6 @@
 # A snapshot showed half of a block that had used the same semaphore or pool
 
-Fixed. Found by a model acting as a tester of client programs. A limiter that is written with `notify` is [still open](bug-pool-shows-half-block.md).
+Fixed. Found by a model acting as a tester of client programs. A limiter that is written with `notify` is [another bug](bug-pool-shows-half-block.md).
 
 - **Showed:** a transfer passed a node's semaphore or queue of connections between its debit and its credit. An audit passed it too, and 85% of its calls and snapshots gave a total that was never saved.
 - **Cause:** whoever took the permit or the connection next became the transfer's task, and read its drafts.

@@ -23,6 +23,7 @@ import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.tasks.ParentWaits;
 import io.oneheap.node.tasks.TaskMoments;
 import io.oneheap.node.tasks.TaskOrder;
 import io.oneheap.protocol.Ids;
@@ -433,6 +434,10 @@ public final class NodeCore {
 
   public TaskMoments taskMoments() {
     return node.taskMoments;
+  }
+
+  public ParentWaits parentWaits() {
+    return new ParentWaits(checks);
   }
 
   public LastCalls lastCalls() {

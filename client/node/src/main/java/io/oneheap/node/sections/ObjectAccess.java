@@ -19,6 +19,7 @@ import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.tasks.ParentWaits;
 import io.oneheap.node.tasks.TellerWaits;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
@@ -122,8 +123,11 @@ public final class ObjectAccess {
   }
 
   private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
-    boolean isClear = tellerWaits.mayRead(strand, handle, slot);
-    strand.parents.prepareToRead(handle);
+    boolean isClear =
+        tellerWaits.mayRead(strand, handle, slot) && ParentWaits.mayRead(strand, handle, slot);
+    if (isClear) {
+      strand.parents.prepareToRead(handle);
+    }
     try {
       Supplier<HeapException> ofParent = strand.parents.failureOver(handle);
       if (ofParent != null) {

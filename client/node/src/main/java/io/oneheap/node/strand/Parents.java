@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sections whose task a strand is running, and what it reads of them. */
@@ -24,12 +25,17 @@ public final class Parents {
   /** Joins a task to a parent. Its subtasks have the same link, since results pass between them. */
   public static final class Link {
     private final Parent parent;
-
-    /** The latest drafts that the task has read, unless it has read some that were lost. */
-    private Parent.@Nullable WriteSet read;
+    private final Reading read;
+    private volatile Tie tie;
 
     public Link(Parent parent) {
+      this(parent, new Reading(), Tie.SURE);
+    }
+
+    private Link(Parent parent, Reading read, Tie tie) {
       this.parent = parent;
+      this.read = read;
+      this.tie = tie;
     }
 
     public UnfinishedTasks unfinished() {
@@ -37,13 +43,18 @@ public final class Parents {
     }
   }
 
+  private static final class Reading {
+    /** The latest drafts that the task has read, unless it has read some that were lost. */
+    Parent.@Nullable WriteSet drafts;
+  }
+
   private final Strand task;
 
   /** Outermost section first. A list is never changed. */
   private volatile List<Link> links = List.of();
 
-  /** Those of the links that came through an unshared queue. */
-  private final List<Link> received = new ArrayList<>(0);
+  /** Those of the parents whose links came through an unshared queue. */
+  private final List<Parent> received = new ArrayList<>(0);
 
   private int publicationsSeen;
 
@@ -51,26 +62,37 @@ public final class Parents {
     this.task = task;
   }
 
-  /** Returns the links of both lists whose sections go on, one for each section. */
+  /** Returns the links of both lists whose sections go on: one for each, with its surest tie. */
   public static List<Link> union(List<Link> first, List<Link> second) {
     List<Link> all = new ArrayList<>(first.size() + second.size());
     for (List<Link> list : List.of(first, second)) {
       for (Link link : list) {
-        if (link.parent.strand() != null && !includes(all, link.parent)) {
-          all.add(link);
+        if (link.parent.strand() != null) {
+          add(all, link);
         }
       }
     }
     return all;
   }
 
-  private static boolean includes(List<Link> list, Parent wanted) {
-    for (Link link : list) {
-      if (link.parent == wanted) {
-        return true;
+  /** Returns whether the link's section is new to the list. */
+  private static boolean add(List<Link> list, Link link) {
+    int index = indexOf(list, link.parent);
+    if (index < 0) {
+      list.add(link);
+    } else if (list.get(index).tie.isWeakerThan(link.tie)) {
+      list.set(index, new Link(link.parent, list.get(index).read, link.tie));
+    }
+    return index < 0;
+  }
+
+  private static int indexOf(List<Link> list, Parent wanted) {
+    for (int i = 0; i < list.size(); i++) {
+      if (list.get(i).parent == wanted) {
+        return i;
       }
     }
-    return false;
+    return -1;
   }
 
   public List<Link> links() {
@@ -84,30 +106,61 @@ public final class Parents {
 
   /** Returns the links, less those that came through a queue from sections that have ended. */
   public List<Link> withoutEndedItems() {
-    received.retainAll(links);
+    received.removeIf(parent -> indexOf(links, parent) < 0);
     List<Link> rest = new ArrayList<>(links);
-    rest.removeIf(link -> link.parent.strand() == null && received.remove(link));
+    rest.removeIf(link -> link.parent.strand() == null && received.remove(link.parent));
     return rest;
   }
 
-  /** Returns the links, and those of a queue's item that are new to the strand. */
-  public List<Link> withItem(List<Link> ofItem) {
-    received.retainAll(links);
+  /**
+   * Returns the links with those of a queue's item, which are no surer than {@code tie}. An item
+   * from a worker of the strand's own section is an answer, and rests on nothing that the worker
+   * has read for others.
+   */
+  public List<Link> withItem(List<Link> ofItem, Tie tie) {
+    received.removeIf(parent -> indexOf(links, parent) < 0);
+    boolean isAnswer = ofItem.stream().anyMatch(link -> isOwn(link.parent));
     List<Link> all = new ArrayList<>(links);
     for (Link link : ofItem) {
-      if (strandOf(link) != null && !includes(all, link.parent)) {
-        all.add(link);
-        received.add(link);
+      Reading read = isAnswer ? new Reading() : link.read;
+      Link taken = new Link(link.parent, read, tie.isWeakerThan(link.tie) ? tie : link.tie);
+      if (writerOf(link) != null && add(all, taken)) {
+        received.add(link.parent);
       }
     }
     return all;
   }
 
+  /** Tells whether the strand is in that section, or runs a task that it has handed over. */
+  private boolean isOwn(Parent section) {
+    return section.strand() == task
+        || (indexOf(links, section) >= 0 && !received.contains(section));
+  }
+
+  /** Returns those of the {@link #strands} that this one may have met by chance. */
+  public List<Strand> unsure() {
+    return links.isEmpty() ? List.of() : strandsOf(links.stream().filter(it -> it.tie != Tie.SURE));
+  }
+
+  public Tie tieTo(Strand parent) {
+    return linksTo(parent).map(link -> link.tie).findAny().orElse(Tie.SURE);
+  }
+
+  public void makeSureOf(Strand parent) {
+    linksTo(parent).forEach(link -> link.tie = Tie.SURE);
+  }
+
+  private Stream<Link> linksTo(Strand parent) {
+    return links.stream().filter(link -> strandOf(link) == parent);
+  }
+
   /** Returns the other strands whose drafts this one reads. */
   public List<Strand> strands() {
-    return links.isEmpty()
-        ? List.of()
-        : links.stream().map(this::strandOf).filter(Objects::nonNull).toList();
+    return links.isEmpty() ? List.of() : strandsOf(links.stream());
+  }
+
+  private List<Strand> strandsOf(Stream<Link> some) {
+    return some.map(this::strandOf).filter(Objects::nonNull).toList();
   }
 
   public boolean any(Predicate<Strand> test) {
@@ -121,8 +174,13 @@ public final class Parents {
     return false;
   }
 
-  /** A thread may run a task of its own, whose drafts it reads anyway. */
+  /** A snapshot has waited for what an unsure parent had written, and shows none of the rest. */
   private @Nullable Strand strandOf(Link link) {
+    return link.tie != Tie.SURE && task.isInSnapshot() ? null : writerOf(link);
+  }
+
+  /** A thread may run a task of its own, whose drafts it reads anyway. */
+  private @Nullable Strand writerOf(Link link) {
     Strand parent = link.parent.strand();
     return parent == task ? null : parent;
   }
@@ -175,8 +233,9 @@ public final class Parents {
         task.reads.add(link.parent.drafts());
         Slots beneath = version;
         version = draft.over(beneath);
-        if (differ(draft, beneath, version, slot) && (link.read == null || !link.read.isLost())) {
-          link.read = link.parent.drafts();
+        Parent.WriteSet read = link.read.drafts;
+        if (differ(draft, beneath, version, slot) && (read == null || !read.isLost())) {
+          link.read.drafts = link.parent.drafts();
         }
       }
     }
@@ -199,14 +258,14 @@ public final class Parents {
   public Parent.@Nullable WriteSet followWhatWasRead() {
     for (int i = 0; i < links.size(); i++) {
       Link link = links.get(i);
-      Parent.WriteSet read = link.read;
+      Parent.WriteSet read = link.read.drafts;
       if (read == null || (read.isOpen() && link.parent.strand() == task)) {
         continue;
       }
       Batch batch = read.batch();
       if (read.isLost()) {
         List<Link> rest = new ArrayList<>(links);
-        rest.set(i, new Link(link.parent));
+        rest.set(i, new Link(link.parent, new Reading(), link.tie));
         links = rest;
         return read;
       } else if (batch == null) {

@@ -98,7 +98,8 @@ public final class Blocks {
     }
     StackRoom.forLock();
     for (int attempt = 0; attempt < SNAPSHOT_ATTEMPTS; attempt++) {
-      runner.blockUntil(() -> core.openMoment(strand));
+      node.parentWatch.blockUntil(
+          strand, () -> core.parentWaits().maySnapshot(strand) && core.openMoment(strand));
       T result;
       try {
         result = body.get();

@@ -16,6 +16,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.message.ActiveClock;
@@ -41,6 +42,7 @@ public final class Node implements AutoCloseable {
   public final LookUps lookUps;
   public final Blocks blocks;
   public final Guests guests;
+  public final ParentWatch parentWatch;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -55,6 +57,7 @@ public final class Node implements AutoCloseable {
   private Node(CoreRunner runner) {
     this.runner = runner;
     core = runner.core();
+    parentWatch = new ParentWatch(runner);
     lookUps = new LookUps(this, runner);
     blocks = new Blocks(this, runner);
     guests = new Guests(this, runner);
@@ -190,7 +193,7 @@ public final class Node implements AutoCloseable {
   /** Returns one version of the object as this strand sees it. */
   public Slots read(Strand strand, Handle handle) {
     Slots clean = strand.viewpoint().clean(handle);
-    return clean != null ? clean : runner.block(() -> core.read(strand, handle));
+    return clean != null ? clean : readFor(strand, handle, Parents.ANY_SLOT);
   }
 
   /**
@@ -234,7 +237,7 @@ public final class Node implements AutoCloseable {
   }
 
   private Slots readFor(Strand strand, Handle handle, int slot) {
-    return runner.block(() -> core.read(strand, handle, slot));
+    return parentWatch.block(strand, () -> core.read(strand, handle, slot));
   }
 
   /** Asks for copies without waiting for them. */
@@ -248,7 +251,7 @@ public final class Node implements AutoCloseable {
     StackRoom.forStep();
     try {
       if (!strand.setAgain(handle, slot, value)) {
-        runner.blockUntil(() -> core.set(strand, handle, slot, value));
+        parentWatch.blockUntil(strand, () -> core.set(strand, handle, slot, value));
       }
     } catch (OutOfMemoryError e) {
       throw breakDown(e); // This may be one write of several that belong together.
@@ -258,7 +261,7 @@ public final class Node implements AutoCloseable {
   /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
   public void splice(Strand strand, Handle handle, int index, int removed, int inserted) {
     try {
-      runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
+      parentWatch.blockUntil(strand, () -> core.splice(strand, handle, index, removed, inserted));
     } catch (OutOfMemoryError e) {
       throw breakDown(e);
     }

@@ -8,6 +8,7 @@ import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Parents.Link;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.TaskTable;
+import io.oneheap.node.strand.Tie;
 import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.strand.Viewpoint;
 import java.util.List;
@@ -101,7 +102,8 @@ public final class Tasks {
     hearAt(synchronizer);
     loans.hear(synchronizer);
     if (!linksOf(synchronizer).isEmpty()) {
-      take(synchronizer);
+      leaveEndedItems();
+      receive(synchronizer, Tie.SIGNALLED);
     }
   }
 
@@ -153,15 +155,23 @@ public final class Tasks {
 
   /** Does {@link #receive} for a queue's next item, which ends the work on those that are over. */
   public void take(Object item) {
+    leaveEndedItems();
+    receive(item);
+  }
+
+  private void leaveEndedItems() {
     Strand strand = current.get();
     if (!strand.parents.links().isEmpty() && strand.holds.count() == 0) {
       resume(strand, strand.parents.withoutEndedItems());
     }
-    receive(item);
   }
 
   /** Makes the current thread a task of the sections that have handed an item over. */
   public void receive(Object item) {
+    receive(item, Tie.through(item));
+  }
+
+  private void receive(Object item, Tie tie) {
     hearAt(item);
     loans.hear(item);
     List<Link> links = linksOf(item);
@@ -170,10 +180,12 @@ public final class Tasks {
     }
     StackRoom.forLock();
     Strand strand = current.get();
-    List<Link> all = strand.parents.withItem(links);
+    List<Link> all = strand.parents.withItem(links, tie);
     if (all.size() > strand.parents.links().size()) {
       inherit(strand, all, null);
       strand.viewpoint().renew();
+    } else if (!all.equals(strand.parents.links())) {
+      strand.parents.links(all); // A tie has become surer.
     }
   }
 

@@ -5,6 +5,7 @@ import io.oneheap.node.core.NodeSettings;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.atomics.AtomicCatalog;
+import io.oneheap.runtime.calls.Activities;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.CollectionCatalog;
@@ -103,6 +104,7 @@ public final class Boot {
     Heap started = new ConnectedHeap(node);
     node.serveCalls(ExecutorThread::new, Serving::serve);
     TaskHooks.connect(node.tasks());
+    node.parentWatch.lookWith(Activities::of);
     CallMoments.start(node);
     JoinedHeap.use(node);
     heap = started;

@@ -102,6 +102,10 @@ public final class CallMoments {
   public static void pause() {
     renew();
     meet();
+    NotedReads noted = node == null ? null : ThreadReads.current();
+    if (noted != null) {
+      noted.pauses++;
+    }
   }
 
   /** Goes with input, or a look at what other threads write, which may tell of a saved change. */
@@ -145,6 +149,7 @@ public final class CallMoments {
         noted = strand.reads.noted;
       }
       noted.hasPaused = true;
+      noted.looks++;
     }
   }
 }

@@ -147,7 +147,7 @@ class OrderingsIT {
 
   @Test
   @ExpectedToFail(
-      value = "pool-shows-half-block: a monitor that is notified is taken for a queue of work",
+      value = "pool-shows-half-block: a block that waits for a thread shows its drafts",
       withExceptions = AssertionError.class)
   void norDoesOneThatSharesAHandWrittenLimiter() {
     node.run(
@@ -168,7 +168,7 @@ class OrderingsIT {
 
   @Test
   @ExpectedToFail(
-      value = "pool-shows-half-block: a new item is taken for work",
+      value = "pool-shows-half-block: a block that waits for a thread shows its drafts",
       withExceptions = AssertionError.class)
   void norOneThatTakesABufferWhichTheBlockHasMade() {
     assertNoDraftIsShown(true);
@@ -176,7 +176,7 @@ class OrderingsIT {
 
   @Test
   @ExpectedToFail(
-      value = "pool-shows-half-block: whoever joins a future is a task of its completer",
+      value = "pool-shows-half-block: a block that waits for a thread shows its drafts",
       withExceptions = AssertionError.class)
   void norOneThatJoinsACachedFuture() {
     assertNoDraftIsShown(false);

@@ -212,6 +212,30 @@ class QueuedWorkIT {
   }
 
   @Test
+  void anAnswerDoesNotPutOneBlockBehindAnotherThatUsesTheSameWorker() {
+    node.run(
+        heap -> {
+          Show first = heap.root("asks first", Show::new);
+          Show second = heap.root("asks second", Show::new);
+          Ends ends = Line.LINKED.ends.get();
+          ends.startWorker(2);
+          Callable<Integer> other =
+              () -> {
+                synchronized (second) {
+                  second.sold = 2;
+                  second.reported = ends.send(() -> second.sold).get();
+                }
+                return second.reported;
+              };
+          synchronized (first) {
+            first.sold = 1;
+            assertThat(ends.send(() -> first.sold).get()).isOne();
+            assertThat(Stranger.start(other).get()).isEqualTo(2);
+          }
+        });
+  }
+
+  @Test
   void aWorkerMayTakeTheLockUnderWhichItsItemWasQueued() {
     node.run(
         heap -> {

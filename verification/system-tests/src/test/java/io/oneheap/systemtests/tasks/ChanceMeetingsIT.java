@@ -1,0 +1,300 @@
+package io.oneheap.systemtests.tasks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Futures;
+import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.tasks.Orderings.Flag;
+import io.oneheap.systemtests.tasks.Orderings.Signal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.Vector;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A thread passes something after a block, which may have handed it work or only met it there. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ChanceMeetingsIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+  private static TestNode node;
+
+  static final class Account {
+    int cents;
+  }
+
+  static final class Bank {
+    final Account from = new Account();
+    final Account to = new Account();
+
+    Bank() {
+      from.cents = 100;
+    }
+
+    int total() {
+      return from.cents + to.cents;
+    }
+
+    int totalFromTheBack() {
+      return to.cents + from.cents;
+    }
+  }
+
+  enum Place {
+    LIMITER,
+    GROWING_POOL,
+    CACHED_FUTURE,
+    EMPTY_SEMAPHORE,
+    LATCH;
+
+    Signal signal() {
+      Flag limiter = new Flag();
+      Queue<String> buffers = new ConcurrentLinkedQueue<>();
+      CompletableFuture<String> cached = new CompletableFuture<>();
+      Semaphore permits = new Semaphore(0);
+      CountDownLatch warm = new CountDownLatch(1);
+      return switch (this) {
+        case LIMITER -> new Signal(() -> notifyAt(limiter), limiter::isRaised);
+        case GROWING_POOL -> new Signal(() -> buffers.add("new"), () -> buffers.poll() != null);
+        case CACHED_FUTURE -> new Signal(() -> cached.complete(""), () -> cached.join() != null);
+        case EMPTY_SEMAPHORE -> new Signal(permits::release, permits::tryAcquire);
+        case LATCH -> new Signal(warm::countDown, () -> warm.getCount() == 0);
+      };
+    }
+
+    private static void notifyAt(Flag limiter) {
+      synchronized (limiter) {
+        limiter.raise();
+        limiter.notifyAll();
+      }
+    }
+  }
+
+  @BeforeAll
+  static void startNode() {
+    node = cluster.node();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReaderSeesTheWholeBlockOnceItIsSaved(Place place) {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("saved " + place, Bank::new);
+          Reader reader = new Reader(place, () -> List.of(bank.from.cents, bank.to.cents));
+          synchronized (bank) {
+            bank.from.cents -= 30;
+            reader.tellAndWorkOn();
+            bank.to.cents += 30;
+          }
+          assertThat(reader.result.get()).isEqualTo(List.of(70, 30));
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andNothingOfOneThatIsUndone(Place place) {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("undone " + place, Bank::new);
+          Reader reader = new Reader(place, bank::total);
+          Runnable declined =
+              () -> {
+                bank.from.cents -= 30;
+                reader.tellAndWorkOn();
+                throw new IllegalStateException("declined");
+              };
+          assertThatThrownBy(() -> heap.atomically(List.of(bank), declined)).hasMessage("declined");
+          assertThat(reader.result.get()).isEqualTo(100);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSnapshotIsWholeWhicheverHalfItReadsFirst(Place place) {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("audited " + place, Bank::new);
+          Supplier<Object> audit = () -> List.of(bank.to.cents, bank.from.cents);
+          Reader reader = new Reader(place, () -> heap.snapshot(audit));
+          synchronized (bank) {
+            bank.from.cents -= 30;
+            reader.tellAndWorkOn();
+            bank.to.cents += 30;
+          }
+          assertThat(reader.result.get()).isEqualTo(List.of(30, 70));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "told-call-shows-two-moments: the call has read the credit before it waits",
+      withExceptions = AssertionError.class)
+  void soIsACall() {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("called", Bank::new);
+          Reader reader = new Reader(Place.LIMITER, bank::totalFromTheBack);
+          synchronized (bank) {
+            bank.from.cents -= 30;
+            reader.tellAndWorkOn();
+            bank.to.cents += 30;
+          }
+          assertThat(reader.result.get()).isEqualTo(100);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CACHED_FUTURE", "EMPTY_SEMAPHORE", "LATCH"})
+  void aLibrarysWaitInTheBlockShowsNothingToOneThatWasSignalled(Place place) {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("gateway " + place, Bank::new);
+          Reader reader = new Reader(place, bank::total);
+          FutureTask<Object> gateway = new FutureTask<>(reader::tellAndWorkOn, true);
+          synchronized (bank) {
+            bank.from.cents -= 30;
+            new Thread(gateway).start();
+            Futures.getUnchecked(gateway);
+            bank.to.cents += 30;
+          }
+          assertThat(reader.result.get()).isEqualTo(100);
+        });
+  }
+
+  enum Wait {
+    FUTURE,
+    JOIN,
+    SLEEPS,
+    SPIN,
+    UNSHARED_LOCK,
+    SHARED_LOCK
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReaderThatTheBlockWaitsForSeesItsDrafts(Wait wait) {
+    node.run(
+        heap -> {
+          for (Place place : Place.values()) {
+            assertThat(readWhileAwaited(heap, place, wait)).as(place.name()).isEqualTo(70);
+          }
+        });
+  }
+
+  private static Object readWhileAwaited(Heap heap, Place place, Wait wait) throws Exception {
+    Bank bank = heap.root(wait + " " + place, Bank::new);
+    Object lock = wait == Wait.SHARED_LOCK ? bank.to : new Object();
+    Reader reader =
+        new Reader(
+            place,
+            () -> {
+              synchronized (lock) {
+                return bank.from.cents;
+              }
+            });
+    synchronized (bank) {
+      bank.from.cents -= 30;
+      reader.tellAndWorkOn();
+      switch (wait) {
+        case FUTURE -> reader.result.get();
+        case JOIN -> reader.thread.join();
+        case SLEEPS, SPIN -> {
+          while (!reader.result.isDone()) {
+            if (wait == Wait.SLEEPS) {
+              Thread.sleep(5);
+            }
+          }
+        }
+        default -> {
+          synchronized (lock) {
+            bank.to.cents += 30;
+          }
+        }
+      }
+    }
+    return reader.result.get();
+  }
+
+  @Test
+  void aBlockThatNeverEndsFailsOneThatWasSignalledAndShowsAQueuesWorkerItsDrafts() {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("endless", Bank::new);
+          Reader signalled = new Reader(Place.LATCH, bank::total);
+          Reader worker = new Reader(Place.GROWING_POOL, bank::total);
+          synchronized (bank) {
+            bank.from.cents -= 30;
+            signalled.tellAndWorkOn();
+            worker.tellAndWorkOn();
+            while (!signalled.hasEnded() || !worker.hasEnded()) {
+              workFor(Duration.ofMillis(20));
+            }
+          }
+          assertThat(worker.result.get()).isEqualTo(70);
+          assertThatThrownBy(signalled.result::get)
+              .hasCauseInstanceOf(UnshareableException.class)
+              .hasMessageContaining("Signal after leaving the lock");
+        });
+  }
+
+  /** Keeps the thread busy, with nothing that could be taken for a wait. */
+  private static void workFor(Duration time) {
+    long start = System.nanoTime();
+    for (long spent = 0; spent < time.toNanos(); ) {
+      spent = System.nanoTime() - start;
+    }
+  }
+
+  /** A thread that reads once it is told. */
+  private static final class Reader {
+    final FutureTask<Object> result;
+    final Thread thread;
+    private final Signal signal;
+    private final List<Boolean> told = new Vector<>();
+
+    Reader(Place place, Callable<Object> read) {
+      signal = place.signal();
+      result =
+          new FutureTask<>(
+              () -> {
+                while (!signal.isTold().getAsBoolean()) {
+                  Thread.yield();
+                }
+                told.add(true);
+                return read.call();
+              });
+      thread = new Thread(result);
+      thread.start();
+    }
+
+    boolean hasEnded() {
+      return thread.getState() == Thread.State.TERMINATED;
+    }
+
+    /** Returns when the read is over, or is waiting for a while at a time. */
+    void tellAndWorkOn() {
+      signal.tell().run();
+      while (!hasEnded() && (told.isEmpty() || thread.getState() != Thread.State.TIMED_WAITING)) {
+        workFor(Duration.ofMillis(1));
+      }
+      workFor(Duration.ofMillis(20)); // The reader looks at this thread several times.
+    }
+  }
+}
