@@ -66,7 +66,7 @@ public final class CallCheck {
       if (!Ids.isBucket(id) && (handle == null || handle.creation == Creation.SAVED)) {
         ReadList.Read read = Objects.requireNonNull(strand.reads.own.first(id));
         List<Long> locks = excusing(strand, id, hold -> hold.takenAt > read.seen().time());
-        reads.add(new Read(id, stampOf(strand, read, id), locks));
+        list(strand, id, stampOf(strand, read, id), locks, reads);
       }
     }
     strand
@@ -77,18 +77,24 @@ public final class CallCheck {
             (id, read) -> {
               List<Long> locks = excusing(strand, id, hold -> !read.held().contains(hold));
               if (read.answered() > read.stamp()) {
-                reads.add(
-                    new Read(
-                        id,
-                        read.stamp(),
-                        Stream.concat(locks.stream(), Stream.of(read.lock())).toList()));
+                list(
+                    strand,
+                    id,
+                    read.stamp(),
+                    Stream.concat(locks.stream(), Stream.of(read.lock())).toList(),
+                    reads);
               }
-              reads.add(new Read(id, read.answered() - (read.overtaken() == 0 ? 0 : 1), locks));
+              list(strand, id, read.answered() - (read.overtaken() == 0 ? 0 : 1), locks, reads);
             });
     boolean fits =
         reads.size() <= CallersReads.MAX_LISTED
             && reads.stream().allMatch(read -> read.locks().size() <= Shipment.MAX_IDS);
     return fits ? new CallersReads(reads, CallersReads.NEVER) : everything;
+  }
+
+  private void list(Strand strand, long id, long stamp, List<Long> locks, List<Read> reads) {
+    OwnChanges.of(strand, id, recent)
+        .ask(stamp, locks, (after, excusing) -> reads.add(new Read(id, after, excusing)));
   }
 
   /** A lock from before the read excuses only the section's own changes. */

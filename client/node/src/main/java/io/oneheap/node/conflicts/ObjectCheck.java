@@ -160,12 +160,16 @@ final class ObjectCheck implements Edit.Finder {
     if (written != null && !mayBeOwn) {
       askIfChanged(slot, written.stamp(), excusing);
     } else {
+      OwnChanges own = mayBeOwn ? OwnChanges.of(caller, handle.id(), recent) : OwnChanges.NONE;
+      OwnChanges.Question question = (after, excuses) -> askIfChanged(slot, after, excuses);
       if (read.answered() > read.stamp()) {
-        askIfChanged(
-            slot, read.stamp(), Stream.concat(excusing.stream(), Stream.of(read.lock())).toList());
+        own.ask(
+            read.stamp(),
+            Stream.concat(excusing.stream(), Stream.of(read.lock())).toList(),
+            question);
       }
       boolean isOvertaken = (read.overtaken() & ShippedReads.bitOf(slot)) != 0;
-      askIfChanged(slot, read.answered() - (isOvertaken ? 1 : 0), excusing);
+      own.ask(read.answered() - (isOvertaken ? 1 : 0), excusing, question);
     }
     Predicate<Change> allowed =
         change ->

@@ -281,6 +281,18 @@ public final class RecentChanges {
     return unseen(handle, slot, change -> !isFrom(strand, change.batch())) != null;
   }
 
+  /** Returns the batches of a section and its tasks that are the last changes to any slots. */
+  List<Batch> savedBy(Strand strand, long id) {
+    Entry entry = entries.get(id);
+    return entry == null
+        ? List.of()
+        : Stream.concat(entry.bySlot.values().stream(), Stream.ofNullable(entry.resize))
+            .map(Change::batch)
+            .filter(Objects::nonNull)
+            .filter(batch -> isFrom(strand, batch))
+            .toList();
+  }
+
   private static boolean isFrom(Strand strand, @Nullable Batch batch) {
     return batch != null && (strand.reads.knows(batch) || batch.isFrom(strand.reads));
   }

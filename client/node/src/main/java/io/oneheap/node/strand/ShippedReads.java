@@ -3,8 +3,11 @@ package io.oneheap.node.strand;
 import io.oneheap.node.state.Edit;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ public final class ShippedReads {
 
   private final ReadList section;
   private @Nullable Long2ObjectMap<Read> reads;
+  private final Map<Long, Set<Long>> laterLocks = new HashMap<>(0);
 
   ShippedReads(ReadList section) {
     this.section = section;
@@ -48,7 +52,19 @@ public final class ShippedReads {
     }
     if (reads.putIfAbsent(id, read) == null) {
       section.addUnfollowed(id);
+    } else if (reads.get(id).lock != read.lock) {
+      laterLocks.computeIfAbsent(id, first -> new LinkedHashSet<>()).add(read.lock);
     }
+  }
+
+  /** Returns the locks of all the calls that have used an object. */
+  public Set<Long> locksOf(long id) {
+    Set<Long> locks = new LinkedHashSet<>(laterLocks.getOrDefault(id, Set.of()));
+    Read first = of(id);
+    if (first != null) {
+      locks.add(first.lock);
+    }
+    return locks;
   }
 
   public @Nullable Read of(long id) {
@@ -61,5 +77,6 @@ public final class ShippedReads {
 
   void clear() {
     reads = null;
+    laterLocks.clear();
   }
 }

@@ -7,6 +7,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.NotedUses;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.state.Waiter;
+import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Mode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -205,7 +206,18 @@ public final class Strand {
         && !viewpoint.keepsItsMoment()
         && writes.refusal() == null
         && asParent == null
-        && !isTask();
+        && !isTask()
+        && !(hasSavedUnderReadLock() && mayHaveTooManyReadsToList());
+  }
+
+  /** Returns whether the section has saved anything, and its outermost lock is a read lock. */
+  public boolean hasSavedUnderReadLock() {
+    return section.hasSaved && holds.count() > 0 && holds.all().get(0).mode == Mode.READ;
+  }
+
+  /** A call lists such a section's read up to four times. With no list, its own writes conflict. */
+  private boolean mayHaveTooManyReadsToList() {
+    return 2 * reads.own.size() + 4 * reads.shippedReads.all().size() > CallersReads.MAX_LISTED;
   }
 
   /** Returns whether the strand is in no delegated body, or this is that body's lock. */

@@ -199,6 +199,57 @@ class ShippedReadsIT {
     assertThatThrownBy(overtaken::get).isInstanceOf(BatchRefusedException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"shipped", "delegated", "in place", "many reads"})
+  void underAReadLockASectionsOwnWriteRefusesNothing_andAnothersDoes(String way) {
+    String name = "own " + way;
+    for (boolean isOvertaken : new boolean[] {false, true}) {
+      for (boolean wasServed = false; !wasServed; ) {
+        moveLockToHolder(name);
+        long before = served();
+        Pending<Void> sales = caller.start(heap -> sellTwice(show(heap, name), way));
+        caller.run(heap -> HAS_READ.acquire());
+        wasServed = served() > before;
+        boolean isRefused = isOvertaken && wasServed;
+        if (isRefused) {
+          holder.run(heap -> sellUnder(show(heap, name).others.get(2), show(heap, name)));
+        }
+        caller.run(heap -> GO_ON.release());
+        if (isRefused) {
+          assertThatThrownBy(sales::get).isInstanceOf(BatchRefusedException.class);
+        } else {
+          sales.get();
+        }
+      }
+    }
+  }
+
+  private static void sellTwice(Show show, String way) throws InterruptedException {
+    show.prices.readLock().lock();
+    try {
+      int sold = show.sold();
+      for (int i = 0; way.equals("many reads") && i < show.others.size(); i++) {
+        sold += show.others.get(i).seats;
+      }
+      sellUnder(show.cart, show);
+      HAS_READ.release();
+      GO_ON.acquire();
+      switch (way) {
+        case "delegated" -> show.setSoldMarked(sold + 2);
+        case "in place" -> sellUnder(show.others.get(1), show);
+        default -> show.setSold(sold + 2);
+      }
+    } finally {
+      show.prices.readLock().unlock();
+    }
+  }
+
+  private static void sellUnder(Cart lock, Show show) {
+    synchronized (lock) {
+      show.sold += 1 + 0 * Show.localCount;
+    }
+  }
+
   @Test
   void writesBetweenSectionsDoNotKeepThemInPlace() {
     assertThat(
