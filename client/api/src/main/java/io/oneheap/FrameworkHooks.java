@@ -61,6 +61,11 @@ public interface FrameworkHooks {
 
     /** Throws {@link UnshareableException} for an entity that Hibernate has not wholly loaded. */
     void requireLoaded(Object instance);
+
+    /**
+     * Throws it for a static constant that can change, which neither a copy nor the heap follows.
+     */
+    void requireNoChangeableConstant(Object instance);
   }
 
   /**

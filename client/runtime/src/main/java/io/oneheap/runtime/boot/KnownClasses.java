@@ -5,6 +5,7 @@ import io.oneheap.runtime.fields.LazyEntities;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.jvm.Renames;
+import io.oneheap.runtime.sharing.StaticConstants;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Collection;
@@ -57,5 +58,12 @@ final class KnownClasses implements FrameworkHooks.Classes {
   @Override
   public void requireLoaded(Object instance) {
     LazyEntities.requireLoaded(instance);
+  }
+
+  @Override
+  public void requireNoChangeableConstant(Object instance) {
+    if (StaticConstants.contain(instance) && !StaticConstants.travelsByName(instance)) {
+      StaticConstants.KIND.parts(instance); // It refuses, and names the field.
+    }
   }
 }

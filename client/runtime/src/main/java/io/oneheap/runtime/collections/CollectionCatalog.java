@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,10 @@ public final class CollectionCatalog implements Catalog {
 
   @Override
   public @Nullable String remedyFor(Class<?> type) {
+    if (type == ConcurrentHashMap.KeySetView.class) {
+      return "Make it in the woven packages, and declare the result as a Set. In a lambda, that may"
+          + " take a type argument: heap.<Set<String>>root(name, ConcurrentHashMap::newKeySet).";
+    }
     for (Class<?> base = type; base != null; base = base.getSuperclass()) {
       if (Substitute.named(base.getName()) != null) {
         String name = base.getSimpleName();

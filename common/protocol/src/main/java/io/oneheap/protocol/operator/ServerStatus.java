@@ -34,7 +34,7 @@ public record ServerStatus(
     List<String> warnings) {
   /** What to tell an operator about {@link #lacksData}. */
   public static final String LACKS_DATA =
-      "lacks data that another stripe has seen it save, so it serves no node. Start its servers on their latest directories. If those are lost, restore the whole heap from a backup, or accept the loss with `oneheap recover`.";
+      "lacks data that another stripe has seen it save, so it serves no node. Stop all its servers, and then start them on their latest directories. If those are lost, restore the whole heap from a backup, or accept the loss with `oneheap recover`.";
 
   /**
    * How far the server's log has got.

@@ -121,6 +121,9 @@ public final class Copier {
         String place = objects.isEmpty() ? "" : " in a " + owner;
         throw new UnshareableException("Cannot copy the " + name + place + ". " + e.getMessage());
       }
+      if (shape.canChange()) {
+        classes.requireNoChangeableConstant(object);
+      }
       Seen seen = new Seen(object, shape);
       numbers.put(object, objects.size());
       objects.add(seen);

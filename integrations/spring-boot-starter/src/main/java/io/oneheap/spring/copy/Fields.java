@@ -31,6 +31,9 @@ final class Fields {
   private static final String NEVER_STORED =
       "org.springframework.security.core.AuthenticationException#authenticationRequest";
 
+  /** Stands among the fields, with the name of the method that holds a numbered class. */
+  private static final String MADE_IN = "made in";
+
   /** By the name that is stored, which is a renamed field's first. */
   private final Map<String, Field> stored = new LinkedHashMap<>();
 
@@ -38,6 +41,9 @@ final class Fields {
   private final Map<String, Field> accepted = new HashMap<>();
 
   private final List<StoredField> all = new ArrayList<>();
+
+  /** For an anonymous or a local class, which the compiler numbers. Otherwise null. */
+  private final @Nullable Method madeIn;
 
   /** The topmost class that is not the JDK's, if there is one. */
   private Class<?> top;
@@ -48,6 +54,7 @@ final class Fields {
 
   /** Throws {@link IllegalArgumentException}, with the reason, if fields do not tell all. */
   Fields(Class<?> type, Classes classes) {
+    madeIn = type.getEnclosingMethod();
     top = type;
     for (base = type; !Shapes.isJdk(base); base = requireNonNull(base.getSuperclass())) {
       top = base;
@@ -111,9 +118,14 @@ final class Fields {
   }
 
   @Nullable Object[] parts(Object object, @Nullable Object... inherited) {
-    @Nullable Object[] parts = new Object[1 + 2 * stored.size() + inherited.length];
+    int count = stored.size() + (madeIn == null ? 0 : 1);
+    @Nullable Object[] parts = new Object[1 + 2 * count + inherited.length];
     int next = 0;
-    parts[next++] = stored.size();
+    parts[next++] = count;
+    if (madeIn != null) {
+      parts[next++] = MADE_IN;
+      parts[next++] = madeIn.getName();
+    }
     for (Map.Entry<String, Field> field : stored.entrySet()) {
       parts[next++] = field.getKey();
       parts[next++] = ReflectionUtils.getField(field.getValue(), object);
@@ -157,15 +169,29 @@ final class Fields {
     for (int i = 0; i < pairs.size(); i += 2) {
       known.put(cast(pairs.get(i)), pairs.get(i + 1));
     }
+    requireSameMethod(known.get(MADE_IN));
     all.forEach(field -> field.claimLongName(known));
     Map<String, @Nullable Object> unknown = new LinkedHashMap<>(known);
-    unknown.keySet().removeAll(accepted.keySet());
-    known.keySet().retainAll(accepted.keySet());
+    unknown.keySet().removeIf(name -> accepted.containsKey(name) || name.equals(MADE_IN));
+    known.keySet().removeAll(unknown.keySet());
     all.forEach(field -> field.requireClearMatch(known, unknown));
     pairs.clear();
     pairs.addAll(pairsOf(known));
     parts.set(0, known.size());
     return pairsOf(unknown);
+  }
+
+  /** A method that is gone may only have been renamed. */
+  private void requireSameMethod(@Nullable Object storedIn) {
+    if (madeIn != null
+        && !madeIn.getName().equals(storedIn)
+        && Arrays.stream(madeIn.getDeclaringClass().getDeclaredMethods())
+            .anyMatch(method -> method.getName().equals(storedIn) && !method.isSynthetic())) {
+      throw new IllegalArgumentException(
+          ("The compiler has given that name to a class in %s, and the copy's was in %s. Add new"
+                  + " anonymous classes below the stored ones, or use named classes.")
+              .formatted(madeIn.getName(), storedIn));
+    }
   }
 
   private static List<@Nullable Object> pairsOf(Map<String, @Nullable Object> values) {

@@ -34,18 +34,23 @@ record StoredField(Field field, String first, String firstLong, String longName,
                     + " Give the one that is new another name.")
                 .formatted(longName));
       }
-    } else if (!known.containsKey(first) && isRenamed() && !known.containsKey(field.getName())) {
+    } else if (!known.containsKey(first) && !known.containsKey(field.getName())) {
       List<String> unread = unknown.keySet().stream().filter(it -> fits(unknown.get(it))).toList();
-      if (!unread.isEmpty()) {
+      if (!unread.isEmpty() && (isRenamed() || isCaptured())) {
         throw new IllegalArgumentException(
-            "%s is listed as %s, which the copy lacks. It has %s. List the field's first name."
-                .formatted(longName, first, unread));
+            "The copy lacks %s, the stored name of %s, and has %s. List the field's first name."
+                .formatted(first, longName, unread));
       }
     }
   }
 
   private boolean isRenamed() {
     return !first.equals(field.getName());
+  }
+
+  /** A variable that an anonymous or a local class captures may be renamed without a thought. */
+  private boolean isCaptured() {
+    return field.isSynthetic() && field.getName().startsWith("val$");
   }
 
   private boolean fits(@Nullable Object value) {

@@ -297,6 +297,40 @@ class FaithfulCopiesTest {
         .hasMessageContainingAll("plaec", "[place]");
   }
 
+  private static Serializable fee(int pence) {
+    return new Serializable() {
+      @Override
+      public String toString() {
+        return "fee " + pence;
+      }
+    };
+  }
+
+  @Test
+  void aRenamedCapturedVariableIsRefused() {
+    Object[] older = {'o', fee(0).getClass().getName(), 3, 1, "val$cents", 20};
+    assertThatThrownBy(() -> copier.unpack(older, unknown))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContainingAll("val$pence", "[val$cents]");
+  }
+
+  private static Serializable discount(int pence) {
+    return new Serializable() {
+      @Override
+      public String toString() {
+        return "discount " + pence;
+      }
+    };
+  }
+
+  @Test
+  void anAnonymousClassThatHasTakenAnothersNumberIsRefused() {
+    Object[] stored = pack(discount(20));
+    stored[1] = fee(0).getClass().getName();
+    assertThatThrownBy(() -> copier.unpack(stored, unknown))
+        .isInstanceOf(UnshareableException.class);
+  }
+
   @Test
   void aRenamedClassAndFieldAreStoredUnderTheirFirstNames_andReadUnderEither() {
     String name = Ticket.class.getName();

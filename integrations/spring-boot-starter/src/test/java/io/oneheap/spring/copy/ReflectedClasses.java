@@ -40,4 +40,7 @@ record ReflectedClasses(Map<String, String> renames) implements FrameworkHooks.C
 
   @Override
   public void requireLoaded(Object instance) {} // These tests have no entities.
+
+  @Override
+  public void requireNoChangeableConstant(Object instance) {} // Only the agent knows constants.
 }

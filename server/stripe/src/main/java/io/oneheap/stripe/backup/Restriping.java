@@ -87,8 +87,8 @@ public final class Restriping {
         throw new IOException(
             "This backup lacks the data of stripe "
                 + stripe
-                + ", which had less than another had seen it save. Start that stripe on its"
-                + " latest directories and back up again, or restore an earlier backup.");
+                + ", which had less than another had seen it save. Stop all its servers, start"
+                + " them on their latest directories and back up again, or restore an earlier backup.");
       }
     }
     return head;

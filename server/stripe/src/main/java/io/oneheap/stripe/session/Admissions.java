@@ -116,8 +116,8 @@ final class Admissions {
   private void rejectAsAhead(NodeSession session, CheckIn checkIn) {
     String reason =
         ("The stripe has lost saved changes: this node has seen stamp %d of era %d, and the stripe's"
-                + " data has not. Put back the servers' latest data, or restart the node to accept"
-                + " the loss.")
+                + " data has not. Stop all its servers and then put back their latest data, or"
+                + " restart the node to accept the loss.")
             .formatted(checkIn.highestStamp(), checkIn.era());
     session.ignore();
     active.log.afterConfirmation(

@@ -497,4 +497,15 @@ class LocalLockIT extends RivalSales {
       assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).contains(REFUSED);
     }
   }
+
+  @Test
+  void aKeyThatIsOnlyPutIsNotRefused() {
+    Sale twice =
+        (show, between) -> {
+          show.concurrent.put("a", 1);
+          between.run();
+          show.concurrent.put("a", 3);
+        };
+    assertThat(stage(other, twice, show -> show.concurrent.put("a", 2))).isEqualTo(SAVED);
+  }
 }

@@ -229,6 +229,8 @@ class OneNodeIT {
           assertThatThrownBy(() -> share(heap, viewed)).hasMessageContaining("KeySetView");
           ConcurrentHashMap<String, Integer> shared = share(heap, new ConcurrentHashMap<>());
           assertThatThrownBy(() -> shared.keySet(0)).hasMessageContaining("declare the result");
+          assertThatThrownBy(() -> heap.root("inferred", ConcurrentHashMap::newKeySet))
+              .hasMessageContaining("heap.<Set<String>>root");
         });
   }
 

@@ -130,6 +130,20 @@ class EditedKeysIT extends TwoVersions {
     root.on(bob, map -> assertThat(map.get("absent")).isNull());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMissThrowsIfAPartOfTheKeyHasAnotherTypeNow(boolean isRecord) throws Exception {
+    String before = isRecord ? RECORD : hashing("id");
+    deployKey(alice, "Retyped" + isRecord, before);
+    deployKey(
+        bob,
+        "Retyped" + isRecord,
+        before.replace("int id", "long id").replace("return id", "return (int) id"));
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(alice, map -> map.put(key(1), 1));
+    root.on(bob, map -> assertRefused(() -> map.containsKey(key(2)), "keeps its type"));
+  }
+
   record Unedited(int id) {}
 
   @Test

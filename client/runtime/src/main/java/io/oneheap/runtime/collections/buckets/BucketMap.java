@@ -124,8 +124,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   void overwrite(
       Strand strand, Handle bucket, Slots version, Object key, int entry, Runnable writes) {
+    boolean isRead = Places.areNoted() && !Places.isUnread(bucket.id(), null);
     Places.overwrite(bucket.id(), null, version, valueSlot(entry), writes);
-    if (Places.areNoted()) {
+    if (isRead) {
       Places.afterWrite(() -> saw(bucket.id(), node.read(strand, bucket), key));
     }
   }

@@ -1,0 +1,67 @@
+package check;
+
+import jakarta.servlet.http.HttpSession;
+import jakarta.servlet.http.HttpSessionBindingEvent;
+import jakarta.servlet.http.HttpSessionBindingListener;
+import java.io.Serializable;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+/** A cart holds a seat of a show, and gives it back when its session ends. */
+@SpringBootApplication
+@RestController
+public class Holds {
+  static class Show implements Serializable {
+    private int free = 10;
+
+    synchronized void add(int seats) {
+      free += seats;
+    }
+
+    synchronized int free() {
+      return free;
+    }
+  }
+
+  static class CountedShow extends Show {
+    transient int views = 1;
+  }
+
+  record Hold(Show show) implements Serializable, HttpSessionBindingListener {
+    @Override
+    public void valueUnbound(HttpSessionBindingEvent event) {
+      show.add(1);
+    }
+  }
+
+  static final Show CONSTANT = new Show();
+  final Show field = new Show();
+  final Show counted = new CountedShow();
+
+  public static void main(String[] args) {
+    SpringApplication.run(Holds.class, args);
+  }
+
+  Show show(String kind) {
+    return kind.equals("constant") ? CONSTANT : kind.equals("field") ? field : counted;
+  }
+
+  @GetMapping("/hold")
+  String hold(HttpSession session, String kind) {
+    show(kind).add(-1);
+    session.setAttribute("hold", new Hold(show(kind)));
+    return "held";
+  }
+
+  @GetMapping("/logout")
+  void logout(HttpSession session) {
+    session.invalidate();
+  }
+
+  @GetMapping("/free")
+  String free(String kind) {
+    return "free " + show(kind).free();
+  }
+}
