@@ -25,8 +25,17 @@ No fix is left for that but a larger limit. Take two runs that differ only in th
 Any slot of any object may be the one, since a stalled node says nothing. So it takes a list of locks for every slot of the heap, and a run's list has hundreds.
 With less, the two runs get one verdict. Saving is what one JVM does in both, and refusing fails a correct program.
 
-That shows what a fix costs, and not that there is none. Locks kept for every slot, or refusing whatever is unknown, would each end the loss. Neither has been built for changes past these limits.
+Two refusals were then built for changes past these limits, and both lost.
+
+| Attempt | Result |
+|---|---|
+| Refuse whatever is unknown | It ends the loss, but refuses every write under the right lock there too, as three tests of `LockHistoryTest` that promise otherwise showed |
+| Refuse if the object's last change surely lacked the lock: the commit "Try judging a forgotten change by its object's last one" | Of 1,000 wrong writes it caught 1,000 after 200,000 batches, 176 after a million and none after five million. Of 1,000 right ones, to objects whose parts have two locks, it refused 977, 174 and none |
+
+So each fails a right program as often as it stops a wrong one, which loses its update in one JVM too.
 
 **Cost.** A slow section sends a few ids, and the active logs those that are new. Once any is named, each server walks half of its history every 50,000 batches or so.
 
 **Tests.** `ForgottenLockScenariosTest`, `LockHistoryTest`.
+
+**Left to try.** Nothing within a bounded history. Only a record of locks for every slot of the heap is left. That is a new data format, and at one 8-byte id for each of five slots it adds 1.6 GB to 40 million objects. It has not been built.

@@ -16,3 +16,5 @@ The history now reads the slots from the changes themselves, and the node names 
 **Cost.** Each server walks a batch's changes once more, and the active reads its history back to the stamp in question.
 
 **Tests.** `TwoChangesScenariosTest`, `LockHistoryTest`.
+
+**Left to try.** It stays open only past the history's limits, so what `lock-history-forgets` says at its end holds here too.

@@ -127,10 +127,10 @@ final class LockHistory {
     for (LockLog log : List.of(coming, newer, older, kept.log)) {
       tell(byObject, log, after);
     }
-    return all.stream().filter(each -> !isExcused(each, stampOf)).map(each -> each.unseen).toList();
+    return all.stream().filter(each -> !isExcused(each)).map(each -> each.unseen).toList();
   }
 
-  private boolean isExcused(Inquiry inquiry, LongUnaryOperator stampOf) {
+  private boolean isExcused(Inquiry inquiry) {
     Unseen change = inquiry.unseen;
     if (inquiry.isGuilty || inquiry.hasExcuse) {
       return !inquiry.isGuilty;
@@ -140,11 +140,9 @@ final class LockHistory {
     }
     // A change that has left the history passes if it may have had the lock.
     OldLocks old = oldest;
-    long last = stampOf.applyAsLong(change.id());
-    long after = last <= forgottenThrough ? last - 1 : change.afterStamp();
     return old != null
         && change.locks().stream()
-            .anyMatch(lock -> old.mayHaveChanged(change.id(), lock, after));
+            .anyMatch(lock -> old.mayHaveChanged(change.id(), lock, change.afterStamp()));
   }
 
   private static void tell(Long2ObjectMap<List<Inquiry>> byObject, LockLog log, long after) {

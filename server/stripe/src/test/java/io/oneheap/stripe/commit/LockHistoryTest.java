@@ -208,31 +208,6 @@ class LockHistoryTest {
     assertThat(isExcusedAfter(1)).isFalse();
   }
 
-  /** Prints how often the object's last change gives a wrong lock away, and a right one too. */
-  @Test
-  void theLastChangeDecidesPastTheHistory() {
-    int objects = 1000;
-    for (long others : new long[] {200_000, 1_000_000, 5_000_000}) {
-      history = new LockHistory(Long.MAX_VALUE);
-      for (long id = 1; id <= 2 * objects; id++) {
-        add(2 * id, id, 0, LOCK);
-        add(2 * id + 1, id, id <= objects ? 0 : 1, LOCK + 1);
-      }
-      for (long stamp = 10_000; stamp < 10_000 + others; stamp++) {
-        add(stamp, stamp, 0, stamp);
-      }
-      List<Unseen> all =
-          LongStream.rangeClosed(1, 2 * objects)
-              .mapToObj(id -> new Unseen(id, 0, 0, List.of(LOCK)))
-              .toList();
-      List<Unseen> refused = history.underOtherLocks(all, new LockLog(0), id -> 2 * id + 1);
-      long wrong = refused.stream().filter(each -> each.id() <= objects).count();
-      System.out.printf(
-          "After %d batches: refused %d wrong, %d right%n", others, wrong, refused.size() - wrong);
-      assertThat(wrong).isLessThanOrEqualTo(objects);
-    }
-  }
-
   private void restart() {
     restart(Long.MAX_VALUE);
   }
