@@ -48,3 +48,7 @@ Refusing both would fail a correct request whenever a setting changes. The same 
 A `size()` that is compared or logged gains two or three static calls, which do nothing on an unshared collection. More library methods are woven, and each call on a JDK lock costs a thread-local look-up.
 
 **Tests.** `LocalLockIT`, `UsedNumbersIT`.
+
+**Left to try.** Nothing for threads that are kept apart with no lock, or for a write that rests on other data: as shown above, a right program makes the same calls.
+One fix is left for a map's last place inside `heap.atomically`. The body could take the turn to add as it ends, when it has all its keys, and count again there. That needs a check that can still undo the body, and has not been built.
+For a limit on an atomic, see `guard-depends-on-spelling`.
