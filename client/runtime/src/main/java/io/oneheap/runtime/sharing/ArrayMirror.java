@@ -180,7 +180,8 @@ public final class ArrayMirror {
 
   /** Returns a copy of what it has shown. */
   private static Object showVersion(Object array, Identities.Entry entry, Slots version) {
-    Object contents = Elements.copy(array, version, 0, Array.getLength(array));
+    Object contents =
+        Shared.readingParts(() -> Elements.copy(array, version, 0, Array.getLength(array)));
     synchronized (entry) {
       Slots before = entry.shown;
       boolean tampered = before != null && Elements.differ(array, before);

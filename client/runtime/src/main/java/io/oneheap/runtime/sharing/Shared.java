@@ -23,6 +23,7 @@ import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.StableHash;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -261,7 +262,7 @@ public final class Shared {
   private static Object newShell(Handle handle) {
     Slots version = read(handle);
     Kind kind = Kinds.kindOf(handle.type());
-    Object shell = kind.newShell(version);
+    Object shell = readingParts(() -> kind.newShell(version));
     int kept = kind.identityHashIn(version);
     int hash = kept != 0 ? kept : identityHashFor(handle.id());
     HashHeaders.offer(shell, hash);
@@ -282,17 +283,18 @@ public final class Shared {
   private static Object instanceOf(Composite composite) {
     Object instance = composite.instance();
     if (instance == null) {
-      @Nullable Object[] parts = partsOf(composite);
+      @Nullable Object[] parts =
+          readingParts(() -> composite.parts().stream().map(Shared::decode).toArray());
       Object made = Kinds.valueKindOf(composite.type()).make(parts);
       instance = composite.instance(HeapValues.read(composite, made));
     }
     return reached(instance);
   }
 
-  /** A part's failure is wrapped, so that it is not taken for the value's own missing class. */
-  private static @Nullable Object[] partsOf(Composite composite) {
+  /** A part's failure is wrapped, so that it is not taken for the whole's own missing class. */
+  static <T> T readingParts(Supplier<T> read) {
     try {
-      return composite.parts().stream().map(Shared::decode).toArray();
+      return read.get();
     } catch (UnshareableException e) {
       UnshareableException inPart = new UnshareableException(String.valueOf(e.getMessage()));
       inPart.initCause(e);
