@@ -1,6 +1,9 @@
 package io.oneheap.runtime.fields;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.V17;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.UnshareableException;
@@ -10,20 +13,24 @@ import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.StableHash;
-import io.oneheap.runtime.types.TypeTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 import org.objectweb.asm.tree.ClassNode;
 
 /**
  * The compiler numbers anonymous and local classes, so an edit elsewhere can give one the name of
  * another. The type table therefore keeps each one's <i>origin</i>: its method, its supertype, and
  * its place among those that have the same two. Only their code tells those apart, so it keeps a
- * digest of each version of that too.
+ * digest of each version of that too. A class whose code is unchanged may have another origin.
  */
 final class LocalClasses {
   /** The enclosing class, the number, and a local class's own name. */
@@ -33,22 +40,24 @@ final class LocalClasses {
 
   /** Throws if the class's name belonged to another class when the heap first had it. */
   static void requireSameOrigin(Class<?> type, String heapName, Renames renames) {
-    List<ClassNode> alike = alike(type, renames);
-    int index = alike.stream().map(each -> each.name).toList().indexOf(Type.getInternalName(type));
-    if (index < 0) {
+    List<ClassNode> siblings = siblings(type);
+    String name = Type.getInternalName(type);
+    ClassNode own = siblings.stream().filter(each -> each.name.equals(name)).findAny().orElse(null);
+    if (own == null) {
       return;
     }
-    String origin =
-        "%s-%dof%d".formatted(placeOf(alike.get(index), renames), index + 1, alike.size());
+    String place = placeOf(own, renames);
+    List<ClassNode> alike =
+        siblings.stream().filter(each -> placeOf(each, renames).equals(place)).toList();
+    int index = alike.indexOf(own);
+    String origin = "%s-%dof%d".formatted(place, index + 1, alike.size());
     String first = Objects.requireNonNullElse(renames.ofMember(type, origin), origin);
-    TypeTable types = JoinedHeap.get().types();
+    Field version = new Field(first + " " + uniqueCodeOf(own, siblings), "version");
     String entry = "origin of " + heapName;
-    try {
-      types.register(entry, List.of(new Field("origin", first)));
-    } catch (BatchRefusedException full) {
-      // The heap has no origin to compare with, and a full store must still be read.
-    } catch (UnshareableException e) {
-      String stored = types.watch(entry).fields().get(0).type();
+    record(entry, new Field("origin", first));
+    List<Field> known = JoinedHeap.get().types().watch(entry).fields();
+    String stored = known.isEmpty() ? first : originIn(known.get(known.size() - 1));
+    if (!first.equals(stored) && known.stream().noneMatch(each -> isSameClass(version, each))) {
       throw new UnshareableException(
           ("The compiler's name %1$s now means %2$s, but the heap's %3$s is %4$s. In %5$s, list the"
                   + " class that is now %4$s as = %3$s, and %1$s under a new name. If it is the"
@@ -59,6 +68,44 @@ final class LocalClasses {
       requireNoSwap(
           type, alike.stream().map(each -> Body.of(each, renames)).toList(), index, renames);
     }
+    record(entry, version);
+  }
+
+  private static void record(String entry, Field field) {
+    try {
+      JoinedHeap.get().types().register(entry, List.of(field));
+    } catch (BatchRefusedException | UnshareableException e) {
+      // A full store must still be read. Another first origin stays, and the caller compares it.
+    }
+  }
+
+  /** An entry has the first origin, and then each version's origin and code. */
+  private static String originIn(Field field) {
+    String name = field.name();
+    return name.equals("origin") ? field.type() : name.substring(0, name.lastIndexOf(' '));
+  }
+
+  private static boolean isSameClass(Field version, Field known) {
+    String code = version.name().substring(version.name().lastIndexOf(' '));
+    return version.equals(known) || (!code.isBlank() && known.name().endsWith(code));
+  }
+
+  /** Returns a digest of a class's exact code, or nothing if a sibling has that code too. */
+  private static String uniqueCodeOf(ClassNode own, List<ClassNode> siblings) {
+    List<String> codes = siblings.stream().map(LocalClasses::exactCodeOf).toList();
+    String code = codes.get(siblings.indexOf(own));
+    return Collections.frequency(codes, code) == 1 ? Long.toHexString(StableHash.ofText(code)) : "";
+  }
+
+  /** Leaves out the class's name and its place. A {@link CodeText} leaves out too much for this. */
+  private static String exactCodeOf(ClassNode node) {
+    ClassWriter writer = new ClassWriter(0);
+    ClassVisitor unnamed = new ClassRemapper(writer, new SimpleRemapper(ASM9, node.name, "Own"));
+    String[] interfaces = node.interfaces.toArray(String[]::new);
+    unnamed.visit(V17, 0, node.name, null, node.superName, interfaces);
+    node.fields.forEach(field -> field.accept(unnamed));
+    node.methods.forEach(method -> method.accept(unnamed));
+    return new String(writer.toByteArray(), ISO_8859_1);
   }
 
   /** A class's code on this node, and all that the heap has known under the class's name. */
@@ -96,32 +143,27 @@ final class LocalClasses {
                 .formatted(own.className, other.className, Renames.FILE, line));
       }
     }
-    try {
-      for (Body each : bodies) {
-        if (each.isNew() && bodies.stream().noneMatch(each::hasSwappedWith)) {
-          JoinedHeap.get().types().register(each.entry, List.of(each.digest));
-        }
+    for (Body each : bodies) {
+      if (each.isNew() && bodies.stream().noneMatch(each::hasSwappedWith)) {
+        record(each.entry, each.digest);
       }
-    } catch (BatchRefusedException full) {
-      // A full store must still be read.
     }
   }
 
-  /** Returns a class and those with its method and supertype, or none if it has its own name. */
-  private static List<ClassNode> alike(Class<?> type, Renames renames) {
+  /** Returns a class and those that are numbered with it, or none if it has its own name. */
+  private static List<ClassNode> siblings(Class<?> type) {
     Matcher name = NUMBERED.matcher(type.getName());
     ClassNode own = name.matches() ? OwnCode.read(type, type.getName()) : null;
     if (own == null || own.outerClass == null) {
       return List.of();
     }
-    String place = placeOf(own, renames);
-    List<ClassNode> alike = new ArrayList<>();
+    List<ClassNode> siblings = new ArrayList<>();
     for (int number = 1; ; number++) {
       ClassNode sibling = OwnCode.read(type, name.group(1) + number + name.group(3));
       if (sibling == null) {
-        return alike;
-      } else if ((sibling.access & ACC_SYNTHETIC) == 0 && placeOf(sibling, renames).equals(place)) {
-        alike.add(sibling);
+        return siblings;
+      } else if ((sibling.access & ACC_SYNTHETIC) == 0) {
+        siblings.add(sibling);
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.ClassNode;
 
@@ -21,6 +22,12 @@ import org.objectweb.asm.tree.ClassNode;
  */
 public final class Renames {
   public static final String FILE = "META-INF/oneheap-renames.properties";
+
+  /** What looks like a space, or like nothing, but is part of a name. */
+  private static final Pattern UNSEEN = Pattern.compile("[\\p{Z}\\p{Cf}&&[^ ]]");
+
+  /** Signs of a class, quotes or a comment. Kotlin allows spaces and most others in a name. */
+  private static final Pattern NOT_ALONE = Pattern.compile("[.;/\"`]|^'|#.|\\s[#!]|" + UNSEEN);
 
   /** By the name in today's code. A longer name sorts after its prefix, and so comes first. */
   private final Map<String, String> heapNames = new TreeMap<>(Collections.reverseOrder());
@@ -101,11 +108,13 @@ public final class Renames {
   /** The heap has no list of an enum's constants, so a mistake would just miss its stored keys. */
   private void requireExactLine(String constant) {
     String first = heapNames.get(constant);
-    if (first != null && !first.chars().allMatch(Character::isJavaIdentifierPart)) {
-      throw flaw(constant + " needs its first name alone, with no class, quotes or comment");
+    if (first != null && NOT_ALONE.matcher(first).find()) {
+      throw flaw(
+          constant + " needs its first name alone, with no class, quotes or comment: " + first);
     }
     for (String key : heapNames.keySet()) {
-      if (first == null && key.replaceAll("[$#]", ".").equals(constant.replaceAll("[$#]", "."))) {
+      String plain = UNSEEN.matcher(key).replaceAll("");
+      if (first == null && plain.replaceAll("[$#]", ".").equals(constant.replaceAll("[$#]", "."))) {
         throw flaw(key + " is not how a constant is named. Write it as " + constant);
       }
     }
@@ -114,6 +123,14 @@ public final class Renames {
   /** Returns the first name of any member that has a line, or else null. */
   public @Nullable String ofMember(Class<?> type, String name) {
     return heapNames.get(type.getName() + "#" + name);
+  }
+
+  /** Returns the classes that have a line with this first name for one of their members. */
+  public List<String> classesWithMember(String firstName) {
+    return heapNames.entrySet().stream()
+        .filter(line -> line.getValue().equals(firstName) && line.getKey().contains("#"))
+        .map(line -> line.getKey().substring(0, line.getKey().indexOf('#')))
+        .toList();
   }
 
   /**
@@ -160,6 +177,10 @@ public final class Renames {
   }
 
   private static HeapSetupException flaw(String flaw) {
-    return new HeapSetupException("Correct " + FILE + ": " + flaw + ".");
+    String shown =
+        UNSEEN
+            .matcher(flaw)
+            .replaceAll(unseen -> "<" + Character.getName(unseen.group().codePointAt(0)) + ">");
+    return new HeapSetupException("Correct " + FILE + ": " + shown + ".");
   }
 }

@@ -4,6 +4,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.lang.reflect.Field;
 import java.time.Duration;
@@ -80,8 +81,8 @@ public final class ConstantFields {
     throw refusal(
         field,
         ("has been waiting for %d s and has not made it. It may need a lock that this thread"
-                + " holds. Try again, or move the constant to a class of its own.")
-            .formatted(PATIENCE.toSeconds()));
+                + " holds. Try again. %s")
+            .formatted(PATIENCE.toSeconds(), howToMove(field)));
   }
 
   /** A class waits for its superclasses. */
@@ -140,10 +141,17 @@ public final class ConstantFields {
                 about(
                     field,
                     "failed on this node. The constant can be read, but that class cannot be used"
-                        + " until a restart. Move the constant to a class of its own."),
+                        + " until a restart. "
+                        + howToMove(field)),
                 Objects.requireNonNullElse(failed.getCause(), failed));
       }
     }
+  }
+
+  private static String howToMove(Field field) {
+    String name = String.join("#", ConstantName.of(field.getDeclaringClass(), field.getName()));
+    return "To move the constant to a class of its own, list NEW_CLASS#%s = %s in %s."
+        .formatted(field.getName(), name, Renames.FILE);
   }
 
   private static UnshareableException refusal(Field field, String fault) {

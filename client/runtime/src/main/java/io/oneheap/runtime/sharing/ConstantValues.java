@@ -133,7 +133,9 @@ public final class ConstantValues implements ValueKind, Catalog {
       Class<?> declarer = noted.declarer.get();
       if (value != null && declarer != null) {
         String field = requireNonNullElse(renames.ofMember(declarer, noted.field), noted.field);
-        long name = StableHash.ofText(renames.ofType(declarer.getName()) + "#" + field);
+        long name =
+            StableHash.ofText(
+                field.contains("#") ? field : renames.ofType(declarer.getName()) + "#" + field);
         OWN.offer(name, value);
         NAMES.putIfAbsent(value, name);
       }

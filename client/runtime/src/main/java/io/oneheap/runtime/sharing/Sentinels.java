@@ -2,15 +2,10 @@ package io.oneheap.runtime.sharing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Boxes;
-import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.ValueKind;
-import io.oneheap.runtime.types.Kinds;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +24,7 @@ public final class Sentinels implements ValueKind, Catalog {
 
   /** Precedes a static initializer's store of such a field. */
   public static void note(Object value, Class<?> declarer, String field) {
-    FIELDS.putIfAbsent(value, List.of(Kinds.heapNameOf(declarer), field));
+    FIELDS.putIfAbsent(value, ConstantName.of(declarer, field));
   }
 
   public static boolean contain(Object value) {
@@ -57,21 +52,9 @@ public final class Sentinels implements ValueKind, Catalog {
   @Override
   public Object make(@Nullable Object[] parts) {
     Object plain = requireNonNull(parts[2]);
-    Field field = fieldOf((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
-    Object own = field == null ? null : ConstantFields.read(field);
+    List<String> name =
+        List.of((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
+    Object own = ConstantName.fieldOf(name).map(ConstantFields::read).orElse(null);
     return own != null && own.equals(plain) ? own : plain;
-  }
-
-  private static @Nullable Field fieldOf(String className, String name) {
-    try {
-      Class<?> declarer = Installation.get().load(className);
-      Field field = declarer.getDeclaredField(name);
-      boolean mayRead =
-          Installation.get().packages().contain(declarer)
-              && Modifier.isStatic(field.getModifiers());
-      return mayRead ? field : null;
-    } catch (UnshareableException | NoSuchFieldException | LinkageError gone) {
-      return null;
-    }
   }
 }

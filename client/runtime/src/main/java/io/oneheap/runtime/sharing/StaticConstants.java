@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Composite;
-import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
@@ -19,13 +18,11 @@ import io.oneheap.runtime.types.Kinds;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,7 +67,7 @@ public final class StaticConstants implements ValueKind, Catalog {
     final String field;
 
     /** Null until it is first stored, like {@link #copy}. */
-    volatile @Nullable String heapName;
+    volatile @Nullable List<String> heapName;
 
     volatile @Nullable Object copy;
 
@@ -185,21 +182,23 @@ public final class StaticConstants implements ValueKind, Catalog {
   public @Nullable Object[] parts(Object value) {
     Constant constant = requireNonNull(KNOWN.get(value));
     Class<?> declarer = requireNonNull(constant.declarer.get());
-    if (constant.heapName == null) {
+    List<String> name = constant.heapName;
+    if (name == null) {
       if (!travelsByName(value)) {
         throw new UnshareableException(
             ("It is the static field %s.%s, of which each node has its own, and it can change. Get"
                     + " it from heap.root, or make it an enum constant, or make all in it final.")
                 .formatted(declarer.getName(), constant.field));
       }
-      constant.heapName = heapNameOf(declarer, constant.field, Installation.get().renames());
+      name = ConstantName.of(declarer, constant.field);
+      constant.heapName = name;
     }
     long expiries = Shared.node().expiries();
     if (constant.copy == null || constant.copiedIn != expiries) {
       constant.copy = copyOf(value);
       constant.copiedIn = expiries;
     }
-    return new @Nullable Object[] {Kinds.heapNameOf(declarer), constant.heapName, constant.copy};
+    return new @Nullable Object[] {name.get(0), name.get(1), constant.copy};
   }
 
   private static Object copyOf(Object value) {
@@ -208,10 +207,6 @@ public final class StaticConstants implements ValueKind, Catalog {
     }
     Class<?> element = value.getClass().getComponentType();
     return element == null ? new Object() : Array.newInstance(element, 0);
-  }
-
-  private static String heapNameOf(Class<?> declarer, String field, Renames renames) {
-    return Objects.requireNonNullElse(renames.ofMember(declarer, field), field);
   }
 
   @Override
@@ -275,23 +270,9 @@ public final class StaticConstants implements ValueKind, Catalog {
   private static @Nullable Field fieldOf(List<String> name) {
     Optional<Field> known = FIELDS.get(name);
     if (known == null) {
-      known = lookForField(name.get(0), name.get(1));
+      known = ConstantName.fieldOf(name);
       FIELDS.put(name, known);
     }
     return known.orElse(null);
-  }
-
-  private static Optional<Field> lookForField(String className, String heapName) {
-    Renames renames = Installation.get().renames();
-    try {
-      Class<?> declarer = Installation.get().load(className);
-      return Arrays.stream(declarer.getDeclaredFields())
-          .filter(field -> Modifier.isStatic(field.getModifiers()))
-          .filter(field -> heapNameOf(declarer, field.getName(), renames).equals(heapName))
-          .filter(field -> Installation.get().packages().contain(declarer))
-          .findFirst();
-    } catch (UnshareableException | LinkageError absent) {
-      return Optional.empty();
-    }
   }
 }

@@ -65,6 +65,19 @@ class RenamesTest {
         .hasMessageContaining("exactly one old name");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"in progress", "on-hold", "won't fix", "C#"})
+  void aFirstNameThatOnlyKotlinAllowsIsObeyed(String value) throws IOException {
+    assertThat(firstName(NAME + " = " + value, UTF_8)).isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_%s = OLD", "%s_= OLD", "%s_=_OLD", "%s =_OLD", "%s = OLD_", "%s_OLD"})
+  void aNoBreakSpaceIsNamed(String line) {
+    assertThatThrownBy(() -> firstName(line.replace('_', '\u00A0').formatted(NAME), UTF_8))
+        .hasMessageContaining("<NO-BREAK SPACE>");
+  }
+
   private String firstName(String text, Charset encoding) throws IOException {
     return read(text, encoding).ofMembers(Status.class, List.of("CANCELLED")).get("CANCELLED");
   }

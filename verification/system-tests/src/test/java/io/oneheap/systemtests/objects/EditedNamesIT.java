@@ -2,10 +2,16 @@ package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.oneheap.Heap;
 import io.oneheap.HeapException;
+import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -112,6 +118,98 @@ class EditedNamesIT extends TwoVersions {
     String body = "{ " + student.replace("get", "student") + " }";
     deploy(bob, "Method", body, "~Method$1#student-Object-1of1 = get-Object-1of1");
     assertReads(bob, moved, "20");
+  }
+
+  private static final String SORTING =
+      "new java.util.Comparator<String>() { public int compare(String a, String b) { return %s; } "
+          + showing("\"sorts\"")
+          + " }";
+  private static final String UP = SORTING.formatted("a.compareTo(b)");
+  private static final String DOWN = SORTING.formatted("b.compareTo(a)");
+
+  private static String making(String method, String... objects) {
+    return supplying(
+        "public Object get() { return %1$s()[0]; } Object[] %1$s() { return new Object[] {%2$s}; }"
+            .formatted(method, String.join(", ", objects)));
+  }
+
+  @Test
+  void anAnonymousClassThatKeepsItsNumberAndItsCodeNeedsNoLine() throws Exception {
+    Root<Box> second = store("Second", making("orders", UP));
+    deploy(bob, "Second", making("orders", UP, DOWN));
+    assertReads(bob, second, "sorts");
+
+    Root<Box> renamed = store("Renamed", making("orders", UP));
+    deploy(bob, "Renamed", making("sortings", UP));
+    assertReads(bob, renamed, "sorts");
+    assertSettled(renamed, "edited", "Renamed", making("sortings", UP.replace("sorts", "edited")));
+    assertSettled(renamed, "sorts", "Renamed", making("orders", UP));
+  }
+
+  @Test
+  void oneThatOnlyLooksLikeItIsRefused() throws Exception {
+    Root<Box> reversed = store("Reversed", making("up", UP));
+    deploy(bob, "Reversed", making("down", DOWN));
+    assertRefused(reversed, "Reversed$1");
+
+    Root<Box> twins = store("Twins", making("orders", UP));
+    deploy(bob, "Twins", making("orders", UP, UP));
+    assertRefused(twins, "Twins$1");
+
+    Root<Box> removed = store("Removed", making("orders", UP));
+    assertSettled(removed, "sorts", "Removed", making("orders", UP, DOWN));
+    deploy(bob, "Removed", making("orders", DOWN));
+    assertRefused(removed, "Removed$1");
+  }
+
+  @Test
+  void aConstantThatHasMovedToAnotherClass() throws Exception {
+    String constants =
+        "static final Object FREE = new Object(), NONE = new String(\"none\"), DAY = java.time.Duration.ofDays(1);";
+    String all = "public Object get() { return java.util.List.of(%1$sFREE, %1$sNONE, %1$sDAY); }";
+    Root<Box> root = store("Billing", supplying(constants + all.formatted("")));
+    deploy(
+        bob,
+        "Billing",
+        supplying("static class Tiers { " + constants + " } " + all.formatted("Tiers.")),
+        "~Billing$Tiers#FREE = ~Billing#FREE",
+        "~Billing$Tiers#NONE = ~Billing#NONE",
+        "~Billing$Tiers#DAY = ~Billing#DAY");
+    for (TestNode node : List.of(bob, alice)) {
+      root.locked(
+          node,
+          box -> {
+            List<?> own = (List<?>) make();
+            for (int i = 0; i < own.size(); i++) {
+              assertThat(box.<List<?>>get().get(i)).isSameAs(own.get(i));
+            }
+            box.value = new ArrayList<>(own);
+          });
+    }
+  }
+
+  /** A web session reads an attribute as null if the cause is a missing class. */
+  @Test
+  void aPartsMissingClassIsNotTakenForThatOfTheWhole() throws Exception {
+    deploy(alice, "Unknown", "extends RuntimeException {}");
+    share(
+            () -> {
+              Throwable part = (Throwable) assertDoesNotThrow(EditedNamesIT::make);
+              return new ConcurrentHashMap<>(
+                  Map.of(
+                      "own", part, "array", new Throwable[] {part}, "cause", new Exception(part)));
+            })
+        .on(
+            bob,
+            map -> {
+              assertThatThrownBy(() -> map.get("own"))
+                  .hasCauseInstanceOf(ClassNotFoundException.class);
+              for (String whole : List.of("array", "cause")) {
+                assertThatThrownBy(() -> map.get(whole))
+                    .hasCauseInstanceOf(UnshareableException.class)
+                    .hasRootCauseInstanceOf(ClassNotFoundException.class);
+              }
+            });
   }
 
   @Test
