@@ -172,7 +172,7 @@ public final class Replica {
   /** Runs the timers. A flush must follow. */
   public void tick() {
     if (!closed) {
-      context.timing().advance();
+      context.timing().tick();
       roles.tick(workload, preferred);
     }
   }

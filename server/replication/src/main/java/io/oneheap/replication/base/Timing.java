@@ -16,6 +16,7 @@ public final class Timing {
   private final long silenceNanos;
   private long lastReadNanos;
   private long nowNanos;
+  private long tickedNanos;
   private int strikes;
   private long calmSinceNanos;
 
@@ -25,9 +26,18 @@ public final class Timing {
     this.lastReadNanos = clockNanos.getAsLong();
   }
 
+  /** Precedes a run of the timers. */
+  public void tick() {
+    advance();
+    tickedNanos = nowNanos;
+  }
+
+  /**
+   * Gains at most a beat between two ticks. A replica that is too busy to tick counts as paused.
+   */
   public void advance() {
     long readNanos = clockNanos.getAsLong();
-    nowNanos += Math.min(readNanos - lastReadNanos, beatNanos());
+    nowNanos = Math.min(nowNanos + readNanos - lastReadNanos, tickedNanos + beatNanos());
     lastReadNanos = readNanos;
     if (strikes > 0 && since(calmSinceNanos) > CALM_TIMEOUTS * patienceNanos()) {
       strikes--;

@@ -23,7 +23,7 @@ public final class AverageDelay {
   }
 
   public void sample(long waitedNanos) {
-    double weight = timing.since(sampledNanos) / MEMORY_NANOS;
+    double weight = Math.min(1, timing.since(sampledNanos) / MEMORY_NANOS);
     sampledNanos = timing.nowNanos();
     meanNanos = Math.min(MAX_NANOS, meanNanos + weight * (waitedNanos - meanNanos));
   }

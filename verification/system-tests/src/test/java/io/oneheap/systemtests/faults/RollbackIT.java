@@ -54,7 +54,9 @@ class RollbackIT {
     hasty.process().thaw();
     assertThatThrownBy(() -> hasty.run(heap -> Tally.of(heap, "kept").add(1)))
         .isInstanceOf(HeapUnavailableException.class);
-    assertThat(servers.active().log()).content().contains("has lost saved changes");
+    assertThat(servers.active().log())
+        .content()
+        .contains("has lost saved changes", "Stop all its servers");
     assertThat(young.<Long>call(heap -> Tally.of(heap, "kept").read())).isEqualTo(1);
 
     old.process().freeze();
