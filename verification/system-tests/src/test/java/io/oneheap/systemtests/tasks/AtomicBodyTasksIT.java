@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Parallel streams and other tasks inside {@code heap.atomically}. */
 class AtomicBodyTasksIT {
@@ -69,6 +70,24 @@ class AtomicBodyTasksIT {
           Runnable body =
               () -> {
                 forEachSeat(seat -> show.seats.put(seat, "pat"));
+                throw new IllegalStateException("declined");
+              };
+          assertThatThrownBy(() -> heap.atomically(List.of(show), body)).hasMessage("declined");
+          assertThat(show.seats).isEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "forks-escape-atomically: a task saves at its own release",
+      withExceptions = AssertionError.class)
+  void norOfATaskThatItHasHandedOver() {
+    node.run(
+        heap -> {
+          Show show = heap.root("declined late", Show::new);
+          Runnable body =
+              () -> {
+                CompletableFuture.runAsync(() -> show.seats.put(1, "pat"), OWN_THREAD).join();
                 throw new IllegalStateException("declined");
               };
           assertThatThrownBy(() -> heap.atomically(List.of(show), body)).hasMessage("declined");
