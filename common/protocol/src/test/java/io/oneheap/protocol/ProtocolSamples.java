@@ -207,6 +207,7 @@ final class ProtocolSamples {
     to.answersForgotten();
     to.claimed(68);
     to.answerForgotten(69);
+    to.counted(4, 12);
     to.decidedLate(-70, 71, ToNode.FORGOTTEN);
     to.inspect(50, true);
   }
