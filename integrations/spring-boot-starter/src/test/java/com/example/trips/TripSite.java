@@ -1,8 +1,10 @@
 package com.example.trips;
 
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpSessionEvent;
 import jakarta.servlet.http.HttpSessionListener;
 import java.io.IOException;
+import java.security.Principal;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -120,6 +122,21 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
         .build();
   }
 
+  /** Here a new login ousts the older one. */
+  @Bean
+  SecurityFilterChain ousting(HttpSecurity http) {
+    return http.securityMatcher("/ousting/**")
+        .csrf(csrf -> csrf.disable())
+        .formLogin(login -> login.loginProcessingUrl("/ousting/login"))
+        .sessionManagement(sessions -> sessions.sessionConcurrency(it -> it.maximumSessions(1)))
+        .build();
+  }
+
+  @GetMapping("/ousting/name")
+  String name(Principal principal) {
+    return principal == null ? "nobody" : principal.getName();
+  }
+
   @Bean
   @ConditionalOnBooleanProperty("trips.own-registry")
   SessionRegistry registry() {
@@ -127,7 +144,12 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
   }
 
   @Bean
-  UserDetailsService users() {
-    return name -> User.withUsername(name).password("{noop}correct-horse").roles("USER").build();
+  UserDetailsService users(HttpServletRequest request) {
+    return name -> {
+      if (request.getParameter("gate") != null) {
+        pause(request.getParameter("gate"));
+      }
+      return User.withUsername(name).password("{noop}correct-horse").roles("USER").build();
+    };
   }
 }

@@ -89,6 +89,33 @@ class RequestsIT extends OnTripSite {
   }
 
   @Test
+  void aLoginOustsAnOlderOneWithoutWaitingForItsRequest() {
+    user.post(a, "/ousting/login", "none", Client.credentials("kim"));
+    var busy = paused("/holdSession");
+    Client phone = new Client();
+    var login = phone.post(b, "/ousting/login", "none", Client.credentials("kim"));
+    resume(busy);
+    assertThat(location(login)).endsWith("/");
+    assertThat(user.get(a, "/ousting/name")).contains("has been expired");
+    assertThat(phone.get(a, "/ousting/name")).isEqualTo("kim");
+  }
+
+  @Test
+  void ofTwoLoginsThatOustEachOther_theLaterStays() {
+    user.post(a, "/ousting/login", "none", Client.credentials("lee"));
+    var again =
+        user.request(a, "/ousting/login?gate=" + gate + "&" + Client.credentials("lee"))
+            .POST(BodyPublishers.noBody());
+    var laptop = user.send(again, BodyHandlers.ofString());
+    await(() -> a.events("at " + gate) == 1);
+    Client phone = new Client();
+    var login = phone.post(b, "/ousting/login", "none", Client.credentials("lee"));
+    assertThat(List.of(login, resume(laptop))).allMatch(it -> location(it).endsWith("/"));
+    assertThat(user.get(b, "/ousting/name")).isEqualTo("lee");
+    assertThat(phone.get(a, "/ousting/name")).contains("has been expired");
+  }
+
+  @Test
   void anotherUnnamedApplicationIsRefused_andSoIsALimitThatOnlyOneNodeWouldKnow()
       throws IOException {
     try (SiteNode other = SiteNode.launch(servers, SiteNode.JVM, Site.class);

@@ -36,6 +36,13 @@ public final class OneHeapSession implements Session {
   private static final String BEAN_DESTROYER =
       "org.springframework.web.context.request.DestructionCallbackBindingListener";
 
+  /**
+   * How Spring Session's registry marks a login as expired. A newer login does that while it holds
+   * locks, so it must not wait for this session's.
+   */
+  private static final String OUSTED =
+      "org.springframework.session.security.SpringSessionBackedSessionInformation.EXPIRED";
+
   /** A time of access that is this near to the wall clock means now. */
   private static final long NEAR_MILLIS = 1000;
 
@@ -126,6 +133,9 @@ public final class OneHeapSession implements Session {
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // As the interface has it.
   public <T> @Nullable T getAttribute(String name) {
+    if (name.equals(OUSTED) && store.table().isOusted(stored)) {
+      return (T) (Object) true;
+    }
     return (T) (visit == null ? attributeIfKnown(name) : lending(() -> attributeIfKnown(name)));
   }
 
@@ -209,7 +219,9 @@ public final class OneHeapSession implements Session {
 
   @Override
   public void setAttribute(String name, @Nullable Object value) {
-    replaceAttribute(name, value);
+    if (!(name.equals(OUSTED) && Boolean.TRUE.equals(value) && store.table().oust(stored))) {
+      replaceAttribute(name, value);
+    }
   }
 
   /** Returns the old value, if this node can read it. */

@@ -21,6 +21,10 @@ public final class SessionTable {
   private final LongSupplier clock;
   private final Map<String, StoredSession> byId;
   private final Map<String, Set<StoredSession>> byPrincipal;
+
+  /** The ids of logins that a newer one has ousted. Marking one needs no session's lock. */
+  private final Map<String, Boolean> ousted;
+
   private final Timetable timetable;
 
   public SessionTable(Heap heap, String prefix, LongSupplier clock) {
@@ -28,6 +32,7 @@ public final class SessionTable {
     this.heap = heap;
     this.byId = heap.root(prefix + "/ids", ConcurrentHashMap::new);
     this.byPrincipal = heap.root(prefix + "/principals", ConcurrentHashMap::new);
+    this.ousted = heap.root(prefix + "/ousted", ConcurrentHashMap::new);
     this.timetable = new Timetable(heap.root(prefix + "/timetable", ConcurrentHashMap::new), clock);
   }
 
@@ -45,6 +50,7 @@ public final class SessionTable {
   }
 
   public void changeId(StoredSession session, String newId) {
+    String oldId = session.id();
     heap.atomically(
         List.of(session.lock()),
         () -> {
@@ -52,6 +58,7 @@ public final class SessionTable {
           byId.put(newId, session);
           session.id(newId);
         });
+    forgetOusting(oldId, session.principal());
   }
 
   public void changeTimeout(StoredSession session, Duration timeout) {
@@ -78,6 +85,30 @@ public final class SessionTable {
           });
     }
     forget(session, old);
+    forgetOusting(session.id(), old);
+  }
+
+  /** Returns false, and does nothing, if nobody is logged in there. */
+  public boolean oust(StoredSession session) {
+    String id = session.id();
+    if (session.principal() == null) {
+      return false;
+    }
+    ousted.put(id, true);
+    if (find(id) == null) { // It has left that id meanwhile, and may have missed the mark.
+      ousted.remove(id);
+    }
+    return true;
+  }
+
+  public boolean isOusted(StoredSession session) {
+    return ousted.containsKey(session.id());
+  }
+
+  private void forgetOusting(String id, @Nullable String principal) {
+    if (principal != null) {
+      ousted.remove(id);
+    }
   }
 
   public List<StoredSession> findByPrincipal(String principal) {
@@ -100,6 +131,7 @@ public final class SessionTable {
           forget(session, session.principal());
           session.end();
         });
+    forgetOusting(session.id(), session.principal());
   }
 
   private void forget(StoredSession session, @Nullable String principal) {
