@@ -17,10 +17,13 @@ The median of the nodes alone came first, and could not outvote the starting nod
 
 **Cost.** One small save a minute for each node, one more for the keeper, and three numbers in a welcome.
 
-**Left.** Only one node ran, its clock and the active's disagreed, and since then the active has changed and the clocks agree.
+**Left.** Only one node ran, its clock and the one in its welcome disagreed, and since then the active has changed and the clocks agree.
 "The node was an hour ahead, and five hours have passed" and "the server was an hour behind, and four have passed" leave the same
 readings in the heap and on every clock. A refusal has no remedy, since the wrong clock is gone, and one at the earlier time would stop
 nodes that serve rightly. The server is believed. `aServerThatWasBehind…` shows the other history.
 
-That proves no fix only for a stripe of one server. In a stripe of three, the mirrors' clocks could have told the two histories apart at the time, and nothing asks them.
-The pings between servers could carry their dates, and the welcome the median of the three. That is a change to the wire format, and has not been built.
+**Mirrors.** In a stripe of three, the mirrors' clocks tell the two histories apart at the time. So the pings between servers carry their dates,
+and the welcome has the mirrors' date if both are over 5 s from the active's, and agree. `DatesTest` shows that. It costs 8 bytes in a ping.
+
+What remains is a stripe of one server, or one that lacked a mirror when it welcomed that node. For one server, the argument above shows that **no fix is possible**.
+For a mirror that comes later, **one is left to try**: the active could show its clocks again with each renewal. It has not been built.
