@@ -361,7 +361,7 @@ public final class OneHeapSession implements Session {
 
   /** The heap has dropped writes that these changes may belong with. */
   void dropChangedCopies(HeapException cause) {
-    if (copies.haveChanged()) {
+    if (copies.haveChanged() && (visit == null || !visit.isDispatchedElsewhere())) {
       copies.dropChanged();
       fail(cause);
     }

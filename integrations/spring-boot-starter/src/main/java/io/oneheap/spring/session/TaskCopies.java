@@ -32,6 +32,9 @@ final class TaskCopies implements Participant {
 
   @Override
   public void undo() {
+    if (visit.isDispatchedElsewhere()) {
+      return;
+    }
     UnshareableException refusal = null;
     for (Copies copies : visit.allSessions().map(OneHeapSession::copies).toList()) {
       if (tests.getOrDefault(copies, copies::haveChanged).getAsBoolean()) {

@@ -87,6 +87,10 @@ final class Visit {
     return dispatcher != null;
   }
 
+  boolean isDispatchedElsewhere() {
+    return hasDispatcher() && !isDispatching();
+  }
+
   boolean isOpen() {
     return !over;
   }
