@@ -32,4 +32,8 @@ A model acting as a tester found that, and `aRequestSavesNoHalf…` shows it.
 **An attempt that was undone.** [The barrier](bug-late-change-to-copy-is-lost.md#a-barrier-was-built-and-undone) told which copies a thread had changed, so they joined its batch on any thread, and a request that only read left them alone.
 A block that its request waited for wrote under a spare lock, which the request took before its own next write. All three tests passed. But it rested on the barrier, which broke plain programs,
 and went with it. It also refused a block after 5 s if the waiting request had changed the same copy. Without a barrier, nothing tells a block's change from the request's, so a refusal would stop every request that changes a copy and waits for a task.
-A barrier that only notes the writes made under a shared lock was not tried. Nor was passing the request on with a queue's item: nothing marks the end of the work on an item.
+Passing the request on with a queue's item was not tried: nothing marks the end of the work on an item.
+
+**One fix is left to try, for a part:** a barrier that only notes the writes made under a shared lock. It has not been built. It needs the undone weaving of every field, array and library call again.
+By reasoning, it would let a worker's block save its copy when the session is free, and let a request that only reads leave a half-changed copy alone.
+It would not help a block whose request holds the session and has changed the same copy: the block can neither wait nor write. And it would again take a write to the node's own object, which a cart has copied, for a change to the cart.

@@ -46,3 +46,6 @@ But a model acting as a tester found that it broke plain programs, with no fault
 The last two could be mended. The first four come from the design. One write does not tell whose object it is, or where the program's change ends. Saving later than the write
 is looking again, and cannot refuse. Refusing only writes to objects that are known to be outdated keeps the first failure, and misses those that the node has not yet heard of.
 Those faults are commoner than the loss, so the barrier was removed. `CopiesIT.anObjectOfTheNodes…`, `aWorkersFirstWrite…` and `aWorkerMayChange…` keep such programs working.
+
+**No fix is left to try.** A write that returns with no hook cannot be refused or saved before a crash, and a hook on each write broke the programs above.
+A barrier only under shared locks misses these writes, which take none. Merging an outdated object's change into the newer copy would invent a state: two threads that each add one to a count both write the same number.

@@ -18,3 +18,5 @@ changeable object of a copy. Spring's own attributes and immutable copies pass.
 leaves the node: see [the late change](bug-late-change-to-copy-is-lost.md), and `CopiesIT.aJakartaSocket…`.
 An endpoint that keeps the attribute's object instead still has that bug's remainder.
 [A barrier on each write](bug-late-change-to-copy-is-lost.md#a-barrier-was-built-and-undone) saved or refused such a socket's changes, but broke other programs and was undone.
+
+**No fix is left to try:** what remains is that bug's remainder. Refusing every JSR 356 endpoint that is handed a changeable copy would stop those that get the attribute for each change, which are right.

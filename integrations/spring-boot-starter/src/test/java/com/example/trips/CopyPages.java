@@ -276,6 +276,34 @@ class CopyPages {
         });
   }
 
+  /**
+   * A task's body throws after a seat has been taken: by that body, or by the request meanwhile.
+   */
+  @GetMapping("/declineBeside")
+  void declineBeside(HttpSession session, boolean inTask) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    Object lock = heap.root("coupons", Train::new);
+    CompletableFuture<Void> began = new CompletableFuture<>();
+    CompletableFuture<Void> taken = new CompletableFuture<>();
+    Runnable body =
+        () -> {
+          if (inTask) {
+            trip.take(train, "1A");
+          }
+          began.complete(null);
+          taken.join();
+          throw new IllegalStateException("The coupon was declined");
+        };
+    var task = CompletableFuture.runAsync(() -> heap.atomically(List.of(lock), body), pool);
+    began.join();
+    if (!inTask) {
+      trip.take(train, "1A");
+    }
+    taken.complete(null);
+    task.exceptionally(declined -> null).join();
+  }
+
   @GetMapping("/addAndCount")
   int addAndCount(HttpSession session) {
     AtomicInteger count = heap.root(session.getId(), AtomicInteger::new);

@@ -145,6 +145,24 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
+  void aBodyThatThrowsInAnAwaitedTaskSavesNothing() {
+    user.visit(a, "/declineBeside?inTask=true");
+    assertEverywhere("10 ");
+  }
+
+  @Test
+  void aRequestSavesAllOrNoneOfItsChangeWhenItsTaskFails() {
+    boolean succeeded = user.visit(a, "/declineBeside?inTask=false").statusCode() == 200;
+    assertEverywhere(succeeded ? "9 1A" : "10 ");
+  }
+
+  @Test
+  @ExpectedToFail("Nothing tells which thread changed the copy")
+  void aRequestOutlastsTheFailureOfATaskThatLeftItsCopiesAlone() {
+    user.get(a, "/declineBeside?inTask=false");
+  }
+
+  @Test
   void aBodyOfAtomicallyAfterTheResponseSavesNothingBeforeItThrows() {
     user.get(a, "/declineAfterwards?gate=" + gate);
     await(() -> a.events("at " + gate) == 1);

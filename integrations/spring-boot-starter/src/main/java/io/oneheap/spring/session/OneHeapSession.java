@@ -361,7 +361,10 @@ public final class OneHeapSession implements Session {
 
   /** The heap has dropped writes that these changes may belong with. */
   void dropChangedCopies(HeapException cause) {
-    if (copies.haveChanged() && (visit == null || !visit.isDispatchedElsewhere())) {
+    if (copies.haveChanged()) {
+      if (visit != null) {
+        visit.spoilDispatch();
+      }
       copies.dropChanged();
       fail(cause);
     }

@@ -18,6 +18,10 @@ final class ReleasedCopies implements Releases {
 
   @Override
   public void publishing() {
+    Visit visit = visits.current();
+    if (visit != null) {
+      visit.requireUnspoilt();
+    }
     forEachSession(OneHeapSession::writeCopiesEarly);
   }
 

@@ -32,12 +32,10 @@ final class TaskCopies implements Participant {
 
   @Override
   public void undo() {
-    if (visit.isDispatchedElsewhere()) {
-      return;
-    }
     UnshareableException refusal = null;
     for (Copies copies : visit.allSessions().map(OneHeapSession::copies).toList()) {
       if (tests.getOrDefault(copies, copies::haveChanged).getAsBoolean()) {
+        visit.spoilDispatch();
         copies.dropChanged();
         refusal =
             new UnshareableException(

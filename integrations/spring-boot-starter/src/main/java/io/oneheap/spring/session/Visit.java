@@ -40,6 +40,9 @@ final class Visit {
 
   private volatile @Nullable RuntimeException beforeErrorPage;
 
+  /** The dispatcher, once a task has dropped changes to copies that may have been its own. */
+  private volatile @Nullable Thread spoilt;
+
   /** Set once a task has waited in vain for this dispatch, which may be waiting for its tasks. */
   private volatile boolean isLingering;
 
@@ -87,10 +90,6 @@ final class Visit {
     return dispatcher != null;
   }
 
-  boolean isDispatchedElsewhere() {
-    return hasDispatcher() && !isDispatching();
-  }
-
   boolean isOpen() {
     return !over;
   }
@@ -115,6 +114,7 @@ final class Visit {
   void beginDispatch() {
     dispatcher = Thread.currentThread();
     isLingering = false;
+    spoilt = null;
     leave = store.visits().enter(this);
   }
 
@@ -137,6 +137,7 @@ final class Visit {
           });
     } finally {
       unsaved = null;
+      spoilt = null;
       leave.run();
       leave = () -> {}; // It refers to whatever the thread worked for before.
     }
@@ -284,6 +285,28 @@ final class Visit {
     }
     if (caller != null && sessions.stream().anyMatch(it -> caller.copiesOf(it.stored()) != null)) {
       caller.fail(cause);
+    }
+  }
+
+  /** Call it before dropping changes to copies, so that no other dispatch saves half of its own. */
+  void spoilDispatch() {
+    if (!isDispatching()) {
+      spoilt = dispatcher;
+    }
+    if (caller != null) {
+      caller.spoilDispatch();
+    }
+  }
+
+  /** Refuses the batch of a dispatcher whose changes to copies may have been dropped. */
+  void requireUnspoilt() {
+    if (Thread.currentThread().equals(spoilt)) {
+      throw new IllegalStateException(
+          "A task of this request failed while a copied session attribute had unsaved changes, so"
+              + " all the request's unsaved changes are dropped. Change the attribute only once"
+              + " such a task has ended.");
+    } else if (caller != null) {
+      caller.requireUnspoilt();
     }
   }
 
