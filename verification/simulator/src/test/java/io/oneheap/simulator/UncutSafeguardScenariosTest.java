@@ -1,6 +1,7 @@
 package io.oneheap.simulator;
 
 import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,8 +32,8 @@ class UncutSafeguardScenariosTest extends StripesStory {
   private final List<@Nullable Object> pricesSeen = new ArrayList<>();
 
   /**
-   * A node that lost the result of a creation dates the object by its next welcome. So it asks for
-   * an old version of an object that has not changed since, but for an undecided part.
+   * A node that expires before it has a creation's result dates the object by that news. So it asks
+   * for an old version of an object that has not changed since, but for an undecided part.
    */
   @Test
   void aPastReadWaitsForAPart() {
@@ -41,6 +42,8 @@ class UncutSafeguardScenariosTest extends StripesStory {
     SimulatedThread maker = ran(a.thread().lock(two.lock()).link(two.link(), made));
     holdMessagesTo(a, 1);
     waits(maker.unlock(two.lock()));
+    Faults.Fault away = sim.faults.cutOff(a, 1);
+    sim.world.runFor(4 * SECOND);
     SimulatedThread writer = b.thread().read(two.link()).lock(made.lock).lock(one.lock());
     Runnable decide = commitUndecidedOn(1, ran(writer.write(made).write(one.field())));
     SimulatedThread reader = a.thread();
@@ -48,6 +51,7 @@ class UncutSafeguardScenariosTest extends StripesStory {
     aWhile();
     succeeds(c.thread().increment(one.field()).increment(one.field()));
     sim.world.runFor(300 * MILLISECOND);
+    away.heal();
     reconnect(a, 1);
     sim.world.runFor(400 * MILLISECOND);
 
