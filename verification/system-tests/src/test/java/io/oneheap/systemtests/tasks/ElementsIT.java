@@ -43,6 +43,7 @@ class ElementsIT {
     LIST,
     HASHED,
     SORTED,
+    SORTED_ON_DEMAND,
     LINKED;
 
     int sold(Hall hall, int row) {
@@ -51,7 +52,8 @@ class ElementsIT {
         case BOXES -> hall.boxes[row];
         case LIST -> row < hall.list.size() ? hall.list.get(row) : -1;
         case HASHED -> hall.hashed.containsKey(2) ? -1 : hall.hashed.get(row);
-        case SORTED -> hall.sorted.computeIfAbsent(row, absent -> -1);
+        case SORTED -> hall.sorted.get(row);
+        case SORTED_ON_DEMAND -> hall.sorted.computeIfAbsent(row, absent -> -1);
         case LINKED -> hall.linked.get(row);
       };
     }
@@ -63,7 +65,7 @@ class ElementsIT {
         case BOXES -> hall.boxes[row] = next;
         case LIST -> hall.list.set(row, next);
         case HASHED -> hall.hashed.merge(row, 1, Integer::sum);
-        case SORTED -> hall.sorted.put(row, next);
+        case SORTED, SORTED_ON_DEMAND -> hall.sorted.put(row, next);
         case LINKED -> hall.linked.put(row, next);
       }
     }
