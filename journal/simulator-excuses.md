@@ -27,6 +27,7 @@ Each of these was taken out or tightened for 250 to 12,000 seeds, of which none 
 
 "Opened while a stripe was away" was excused only if the node had lacked a lease within 1.5 s of the read that failed. An earlier read of the same call can wait for seconds, so about one seed in 20,000
 failed though its node had been kept from the stripe when the moment opened. The check now counts from the call's present moment. That is stricter for a short call.
+The fault itself may have healed up to 0.7 s before then, since a node takes that long to get its lease back.
 In most of those seeds the message was wrong too, since a healthy stripe had lost the moment. It now names an outage only if the absent stripe did.
 
 ## Old seeds
