@@ -11,3 +11,5 @@ Found by a model acting as a tester of ordinary programs. The fix for [`static-c
 - **Cost:** A constant that was renamed with no line in the list is read as a copy with no exception, as in the last release.
 
 **Not chosen.** Putting the copy into the field as the class initialises would make them one object. But a table that the initializer has already filled would hold the other, and the comparison would wait for the heap inside an initializer.
+
+**Left to try:** that, only where the class file shows that a new object goes straight into the field and its constructors pass it nowhere. It needs a new analysis and new weaving, and has not been built. A constant that a factory makes would still need the initializer.

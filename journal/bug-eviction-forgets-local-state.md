@@ -22,3 +22,5 @@ What is left:
 
 - **An unlinked object that the program reaches only through a `ConcurrentHashMap`, or through an object that was evicted before,** is let go. Only the JVM's collector knows which unlinked objects the program holds, and it can follow only references that are on the node. Fetching the rest would keep all garbage alive, since the stripe marks whatever it sends.
 - **A `WeakReference` with no queue to an array** does not keep it, since that is how `ArraysIT` sees arrays go.
+
+**Left to try:** nothing for the first two. Each other choice at the bound was built, and stops a program that runs today. The third could be ended only together with another way for `ArraysIT` to see arrays go.

@@ -15,3 +15,5 @@ Left: a collection or a lock that was hashed before it was shared, or was locked
 A hash in the stripe's own header of each object would end it too. That changes the wire and data formats, and has not been built.
 
 Adding the field is a write to the type table, so at first a full store could not be read after the upgrade. A node now goes on without it until the store has room, as `ThirdFormatIT` shows.
+
+**Left to try:** only that hash in the stripe's header, which needs new formats.

@@ -4,3 +4,5 @@
 
 Fixed together with `value-has-no-identity`, whose [entry](bug-value-has-no-identity.md) has the cause, the fix, the cost and what is left.
 `ValueIdentityIT` compares through AssertJ, an `AtomicReference` and a `WeakHashMap`, none of which has its `==` woven.
+
+**Left to try:** nothing for strings, since that entry's attempt failed. For boxes, the number that it names.

@@ -24,3 +24,5 @@ The first versions of these fixes broke right programs: see [1](bug-constant-rea
 | One with an `equals`, to a library's `==` | Reading the node's own instance would end that, but the stored one has a shared lock and the node's own has none. A program that locks it is right today |
 | A copy that an earlier release stored | It has no trace of its field, and is byte for byte an equal object made with `new` |
 | A lambda, and a library's constant | Not tried. A library's initializer is not woven, so nothing notes its fields |
+
+**Left to try:** noting the fields of a library's initializers, which means weaving every library's class and running its initializer on readers; and naming a lambda by its field. The first three rows have no fix left.

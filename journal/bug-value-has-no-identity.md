@@ -39,3 +39,5 @@ The other way, `==` is true for two equal values that have both been in the heap
 | A weak table for boxes | It triples the memory of a `List<Long>`, and a store cannot tell a boxed field from a primitive one |
 | Locking the interned twin of a stored string | A program that locks its own instance and then stores it would lose its exclusion |
 | Throwing at `synchronized` on a value | It stops programs that are right on the node that stored it |
+
+**Left to try:** a number with each value that is not a string. It would change how every time, decimal and box is stored, and has not been built. For strings the attempt above failed, and what is stored already cannot be helped.

@@ -78,7 +78,7 @@ class EditedKeysIT extends TwoVersions {
     deploy(node, name, "{ " + key + " public static Object key(int id) { return new Key(id); } }");
   }
 
-  private static Object key(int id) throws ReflectiveOperationException {
+  static Object key(int id) throws ReflectiveOperationException {
     return deployed.getMethod("key", int.class).invoke(null, id);
   }
 

@@ -22,6 +22,11 @@ abstract class TwoVersions extends TwoNodes {
   @TempDir Path directory;
 
   void deploy(TestNode node, String name, String body, String... renames) throws Exception {
+    deploy(directory, node, name, body, renames);
+  }
+
+  static void deploy(Path directory, TestNode node, String name, String body, String... renames)
+      throws Exception {
     Path classes = Files.createTempDirectory(directory, name);
     Files.write(
         Files.createDirectory(classes.resolve("META-INF")).resolve("oneheap-renames.properties"),

@@ -91,6 +91,11 @@ final class StoredKeys {
     }
     requireNoStray();
     boolean isOutage = node.lookUps.isAnyStripeAway();
+    long hash = isOutage ? KeyHash.of(key) : KeyHash.NONE;
+    if (hash != KeyHash.NONE) {
+      int stripe = node.stripeOf(map.table.bucketId(hash));
+      ways.forEach(way -> way.askStripe(node, node.strand(), stripe));
+    }
     Age known = age();
     if (isAnyDisputed(ways, isOutage) || (known.isOld && !known.checked.containsAll(ways))) {
       walkUnlessChecked(withoutHeld(node.strand(), ways));
