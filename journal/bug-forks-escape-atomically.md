@@ -3,7 +3,7 @@
 - **Found** by a model acting as a tester, with programs of its own. 61f5d626 has it too.
 - **Showed:** a body booked 64 seats through a parallel stream and then threw. 36 stayed booked.
 - **Cause:** only the body's own thread is atomic. The parts that ran on other threads saved at once, and the program does not choose which do.
-- **Fix:** in an atomic body a stream says that it is not parallel, so it runs on that thread. `AbstractPipeline.isParallel` is the only reader of the flag in JDK 17, 21 and 25.
+- **Fix:** in an atomic body a stream is made sequential as its terminal operation begins, so it runs on that thread.
 - **Not chosen:** refusing a fork's write, which stops bodies that do not throw. Or running each fork at once on its forker, which never ends on some endless streams.
 - **Test:** `AtomicBodyTasksIT.aBodyThatThrowsKeepsNoWriteOfItsParallelStream`.
 - **Cost:** such a stream uses one core, and its parts cannot wait for one another.

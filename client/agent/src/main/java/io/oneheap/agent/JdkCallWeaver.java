@@ -2,9 +2,10 @@ package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
-import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import io.oneheap.agent.classfile.Bracket;
@@ -28,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -123,16 +125,6 @@ final class JdkCallWeaver {
   }
 
   static void weaveStreams(ClassNode pipeline) {
-    for (MethodNode method : require(pipeline, Set.of("isParallel"))) {
-      for (AbstractInsnNode instruction : method.instructions.toArray()) {
-        if (instruction.getOpcode() == IRETURN) {
-          method.instructions.insertBefore(
-              instruction,
-              Code.listOf(
-                  Bridge.IS_PARALLEL.load(), new InsnNode(SWAP), Bridge.IS_PARALLEL.call()));
-        }
-      }
-    }
     for (MethodNode method : require(pipeline, Set.of("evaluate", "evaluateToArrayNode"))) {
       InsnList enter =
           Code.listOf(
@@ -142,7 +134,23 @@ final class JdkCallWeaver {
               fieldOf(pipeline, "sourceSpliterator"));
       enter.add(callForCell("Function", "apply", "(Ljava/lang/Object;)"));
       Bracket.weaveInJdk(method, enter);
+      if (Type.getArgumentTypes(method.desc).length == 1) { // The other one runs in mid-stream.
+        method.instructions.insert(filterParallel(pipeline));
+      }
     }
+  }
+
+  /** Returns code that may do what {@code sequential()} does, as a terminal operation begins. */
+  private static InsnList filterParallel(ClassNode pipeline) {
+    return Code.listOf(
+        new VarInsnNode(ALOAD, 0),
+        fieldOf(pipeline, "sourceStage"),
+        new InsnNode(DUP),
+        fieldOf(pipeline, "parallel"),
+        Bridge.IS_PARALLEL.load(),
+        new InsnNode(SWAP),
+        Bridge.IS_PARALLEL.call(),
+        new FieldInsnNode(PUTFIELD, pipeline.name, "parallel", "Z"));
   }
 
   private static InsnList callForCell(String function, String name, String parameters) {

@@ -4,6 +4,7 @@ import io.oneheap.node.strand.SeenPlaces.Note;
 import io.oneheap.node.strand.SeenValues.Seen;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,10 @@ public final class Reader {
   private static final int MAX_DEPTH = 64;
 
   private static final int MAX_RUNNING = 256;
+
+  /** How many notes a task takes from others than its own tasks. Each would else copy them all. */
+  private static final int MAX_FROM_OTHERS = 16;
+
   private static final long NOW = Long.MAX_VALUE;
 
   /** What a reader had seen when it handed something over. */
@@ -34,6 +39,7 @@ public final class Reader {
   private final @Nullable Loan loan;
 
   private final int depth;
+  private int othersLeft = MAX_FROM_OTHERS;
 
   /** The latest tasks whose end has no hook, and so is looked for. */
   private volatile @Nullable Deque<Running> running;
@@ -96,13 +102,29 @@ public final class Reader {
     return loan != null && loan.from == other;
   }
 
+  private boolean descendsFrom(Reader other) {
+    Loan from = loan;
+    while (from != null && from.from != other) {
+      from = from.from.loan;
+    }
+    return from != null;
+  }
+
   /** Takes up another's reads. None replaces a read of its own, which it may still be using. */
   void takeUp(Reader other, long lastStep) {
-    long after = other == this ? NOW : other.tell(this, lastStep);
-    if (after >= lastStep) {
+    boolean isOwnTask = other.descendsFrom(this);
+    if (other == this || (!isOwnTask && othersLeft <= 0)) {
       return;
     }
-    for (SeenPlaces.Entry entry : other.places.between(after, lastStep)) {
+    // What the holder has lent need not be copied. A task's reads must be, to get back to the
+    // holder.
+    long lent = loan != null && loan.from == other && other.loan == null ? loan.step : 0;
+    long after = Math.max(other.tell(this, lastStep), lent);
+    List<SeenPlaces.Entry> entries =
+        other.places.between(after, lastStep, isOwnTask ? Integer.MAX_VALUE : othersLeft);
+    othersLeft -= isOwnTask ? 0 : Math.max(1, entries.size());
+    Collections.reverse(entries);
+    for (SeenPlaces.Entry entry : entries) {
       Note own = places.get(entry.id(), entry.place(), NOW);
       if (own == null || own.seen() == null || gives(own, own.seen(), entry.seen())) {
         places.put(entry.id(), entry.place(), entry.seen(), false);

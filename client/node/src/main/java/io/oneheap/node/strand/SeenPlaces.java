@@ -78,10 +78,10 @@ final class SeenPlaces {
     return note == null ? null : note.asOf(lastStep);
   }
 
-  /** Returns what was noted after one step, up to the end of another. */
-  synchronized List<Entry> between(long after, long lastStep) {
+  /** Returns what was noted after one step, up to the end of another, latest object first. */
+  synchronized List<Entry> between(long after, long lastStep, int limit) {
     List<Entry> found = new ArrayList<>();
-    if (objects.isEmpty()) {
+    if (objects.isEmpty() || after >= lastStep) {
       return found;
     }
     for (var ids = objects.keySet().iterator(objects.lastLongKey()); ids.hasPrevious(); ) {
@@ -93,6 +93,9 @@ final class SeenPlaces {
         Note note = each.getValue().asOf(lastStep);
         if (note != null && each.getValue().step > after) {
           found.add(new Entry(id, each.getLongKey(), note.seen));
+        }
+        if (found.size() == limit) {
+          return found;
         }
       }
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Maps tasks by identity, and does not keep them alive. Thread-safe, and reads never block. */
@@ -38,6 +39,12 @@ public final class TaskTable<V> {
 
   public @Nullable V remove(Object task) {
     return get(task) == null ? null : removeKey(new Key(task, null));
+  }
+
+  boolean anyTask(Predicate<Object> test) {
+    return entries.keySet().stream()
+        .map(Key::get)
+        .anyMatch(task -> task != null && test.test(task));
   }
 
   private @Nullable V removeKey(Reference<?> key) {

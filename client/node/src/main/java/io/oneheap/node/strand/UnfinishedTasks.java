@@ -1,6 +1,5 @@
 package io.oneheap.node.strand;
 
-import java.util.IdentityHashMap;
 import java.util.Timer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
@@ -14,44 +13,35 @@ import java.util.concurrent.FutureTask;
  * finished before anybody can see its outcome. Thread-safe, and calls none of the program's code.
  */
 public final class UnfinishedTasks {
-  private static final int MAX_TASKS = 1 << 16;
-
-  /** How many runs each task, or each stage's future, is still due. */
-  private final IdentityHashMap<Object, Integer> due = new IdentityHashMap<>(4);
-
-  private boolean hasLostCount;
+  /** How many runs each task, or each stage's future, is still due. Nothing runs once collected. */
+  private final TaskTable<Integer> due = new TaskTable<>();
 
   /** {@code taker} is the task itself if it is only made, or the future that it will complete. */
   public synchronized void handedOver(Object taker, Object task) {
     if (task instanceof AsynchronousCompletionTask) {
       if (taker instanceof CompletableFuture) {
-        due.put(taker, 1);
+        due.merge(taker, 1, Integer::max);
       }
     } else if (task instanceof FutureTask || task instanceof Thread) {
       if (taker == task) {
-        due.put(task, 1);
+        due.merge(task, 1, Integer::max);
       }
     } else if (task instanceof ForkJoinTask) {
-      due.put(task, 1);
+      due.merge(task, 1, Integer::max);
     } else if (taker instanceof Executor || taker instanceof Timer) {
       due.merge(task, 1, Integer::sum);
-    }
-    if (due.size() >= MAX_TASKS) {
-      due.keySet().removeIf(UnfinishedTasks::hasEnded);
-      if (due.size() >= MAX_TASKS / 2) {
-        hasLostCount = true;
-        due.clear();
-      }
     }
   }
 
   public synchronized void finished(Object task) {
-    due.computeIfPresent(task, (same, runs) -> runs == 1 ? null : runs - 1);
+    Integer runs = due.remove(task);
+    if (runs != null && runs > 1) {
+      due.merge(task, runs - 1, Integer::sum);
+    }
   }
 
   synchronized boolean any() {
-    due.keySet().removeIf(UnfinishedTasks::hasEnded);
-    return hasLostCount || !due.isEmpty();
+    return due.anyTask(task -> !hasEnded(task));
   }
 
   /** A stream that has failed returns while its other parts go on. */

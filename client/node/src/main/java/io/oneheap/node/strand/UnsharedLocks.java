@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,10 @@ public final class UnsharedLocks {
   public void hear(Object synchronizer) {
     LentLocks locks = lent();
     if (locks != null && !locks.isLeft()) {
-      locks.leftAt(synchronizer).forEach(loan -> reader().takeUp(loan.from(), loan.step()));
+      List<Reader.Loan> loans = locks.leftAt(synchronizer);
+      for (int i = loans.size() - 1; i >= 0; i--) { // The latest matter most.
+        reader().takeUp(loans.get(i).from(), loans.get(i).step());
+      }
     }
   }
 

@@ -172,8 +172,8 @@ public final class TaskHooks {
   }
 
   /**
-   * Filters a stream's answer, as 0 or 1, on whether it is parallel. In an atomic body it is not:
-   * the parts on other threads would be outside the batch, and would wait for the body's locks.
+   * Filters a stream's flag, as 0 or 1, as its terminal operation begins. In an atomic body it is
+   * not parallel: other threads' parts would be outside the batch, and wait for the body's locks.
    */
   public static int isParallel(int answer) {
     Tasks tasks = joined;

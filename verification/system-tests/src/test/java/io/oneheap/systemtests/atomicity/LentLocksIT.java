@@ -183,7 +183,8 @@ class LentLocksIT extends RivalSales {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"thread", "latch", "queue", "stream", "fork", "pool", "future", "stage"})
+  @ValueSource(
+      strings = {"thread", "latch", "queue", "stream", "fork", "pool", "future", "stage", "chain"})
   void aReadCountsHoweverItWasWaitedFor(String way) {
     Sale sale =
         (show, between) -> {
@@ -236,6 +237,12 @@ class LentLocksIT extends RivalSales {
         pool.execute(read);
         pool.shutdown();
         assertThat(pool.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+      }
+      case "chain" -> { // Here the reading thread hands the last stage over.
+        var start = new CompletableFuture<Boolean>();
+        var end = start.thenRunAsync(read, pool).thenRunAsync(() -> {}, pool);
+        start.complete(true);
+        end.get();
       }
       case "future" -> pool.submit(read).get();
       default -> CompletableFuture.runAsync(read, pool).thenRunAsync(() -> {}).get();

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Parallel streams and other tasks inside {@code heap.atomically}. */
+/** Parallel streams and other tasks inside {@code heap.atomically}, or another block. */
 class AtomicBodyTasksIT {
   private static final int SEATS = 64;
   private static final Executor OWN_THREAD = task -> new Thread(task).start();
@@ -106,6 +109,44 @@ class AtomicBodyTasksIT {
           assertThat(show.takings).hasValue(2 * SEATS);
           assertThat(IntStream.range(0, SEATS).parallel().isParallel()).isTrue();
         });
+  }
+
+  @Test
+  void aStreamThatWasPreparedOutsideABodyGivesTheSameInside() {
+    node.run(
+        heap -> {
+          Show show = heap.root("counted", Show::new);
+          Stream<Integer> skipping =
+              IntStream.range(0, 100).boxed().toList().parallelStream().skip(10);
+          Stream<Integer> rows = Stream.concat(skipping, Stream.of(-1));
+          heap.atomically(List.of(show), () -> show.takings.set(rows.count()));
+          assertThat(show.takings).hasValue(91);
+        });
+  }
+
+  @Test
+  void aBlockKeepsNoThreadThatHasEnded() {
+    node.run(
+        heap -> {
+          synchronized (heap.root("leader", Show::new)) {
+            WeakReference<Thread> ended = runThread();
+            assertThat(
+                    Await.within(
+                        Duration.ofMinutes(1),
+                        () -> {
+                          System.gc();
+                          return ended.refersTo(null);
+                        }))
+                .isTrue();
+          }
+        });
+  }
+
+  private static WeakReference<Thread> runThread() throws InterruptedException {
+    Thread thread = new Thread(() -> {});
+    thread.start();
+    thread.join();
+    return new WeakReference<>(thread);
   }
 
   @Test
