@@ -9,8 +9,5 @@ The last release has it for monitors and queues.
 - **Measured:** two threads transferred through a limiter for 3 s, beside three auditors. Of about 1,700 totals, 309 were wrong before and none after; of 1,400 snapshots, 18 and none. A block that calls a slow HTTP gateway shows nothing.
 - **Cost:** such a read stalls for the rest of the block, and looks at that thread's stack up to ten times a second. A block that polls for its worker's answer lost up to 15 ms. A signalled thread throws after 10 s, where it used to read the draft.
 - **Test:** `ChanceMeetingsIT`.
-
-**What remains.**
-
-- A block that waits for any thread still shows its drafts. The three expected failures of this name in `OrderingsIT` show it. No fix is left to try. They are, step for step, the programs of `QueuedWorkIT` and `SignalsIT`, which need the draft, and the JDK does not record which thread will end a wait. An exception there would stop every block that queues a job and awaits it.
-- [told-call-shows-two-moments](bug-told-call-shows-two-moments.md).
+- **Still open:** a block that waits for any thread, or polls, shows its drafts. So does one that lasts 10 s, after a queue or a monitor. The three expected failures of this name in `OrderingsIT` show the first.
+- **Left to try:** nothing. Those tests are, step for step, the programs of `QueuedWorkIT` and `SignalsIT`, which need the draft, and the JDK does not record which thread will end a wait. An exception there would stop every block that queues a job and awaits it.

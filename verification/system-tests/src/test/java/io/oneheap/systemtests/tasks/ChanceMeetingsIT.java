@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread passes something after a block, which may have handed it work or only met it there. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -37,6 +36,7 @@ class ChanceMeetingsIT {
 
   static final class Account {
     int cents;
+    int notes;
   }
 
   static final class Bank {
@@ -142,21 +142,35 @@ class ChanceMeetingsIT {
         });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "told-call-shows-two-moments: the call has read the credit before it waits",
-      withExceptions = AssertionError.class)
-  void soIsACall() {
+  @ParameterizedTest
+  @EnumSource
+  void soIsACall(Place place) {
     node.run(
         heap -> {
-          Bank bank = heap.root("called", Bank::new);
-          Reader reader = new Reader(Place.LIMITER, bank::totalFromTheBack);
+          Bank bank = heap.root("called " + place, Bank::new);
+          Reader reader = new Reader(place, bank::totalFromTheBack);
           synchronized (bank) {
             bank.from.cents -= 30;
             reader.tellAndWorkOn();
             bank.to.cents += 30;
           }
           assertThat(reader.result.get()).isEqualTo(100);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallSeesTheWriteIfTheBlockGoesOnToChangeOnlyWhatItHasNotRead(Place place) {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("noted " + place, Bank::new);
+          Reader reader = new Reader(place, bank::totalFromTheBack);
+          synchronized (bank) {
+            bank.from.cents -= 30;
+            reader.tellAndWorkOn();
+            bank.to.notes++;
+          }
+          assertThat(reader.result.get()).isEqualTo(70);
         });
   }
 

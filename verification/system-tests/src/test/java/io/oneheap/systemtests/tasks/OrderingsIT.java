@@ -86,6 +86,24 @@ class OrderingsIT {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aCallThatHasReadWhatTheBlockWritesNextSeesNoneOfTheBatch(Way way) {
+    node.run(
+        heap -> {
+          Order order = heap.root("raced " + way, Order::new);
+          Signal signal = signal(way);
+          Reader reader = new Reader(signal, () -> order.during(() -> order.shipped - order.paid));
+          synchronized (order) {
+            order.paid = 1;
+            signal.tell().run();
+            reader.awaitItsRead();
+            order.shipped = 1;
+          }
+          assertThat(reader.result.get()).isEqualTo(0);
+        });
+  }
+
   @Test
   @ExpectedToFail(
       value = "handover-inside-lock: only the application's own synchronizers are followed",
@@ -101,6 +119,64 @@ class OrderingsIT {
             told.add(true);
             assertThat(reader.result.get()).isEqualTo(1);
           }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "handover-inside-lock: a subclass of the JDK's queue has no hooks",
+      withExceptions = AssertionError.class)
+  void orThroughASubclassOfAQueue() {
+    node.run(
+        heap -> {
+          Order order = heap.root("subclass", Order::new);
+          Queue<String> jobs = new Jobs();
+          Signal signal = new Signal(() -> jobs.add("job"), () -> jobs.poll() != null);
+          Reader reader = new Reader(signal, () -> order.paid);
+          synchronized (order) {
+            order.paid = 1;
+            signal.tell().run();
+            assertThat(reader.result.get()).isEqualTo(1);
+          }
+        });
+  }
+
+  @SuppressWarnings("serial")
+  static final class Jobs extends ConcurrentLinkedQueue<String> {}
+
+  @Test
+  @ExpectedToFail(
+      value = "told-call-shows-two-moments: only a call's first 10,000 reads are checked",
+      withExceptions = AssertionError.class)
+  void aLongCallSeesNoneOfTheBatchEither() {
+    node.run(
+        heap -> {
+          Order order = heap.root("long", Order::new);
+          Signal signal = signal(Way.ATOMIC);
+          List<Boolean> hasRead = new Vector<>();
+          List<Boolean> isSaved = new Vector<>();
+          Callable<Object> call =
+              () -> {
+                int shipped = 0;
+                for (int i = 0; i < 10_000; i++) {
+                  shipped += order.payment.cents;
+                }
+                shipped += order.shipped;
+                hasRead.add(true);
+                while (isSaved.indexOf(true) < 0) {
+                  // A pause would start a new moment.
+                }
+                return shipped - order.paid;
+              };
+          Reader reader = new Reader(signal, () -> order.during(call));
+          synchronized (order) {
+            order.paid = 1;
+            signal.tell().run();
+            awaitTrue(() -> !hasRead.isEmpty());
+            order.shipped = 1;
+          }
+          isSaved.add(true);
+          assertThat(reader.result.get()).isEqualTo(0);
         });
   }
 
