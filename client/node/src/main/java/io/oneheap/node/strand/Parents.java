@@ -26,16 +26,18 @@ public final class Parents {
   public static final class Link {
     private final Parent parent;
     private final Reading read;
-    private volatile Tie tie;
+
+    /** False while the task may have met the parent by chance, as at a pool. */
+    private volatile boolean isSure;
 
     public Link(Parent parent) {
-      this(parent, new Reading(), Tie.SURE);
+      this(parent, new Reading(), true);
     }
 
-    private Link(Parent parent, Reading read, Tie tie) {
+    private Link(Parent parent, Reading read, boolean isSure) {
       this.parent = parent;
       this.read = read;
-      this.tie = tie;
+      this.isSure = isSure;
     }
 
     public UnfinishedTasks unfinished() {
@@ -62,7 +64,7 @@ public final class Parents {
     this.task = task;
   }
 
-  /** Returns the links of both lists whose sections go on: one for each, with its surest tie. */
+  /** Returns the links of both lists whose sections go on: one for each, sure if either is. */
   public static List<Link> union(List<Link> first, List<Link> second) {
     List<Link> all = new ArrayList<>(first.size() + second.size());
     for (List<Link> list : List.of(first, second)) {
@@ -80,8 +82,8 @@ public final class Parents {
     int index = indexOf(list, link.parent);
     if (index < 0) {
       list.add(link);
-    } else if (list.get(index).tie.isWeakerThan(link.tie)) {
-      list.set(index, new Link(link.parent, list.get(index).read, link.tie));
+    } else if (link.isSure && !list.get(index).isSure) {
+      list.set(index, new Link(link.parent, list.get(index).read, true));
     }
     return index < 0;
   }
@@ -113,17 +115,17 @@ public final class Parents {
   }
 
   /**
-   * Returns the links with those of a queue's item, which are no surer than {@code tie}. An item
-   * from a worker of the strand's own section is an answer, and rests on nothing that the worker
-   * has read for others.
+   * Returns the links with those of a queue's item, which are unsure unless it {@code isWork}. An
+   * item from a worker of the strand's own section is an answer, and rests on nothing that the
+   * worker has read for others.
    */
-  public List<Link> withItem(List<Link> ofItem, Tie tie) {
+  public List<Link> withItem(List<Link> ofItem, boolean isWork) {
     received.removeIf(parent -> indexOf(links, parent) < 0);
     boolean isAnswer = ofItem.stream().anyMatch(link -> isOwn(link.parent));
     List<Link> all = new ArrayList<>(links);
     for (Link link : ofItem) {
       Reading read = isAnswer ? new Reading() : link.read;
-      Link taken = new Link(link.parent, read, tie.isWeakerThan(link.tie) ? tie : link.tie);
+      Link taken = new Link(link.parent, read, isWork && link.isSure);
       if (writerOf(link) != null && add(all, taken)) {
         received.add(link.parent);
       }
@@ -139,19 +141,11 @@ public final class Parents {
 
   /** Returns those of the {@link #strands} that this one may have met by chance. */
   public List<Strand> unsure() {
-    return links.isEmpty() ? List.of() : strandsOf(links.stream().filter(it -> it.tie != Tie.SURE));
-  }
-
-  public Tie tieTo(Strand parent) {
-    return linksTo(parent).map(link -> link.tie).findAny().orElse(Tie.SURE);
+    return links.isEmpty() ? List.of() : strandsOf(links.stream().filter(it -> !it.isSure));
   }
 
   public void makeSureOf(Strand parent) {
-    linksTo(parent).forEach(link -> link.tie = Tie.SURE);
-  }
-
-  private Stream<Link> linksTo(Strand parent) {
-    return links.stream().filter(link -> strandOf(link) == parent);
+    links.stream().filter(link -> strandOf(link) == parent).forEach(link -> link.isSure = true);
   }
 
   /** Returns the other strands whose drafts this one reads. */
@@ -176,7 +170,7 @@ public final class Parents {
 
   /** A snapshot has waited for what an unsure parent had written, and shows none of the rest. */
   private @Nullable Strand strandOf(Link link) {
-    return link.tie != Tie.SURE && task.isInSnapshot() ? null : writerOf(link);
+    return !link.isSure && task.isInSnapshot() ? null : writerOf(link);
   }
 
   /** A thread may run a task of its own, whose drafts it reads anyway. */
@@ -265,7 +259,7 @@ public final class Parents {
       Batch batch = read.batch();
       if (read.isLost()) {
         List<Link> rest = new ArrayList<>(links);
-        rest.set(i, new Link(link.parent, new Reading(), link.tie));
+        rest.set(i, new Link(link.parent, new Reading(), link.isSure));
         links = rest;
         return read;
       } else if (batch == null) {

@@ -2,8 +2,6 @@ package io.oneheap.node.tasks;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.HeapException;
-import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
@@ -11,17 +9,13 @@ import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Teller;
-import io.oneheap.node.strand.Tie;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a task from the unsaved writes of a parent that it may have met by chance. It waits until
- * they are saved or dropped, or until its {@link Tie} becomes sure.
+ * they are saved or dropped, or until its link is made sure.
  */
 public final class ParentWaits {
-  /** How long a task waits for a parent that is not seen to wait for anybody. */
-  public static final int PATIENCE_SECONDS = 10;
-
   private final SectionChecks checks;
 
   public ParentWaits(SectionChecks checks) {
@@ -74,20 +68,5 @@ public final class ParentWaits {
     }
     unsettled.wakeWhenSettled(task.waiter);
     return false;
-  }
-
-  /** Ends a wait that has reached its limit. Returns what to throw. */
-  public HeapException giveUp(Strand task) {
-    task.heard.awaited = null;
-    return checks.fail(task, ParentWaits::overdue);
-  }
-
-  private static HeapException overdue() {
-    return new UnshareableException(
-        "This thread needs the unsaved changes of a block that signalled it through a latch, a"
-            + " future or another synchronizer. That block has not left its shared lock for "
-            + PATIENCE_SECONDS
-            + " s, and reading them would show part of a batch. Signal after leaving the lock, or"
-            + " hand the work to an executor. This thread's unpublished changes are dropped.");
   }
 }

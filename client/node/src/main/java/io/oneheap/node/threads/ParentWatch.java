@@ -1,20 +1,17 @@
 package io.oneheap.node.threads;
 
-import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Teller;
-import io.oneheap.node.strand.Tie;
 import io.oneheap.node.tasks.ParentWaits;
 import io.oneheap.protocol.Mode;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a task's wait in {@link ParentWaits} once the parent may be waiting for it in turn. The
- * task's {@link Tie} then becomes sure, and it reads the drafts. Thread-safe.
+ * Ends a task's wait in {@link ParentWaits} once the parent may be waiting for it in turn, and
+ * after 2 s at the latest. The task then reads the drafts. Thread-safe.
  */
 public final class ParentWatch {
   /** What a thread is doing, as far as another can see. */
@@ -23,20 +20,16 @@ public final class ParentWatch {
     WORKING,
     SLEEPING,
     LOCKING,
-
-    /** The application's own code is waiting for some other thread. */
-    WAITING,
-
-    /** A library is, as for a remote call's answer. */
-    WAITING_IN_LIBRARY
+    WAITING
   }
 
   private static final long SHORTEST_STEP_NANOS = 1_000_000;
   private static final long LONGEST_STEP_NANOS = 100_000_000;
 
-  // Waits for a lock that are shorter than these are taken for ordinary contention.
-  private static final long UNSHARED_LOCK_NANOS = 20_000_000;
-  private static final long SHARED_LOCK_NANOS = 1_000_000_000;
+  private static final long PATIENCE_NANOS = 2_000_000_000;
+
+  /** A shorter wait for a lock is taken for ordinary contention. */
+  private static final long LOCKING_NANOS = 20_000_000;
 
   // A thread that does one of these so often is polling.
   private static final int POLLING_SLEEPS = 3;
@@ -66,8 +59,10 @@ public final class ParentWatch {
       Teller awaited = task.heard.awaited;
       Strand parent = awaited == null ? null : awaited.strand();
       if (parent != null && task.parents.unsure().contains(parent)) {
-        watch = watch != null && watch.parent == parent ? watch : new Watch(task, parent);
-        watch.look(stepNanos);
+        watch = watch != null && watch.parent == parent ? watch : new Watch(parent);
+        if (watch.isOverAfter(stepNanos)) {
+          task.parents.makeSureOf(parent);
+        }
       }
       stepNanos = Math.min(Math.max(SHORTEST_STEP_NANOS, 2 * stepNanos), LONGEST_STEP_NANOS);
     }
@@ -81,8 +76,6 @@ public final class ParentWatch {
   /** One wait. It adds up its steps, so that a pause of the JVM does not count. */
   private final class Watch {
     final Strand parent;
-    private final Strand task;
-    private final boolean isQueued;
     private final int firstPause;
     private final int firstLook;
     private int lastSleep;
@@ -92,64 +85,40 @@ public final class ParentWatch {
     /** The value of {@link #waitedNanos} from which the parent has been seen to want a lock. */
     private long lockingSince = -1;
 
-    Watch(Strand task, Strand parent) {
-      this.task = task;
+    Watch(Strand parent) {
       this.parent = parent;
-      isQueued = task.parents.tieTo(parent) == Tie.QUEUED;
       firstPause = parent.reads.noted.pauses;
       firstLook = parent.reads.noted.looks;
       lastSleep = firstPause - 1;
     }
 
-    void look(long stepNanos) {
-      Boolean isStuck = runner.call(this::isStuckInHeap);
-      if (isStuck == null) {
-        return; // The node's own time limit ends an outage.
-      }
+    boolean isOverAfter(long stepNanos) {
       waitedNanos += stepNanos;
-      boolean isOverdue = waitedNanos >= TimeUnit.SECONDS.toNanos(ParentWaits.PATIENCE_SECONDS);
-      if (isStuck || waitsOutsideHeap() || (isOverdue && isQueued)) {
-        task.parents.makeSureOf(parent);
-      } else if (isOverdue) {
-        throw runner.call(() -> runner.core().parentWaits().giveUp(task));
-      }
-    }
-
-    /** Returns null while the parent is waiting for servers. */
-    private @Nullable Boolean isStuckInHeap() {
-      Handle lock = parent.waiter.queuedFor == Mode.NONE ? null : parent.waiter.awaited;
-      Teller teller = parent.heard.awaited;
-      if (!parent.stall.isWaiting()) {
-        return false;
-      } else if (lock == null && teller == null) {
-        return null;
-      }
-      return (lock != null && task.holds.on(lock) != null)
-          || (teller != null && teller.strand() == task)
-          || (isQueued && waitedNanos >= SHARED_LOCK_NANOS);
-    }
-
-    private boolean waitsOutsideHeap() {
-      Thread thread = parent.thread;
-      Activity activity = thread == null ? Activity.WORKING : activities.apply(thread);
+      Activity activity = look();
       int pauses = parent.reads.noted.pauses;
       if (activity == Activity.SLEEPING && pauses != lastSleep) {
         lastSleep = pauses;
         sleeps++;
       }
-      lockingSince =
-          activity != Activity.LOCKING ? -1 : lockingSince < 0 ? waitedNanos : lockingSince;
-      return switch (activity) {
-        case WAITING -> true;
-        case WAITING_IN_LIBRARY -> isQueued;
-        case LOCKING ->
-            waitedNanos - lockingSince >= UNSHARED_LOCK_NANOS
-                && (isQueued || task.reads.early.locks.any());
-        case SLEEPING, WORKING ->
-            sleeps >= POLLING_SLEEPS
-                || pauses - firstPause >= POLLING_PAUSES
-                || parent.reads.noted.looks - firstLook >= POLLING_LOOKS;
-      };
+      if (activity != Activity.LOCKING) {
+        lockingSince = -1;
+      } else if (lockingSince < 0) {
+        lockingSince = waitedNanos;
+      }
+      return activity == Activity.WAITING
+          || (lockingSince >= 0 && waitedNanos - lockingSince >= LOCKING_NANOS)
+          || sleeps >= POLLING_SLEEPS
+          || pauses - firstPause >= POLLING_PAUSES
+          || parent.reads.noted.looks - firstLook >= POLLING_LOOKS
+          || waitedNanos >= PATIENCE_NANOS;
+    }
+
+    private Activity look() {
+      if (runner.call(() -> parent.waiter.queuedFor != Mode.NONE || parent.heard.awaited != null)) {
+        return Activity.LOCKING; // It wants a shared lock, or another block's writes.
+      }
+      Thread thread = parent.thread;
+      return thread == null ? Activity.WORKING : activities.apply(thread);
     }
   }
 }

@@ -9,10 +9,10 @@ import io.oneheap.node.strand.Parents.Link;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.TaskTable;
 import io.oneheap.node.strand.Teller;
-import io.oneheap.node.strand.Tie;
 import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.strand.Viewpoint;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -103,8 +103,7 @@ public final class Tasks {
     hearAt(synchronizer);
     loans.hear(synchronizer);
     if (!linksOf(synchronizer).isEmpty()) {
-      leaveEndedItems();
-      receive(synchronizer, Tie.SIGNALLED);
+      take(synchronizer);
     }
   }
 
@@ -156,23 +155,15 @@ public final class Tasks {
 
   /** Does {@link #receive} for a queue's next item, which ends the work on those that are over. */
   public void take(Object item) {
-    leaveEndedItems();
-    receive(item);
-  }
-
-  private void leaveEndedItems() {
     Strand strand = current.get();
     if (!strand.parents.links().isEmpty() && strand.holds.count() == 0) {
       resume(strand, strand.parents.withoutEndedItems());
     }
+    receive(item);
   }
 
   /** Makes the current thread a task of the sections that have handed an item over. */
   public void receive(Object item) {
-    receive(item, Tie.through(item));
-  }
-
-  private void receive(Object item, Tie tie) {
     hearAt(item);
     loans.hear(item);
     List<Link> links = linksOf(item);
@@ -181,7 +172,8 @@ public final class Tasks {
     }
     StackRoom.forLock();
     Strand strand = current.get();
-    List<Link> all = strand.parents.withItem(links, tie);
+    List<Link> all =
+        strand.parents.withItem(links, item instanceof Runnable || item instanceof Callable);
     if (all.size() > strand.parents.links().size()) {
       inherit(strand, all, null);
       strand.viewpoint().renew();
@@ -192,7 +184,7 @@ public final class Tasks {
         }
       }
     } else if (!all.equals(strand.parents.links())) {
-      strand.parents.links(all); // A tie has become surer.
+      strand.parents.links(all); // A link has become sure.
     }
   }
 

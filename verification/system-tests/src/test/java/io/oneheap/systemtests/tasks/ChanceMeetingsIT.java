@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Futures;
 import io.oneheap.Heap;
-import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.tasks.Orderings.Flag;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread passes something after a block, which may have handed it work or only met it there. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -49,6 +49,16 @@ class ChanceMeetingsIT {
 
     int total() {
       return from.cents + to.cents;
+    }
+
+    int totalAtLength(List<Boolean> hasRead) {
+      int total = 0;
+      for (int i = 0; i < 10_000; i++) {
+        total += to.notes;
+      }
+      total += to.cents;
+      hasRead.add(true);
+      return total + from.cents;
     }
 
     int totalFromTheBack() {
@@ -174,18 +184,22 @@ class ChanceMeetingsIT {
         });
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"CACHED_FUTURE", "EMPTY_SEMAPHORE", "LATCH"})
-  void aLibrarysWaitInTheBlockShowsNothingToOneThatWasSignalled(Place place) {
+  @Test
+  @ExpectedToFail(
+      value = "told-call-shows-two-moments: only a call's first 10,000 reads are checked",
+      withExceptions = AssertionError.class)
+  void aLongCallIsWholeToo() {
     node.run(
         heap -> {
-          Bank bank = heap.root("gateway " + place, Bank::new);
-          Reader reader = new Reader(place, bank::total);
-          FutureTask<Object> gateway = new FutureTask<>(reader::tellAndWorkOn, true);
+          Bank bank = heap.root("long", Bank::new);
+          List<Boolean> hasRead = new Vector<>();
+          Reader reader = new Reader(Place.LIMITER, () -> bank.totalAtLength(hasRead));
           synchronized (bank) {
             bank.from.cents -= 30;
-            new Thread(gateway).start();
-            Futures.getUnchecked(gateway);
+            reader.signal.tell().run();
+            while (hasRead.isEmpty()) {
+              Thread.yield();
+            }
             bank.to.cents += 30;
           }
           assertThat(reader.result.get()).isEqualTo(100);
@@ -195,6 +209,7 @@ class ChanceMeetingsIT {
   enum Wait {
     FUTURE,
     JOIN,
+    LIBRARY,
     SLEEPS,
     SPIN,
     UNSHARED_LOCK,
@@ -228,6 +243,7 @@ class ChanceMeetingsIT {
       reader.tellAndWorkOn();
       switch (wait) {
         case FUTURE -> reader.result.get();
+        case LIBRARY -> List.of(reader.result).forEach(Futures::getUnchecked);
         case JOIN -> reader.thread.join();
         case SLEEPS, SPIN -> {
           while (!reader.result.isDone()) {
@@ -247,24 +263,19 @@ class ChanceMeetingsIT {
   }
 
   @Test
-  void aBlockThatNeverEndsFailsOneThatWasSignalledAndShowsAQueuesWorkerItsDrafts() {
+  void soDoesOneWhoseBlockIsNotSeenToWait() {
     node.run(
         heap -> {
-          Bank bank = heap.root("endless", Bank::new);
-          Reader signalled = new Reader(Place.LATCH, bank::total);
-          Reader worker = new Reader(Place.GROWING_POOL, bank::total);
+          Bank bank = heap.root("unseen", Bank::new);
+          Reader reader = new Reader(Place.LATCH, bank::total);
           synchronized (bank) {
             bank.from.cents -= 30;
-            signalled.tellAndWorkOn();
-            worker.tellAndWorkOn();
-            while (!signalled.hasEnded() || !worker.hasEnded()) {
+            reader.tellAndWorkOn();
+            while (!reader.hasEnded()) {
               workFor(Duration.ofMillis(20));
             }
           }
-          assertThat(worker.result.get()).isEqualTo(70);
-          assertThatThrownBy(signalled.result::get)
-              .hasCauseInstanceOf(UnshareableException.class)
-              .hasMessageContaining("Signal after leaving the lock");
+          assertThat(reader.result.get()).isEqualTo(70);
         });
   }
 
@@ -281,7 +292,7 @@ class ChanceMeetingsIT {
     final FutureTask<Object> result;
     final Thread thread;
     private final Signal signal;
-    private final List<Boolean> told = new Vector<>();
+    private volatile boolean isTold;
 
     Reader(Place place, Callable<Object> read) {
       signal = place.signal();
@@ -291,7 +302,7 @@ class ChanceMeetingsIT {
                 while (!signal.isTold().getAsBoolean()) {
                   Thread.yield();
                 }
-                told.add(true);
+                isTold = true;
                 return read.call();
               });
       thread = new Thread(result);
@@ -305,7 +316,7 @@ class ChanceMeetingsIT {
     /** Returns when the read is over, or is waiting for a while at a time. */
     void tellAndWorkOn() {
       signal.tell().run();
-      while (!hasEnded() && (told.isEmpty() || thread.getState() != Thread.State.TIMED_WAITING)) {
+      while (!hasEnded() && (!isTold || thread.getState() != Thread.State.TIMED_WAITING)) {
         workFor(Duration.ofMillis(1));
       }
       workFor(Duration.ofMillis(20)); // The reader looks at this thread several times.

@@ -146,42 +146,6 @@ class OrderingsIT {
 
   @Test
   @ExpectedToFail(
-      value = "told-call-shows-two-moments: only a call's first 10,000 reads are checked",
-      withExceptions = AssertionError.class)
-  void aLongCallSeesNoneOfTheBatchEither() {
-    node.run(
-        heap -> {
-          Order order = heap.root("long", Order::new);
-          Signal signal = signal(Way.ATOMIC);
-          List<Boolean> hasRead = new Vector<>();
-          List<Boolean> isSaved = new Vector<>();
-          Callable<Object> call =
-              () -> {
-                int shipped = 0;
-                for (int i = 0; i < 10_000; i++) {
-                  shipped += order.payment.cents;
-                }
-                shipped += order.shipped;
-                hasRead.add(true);
-                while (isSaved.indexOf(true) < 0) {
-                  // A pause would start a new moment.
-                }
-                return shipped - order.paid;
-              };
-          Reader reader = new Reader(signal, () -> order.during(call));
-          synchronized (order) {
-            order.paid = 1;
-            signal.tell().run();
-            awaitTrue(() -> !hasRead.isEmpty());
-            order.shipped = 1;
-          }
-          isSaved.add(true);
-          assertThat(reader.result.get()).isEqualTo(0);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "handover-inside-lock: a reader that is no task never sees a draft",
       withExceptions = AssertionError.class)
   void aWriterMayWaitForTheReader() {
