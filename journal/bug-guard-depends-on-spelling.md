@@ -6,11 +6,17 @@ Found by a model acting as a tester of the fix for `singleton-monitor-two-nodes`
 - **Cause:** `NumberWeaver` wanted the number on the left, stopped at a widening, and gave up if both branches added to an atomic.
 - **Fix:** It follows those three. A size that is logged through a `StringBuilder` now counts as logged too; that has no test.
 - **Test:** `UsedNumbersIT`.
-- **Second fix:** It follows sums and differences, `(n = get())`, an outcome that is kept in a `boolean`, and a part of `a || b`. The hook gets both operands, and works out the value at which the outcome would turn.
-  A size in a sum, or on the right outside a loop, now refuses only if the outcome has changed. `soItIsHoweverTheTestIsSpelled` shows these.
-- **Cost:** In `get() < max || vip`, an addition is refused as the limit is passed, though `vip` might have allowed it.
-- **Still open:** an outcome or a value that passes through another method (`orIfItsOutcomeIsPassedOn` is expected to fail), a product, and a bound that is `a ? b : c`.
-  A view's size that is only logged still renews the read, and one that is compared is refused at any change. A second test of a size renews it too.
+- **Still open:** a sum, a comparison that is kept in a variable or passed on, and a compound condition. `soItIsIfTheTestIsASumOrIsKeptInAVariable` is expected to fail.
+  A view's size that is only logged still renews the read, and several harmless spellings of a size's test are still refused.
 
-A fix is left to try for views and for `a ? b : c`: a view could tell how its size follows from its map's, and `Uses` could follow a value across a branch.
-None is for another method. `check(get() < max)` and `log(get() < max)` look alike to the caller, and refusing both fails a right program.
+**Tried and undone.** The commit "Follow an atomic's limit through sums, booleans and compound conditions" followed sums, a `boolean` and a part of `a || b`, and caught those spellings of the case.
+A model acting as a tester then broke it (`compound-limit-refuses-right-addition`):
+
+| Program | What the attempt did |
+|---|---|
+| `started.get() - finished.get() < 4`, as another node starts and finishes four | Refused it, though the outcome was the same |
+| `sold.get() < max \|\| vip`, and five more with a second condition that still let the addition through | Refused them, since that part was never evaluated |
+| `q.size() + q2.size() < 2`, as another node adds one to each | Oversold, which had been refused: each operand got the whole slack |
+
+**Left to try.** A sum whose other operand is a constant, a `boolean` that holds one plain comparison, and a view that tells how its size follows from its map's.
+Nothing is left for `a || b` or for an outcome that is passed to another method: the code that would tell a right program from a wrong one has not run, or is out of sight.

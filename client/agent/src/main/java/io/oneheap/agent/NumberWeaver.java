@@ -7,26 +7,17 @@ import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.DREM;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
-import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.I2L;
 import static org.objectweb.asm.Opcodes.I2S;
 import static org.objectweb.asm.Opcodes.IADD;
-import static org.objectweb.asm.Opcodes.ICONST_0;
-import static org.objectweb.asm.Opcodes.ICONST_1;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFLE;
-import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IF_ICMPEQ;
 import static org.objectweb.asm.Opcodes.IF_ICMPLE;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
-import static org.objectweb.asm.Opcodes.ISTORE;
-import static org.objectweb.asm.Opcodes.ISUB;
-import static org.objectweb.asm.Opcodes.LADD;
 import static org.objectweb.asm.Opcodes.LCMP;
 import static org.objectweb.asm.Opcodes.LCONST_0;
-import static org.objectweb.asm.Opcodes.LSUB;
-import static org.objectweb.asm.Opcodes.NOP;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
@@ -35,14 +26,10 @@ import io.oneheap.agent.classfile.Uses;
 import io.oneheap.agent.classfile.Uses.Use;
 import io.oneheap.runtime.sharing.UsedNumbers;
 import io.oneheap.runtime.types.Loggers;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -61,7 +48,6 @@ import org.objectweb.asm.tree.MethodNode;
 final class NumberWeaver {
   private static final Set<String> ATOMICS =
       Set.of("java/util/concurrent/atomic/AtomicInteger", "java/util/concurrent/atomic/AtomicLong");
-  private static final Set<String> GETS = Set.of("get", "intValue", "longValue");
   private static final Set<String> ADDITIONS =
       Set.of(
           "incrementAndGet",
@@ -88,21 +74,8 @@ final class NumberWeaver {
   /** A value may go round in a loop, through its variables. */
   private static final int MOST_STEPS = 16;
 
-  private static final int MOST_SUMS = 3;
-
-  /** A use of the number, or of a sum that rises ({@code sign} is 1) or falls (-1) with it. */
-  private record Term(Use use, int sign) {}
-
-  /**
-   * A comparison, and the sides of its right operand on which the left one makes it jump.
-   *
-   * @param sign 1 if the left operand gains on the right as the number rises, and otherwise -1
-   */
-  private record Test(AbstractInsnNode at, JumpInsnNode jump, boolean isLeft, int sign, int holds) {
-    Test negated() {
-      return new Test(at, jump, isLeft, sign, ~holds);
-    }
-  }
+  /** A comparison, and the sides of its other operand on which the number makes it hold. */
+  private record Test(AbstractInsnNode at, JumpInsnNode jump, boolean isLeft, int holds) {}
 
   private record Site(MethodInsnNode call, String hook, List<Test> tests) {}
 
@@ -131,7 +104,7 @@ final class NumberWeaver {
   }
 
   private static boolean isGet(MethodInsnNode call) {
-    return isOnObject(call) && ATOMICS.contains(call.owner) && GETS.contains(call.name);
+    return isOnObject(call) && ATOMICS.contains(call.owner) && call.name.equals("get");
   }
 
   private static boolean isSize(MethodInsnNode call) {
@@ -152,39 +125,15 @@ final class NumberWeaver {
 
   private @Nullable Site ofQuestion(MethodInsnNode call) {
     List<Test> tests = new ArrayList<>();
-    for (Term term : termsOf(call, 1, isSize(call) ? MOST_SUMS : 0)) {
-      Test test = testAt(term);
-      // On the right it mostly bounds a loop, which is a walk.
-      if (test != null && (test.isLeft || !isInLoop(test))) {
+    for (Use use : uses.of(call)) {
+      Test test = testAt(use);
+      if (test != null && test.isLeft) { // On the right it mostly bounds a loop, which is a walk.
         tests.add(test);
-      } else if (!(isSize(call) ? isLogged(term.use, MOST_STEPS) : isRemovedFrom(term.use))) {
+      } else if (!(isSize(call) ? isLogged(use, MOST_STEPS) : isRemovedFrom(use))) {
         return null;
       }
     }
     return new Site(call, "beforeSize", tests);
-  }
-
-  private boolean isInLoop(Test test) {
-    return branchesOf(test.jump).stream()
-        .anyMatch(first -> flow.reachedFrom(first, step -> false).get(flow.indexOf(test.jump)));
-  }
-
-  /** Follows a number through additions and subtractions, and through {@code (n = number)}. */
-  private List<Term> termsOf(AbstractInsnNode source, int sign, int sumsLeft) {
-    List<Term> terms = new ArrayList<>();
-    for (Use use : uses.of(source)) {
-      int opcode = use.isKnown() && sumsLeft > 0 ? use.by().getOpcode() : NOP;
-      if (opcode == IADD || opcode == LADD || opcode == ISUB || opcode == LSUB) {
-        boolean isSubtracted = opcode >= ISUB && use.above() == 0;
-        terms.addAll(termsOf(use.by(), isSubtracted ? -sign : sign, sumsLeft - 1));
-      } else if (opcode == DUP && use.by().getNext().getOpcode() == ISTORE) {
-        terms.addAll(termsOf(use.by(), sign, sumsLeft - 1));
-        terms.addAll(termsOf(use.by().getNext(), sign, sumsLeft - 1));
-      } else {
-        terms.add(new Term(use, sign));
-      }
-    }
-    return terms;
   }
 
   private static boolean isRemovedFrom(Use use) {
@@ -221,8 +170,7 @@ final class NumberWeaver {
         || (opcode == DUP && step.getPrevious().getOpcode() == AASTORE);
   }
 
-  private static @Nullable Test testAt(Term term) {
-    Use use = term.use;
+  private static @Nullable Test testAt(Use use) {
     int opcode = use.by().getOpcode();
     AbstractInsnNode jump = opcode == LCMP ? use.by().getNext() : use.by();
     int code = jump.getOpcode();
@@ -231,93 +179,31 @@ final class NumberWeaver {
     }
     boolean isLeft = use.above() == 1 || (opcode >= IFEQ && opcode <= IFLE);
     int holds = JUMPS_IF.get((code - IFEQ) % JUMPS_IF.size());
-    return new Test(use.by(), (JumpInsnNode) jump, isLeft, isLeft ? term.sign : -term.sign, holds);
+    int mirrored =
+        (holds & EQUAL) | ((holds & BELOW) != 0 ? ABOVE : 0) | ((holds & ABOVE) != 0 ? BELOW : 0);
+    return new Test(use.by(), (JumpInsnNode) jump, isLeft, isLeft ? holds : mirrored);
   }
 
   private @Nullable Site ofGet(MethodInsnNode call) {
     List<Test> tests = new ArrayList<>();
-    for (Term term : termsOf(call, 1, MOST_SUMS)) {
-      Test test = testAt(term);
+    for (Use use : uses.of(call)) {
+      Test test = testAt(use);
       if (test != null) {
-        addIfDeciding(test, test.jump, tests);
-        addDecisionsOnOutcome(test, tests);
+        BitSet ifHolds = reachedFrom(flow.indexOf(test.jump.label), test);
+        BitSet ifNot = reachedFrom(flow.indexOf(test.jump) + 1, test);
+        if (alonePassesAddition(ifHolds, ifNot)) {
+          tests.add(test);
+        }
+        if (alonePassesAddition(ifNot, ifHolds)) {
+          tests.add(new Test(test.at, test.jump, test.isLeft, ~test.holds));
+        }
       }
     }
     return tests.isEmpty() ? null : new Site(call, "beforeGet", tests);
   }
 
-  /** Adds the outcomes of a test that lead to an addition, given a jump that is taken as it is. */
-  private void addIfDeciding(Test test, JumpInsnNode jump, List<Test> tests) {
-    List<Integer> branches = branchesOf(jump);
-    if (leadsToAddition(jump, branches.get(0), branches.get(1))) {
-      tests.add(test);
-    }
-    if (leadsToAddition(jump, branches.get(1), branches.get(0))) {
-      tests.add(test.negated());
-    }
-  }
-
-  /** Follows an outcome that becomes a {@code boolean}: each branch pushes a constant. */
-  private void addDecisionsOnOutcome(Test test, List<Test> tests) {
-    List<Integer> branches = branchesOf(test.jump);
-    AbstractInsnNode ifJumped = flow.code[branches.get(0)];
-    AbstractInsnNode ifNot = flow.code[branches.get(1)];
-    if (Set.of(ICONST_0, ICONST_1)
-            .equals(new HashSet<>(List.of(ifJumped.getOpcode(), ifNot.getOpcode())))
-        && ifNot.getNext() instanceof JumpInsnNode skip
-        && skip.getOpcode() == GOTO
-        && firstFrom(skip.label) == firstFrom(ifJumped.getNext())) {
-      for (Use use : uses.of(ifJumped)) {
-        int opcode = use.by().getOpcode();
-        if (use.isKnown() && (opcode == IFEQ || opcode == IFNE)) {
-          boolean isAlike = (opcode == IFNE) == (ifJumped.getOpcode() == ICONST_1);
-          addIfDeciding(isAlike ? test : test.negated(), (JumpInsnNode) use.by(), tests);
-        }
-      }
-    }
-  }
-
-  /** Returns where a conditional jump goes on if it is taken, and then where if it is not. */
-  private List<Integer> branchesOf(JumpInsnNode jump) {
-    return List.of(firstFrom(jump.label), firstFrom(jump.getNext()));
-  }
-
-  private int firstFrom(AbstractInsnNode start) {
-    int index = flow.indexOf(start);
-    while (flow.code[index].getOpcode() < 0) {
-      index++;
-    }
-    return index;
-  }
-
-  /**
-   * Returns whether a branch reaches an addition that the other does not. The other may still join
-   * the branch at its start, as the rest of {@code a || b} does, if it may also stay away.
-   */
-  private boolean leadsToAddition(JumpInsnNode jump, int branch, int other) {
-    Predicate<AbstractInsnNode> isLast = step -> step == jump || isAddition(step);
-    Predicate<AbstractInsnNode> isLastOfOther =
-        mayEndBefore(other, step -> step == flow.code[branch] || isLast.test(step))
-            ? isLast.or(step -> step == flow.code[branch])
-            : isLast;
-    return alonePassesAddition(
-        flow.reachedFrom(branch, isLast), flow.reachedFrom(other, isLastOfOther));
-  }
-
-  /** Returns whether a return or a {@code throw} can come before any such step, with no failure. */
-  private boolean mayEndBefore(int first, Predicate<AbstractInsnNode> isLast) {
-    BitSet seen = new BitSet();
-    for (Deque<Integer> due = new ArrayDeque<>(List.of(first)); !due.isEmpty(); ) {
-      int index = due.pop();
-      if (!seen.get(index) && !isLast.test(flow.code[index])) {
-        if (flow.successorsOf(index).isEmpty()) {
-          return true;
-        }
-        due.addAll(flow.successorsOf(index));
-      }
-      seen.set(index);
-    }
-    return false;
+  private BitSet reachedFrom(int index, Test test) {
+    return flow.reachedFrom(index, step -> step == test.jump || isAddition(step));
   }
 
   private static boolean isAddition(AbstractInsnNode step) {
@@ -357,17 +243,8 @@ final class NumberWeaver {
       int opcode = test.at.getOpcode();
       Type type =
           opcode == LCMP ? Type.LONG_TYPE : opcode >= IF_ICMPEQ ? Type.INT_TYPE : Type.VOID_TYPE;
-      Temporary right = type.equals(Type.VOID_TYPE) ? null : Temporary.in(method, type);
-      InsnList before = topAsLong(right == null ? Type.INT_TYPE : type);
-      if (right == null) {
-        before.add(new InsnNode(LCONST_0));
-      } else {
-        before.insert(right.store());
-        before.add(right.load());
-        before.add(new InsnNode(opcode == LCMP ? NOP : I2L));
-      }
+      InsnList before = topAsLong(type);
       before.add(new LdcInsnNode(test.holds));
-      before.add(new LdcInsnNode(test.sign));
       before.add(token.load());
       before.add(
           Code.hook(
@@ -375,12 +252,12 @@ final class NumberWeaver {
               "compared",
               Type.VOID_TYPE,
               Type.LONG_TYPE,
-              Type.LONG_TYPE,
-              Type.INT_TYPE,
               Type.INT_TYPE,
               Code.OBJECT));
-      if (right != null) {
-        before.add(right.load());
+      if (!test.isLeft) { // The bound lies beneath the number.
+        Temporary number = Temporary.in(method, type);
+        before.insert(number.store());
+        before.add(number.load());
       }
       method.instructions.insertBefore(test.at, before);
     }

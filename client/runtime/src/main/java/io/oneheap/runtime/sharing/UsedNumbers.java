@@ -6,7 +6,6 @@ import io.oneheap.node.strand.SeenValues.Count;
 import io.oneheap.node.strand.SeenValues.Seen;
 import io.oneheap.runtime.spi.Shareable;
 import java.lang.reflect.Proxy;
-import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,37 +78,24 @@ public final class UsedNumbers {
     }
   }
 
-  /**
-   * Precedes a comparison of two numbers, whose difference rises with the answer if {@code sign} is
-   * 1, and falls if it is -1. For an atomic, it is one that leads to an addition if it holds.
-   */
-  public static void compared(long left, long right, int holds, int sign, @Nullable Object token) {
+  /** Precedes a comparison. For an atomic, it is one that leads to an addition if it holds. */
+  public static void compared(long bound, int comparison, @Nullable Object token) {
     if (token instanceof Answer answer && answer.read != null && Places.areNoted()) {
-      int mirrored =
-          (holds & EQUAL) | ((holds & BELOW) != 0 ? ABOVE : 0) | ((holds & ABOVE) != 0 ? BELOW : 0);
-      BigInteger gap = BigInteger.valueOf(right).subtract(BigInteger.valueOf(left));
-      BigInteger bound = BigInteger.valueOf(answer.value).add(sign > 0 ? gap : gap.negate());
-      if (bound.bitLength() < Long.SIZE) { // No answer gets to any other.
-        compared(answer, answer.read, bound.longValue(), sign > 0 ? holds : mirrored);
+      int side = answer.value < bound ? BELOW : answer.value == bound ? EQUAL : ABOVE;
+      boolean holds = (comparison & side) != 0;
+      int alike = holds ? comparison : ~comparison;
+      if ((alike & EQUAL) == 0) {
+        alike = side; // Only the values that are next to this one count.
       }
-    }
-  }
-
-  private static void compared(Answer answer, Seen read, long bound, int comparison) {
-    int side = answer.value < bound ? BELOW : answer.value == bound ? EQUAL : ABOVE;
-    boolean holds = (comparison & side) != 0;
-    int alike = holds ? comparison : ~comparison;
-    if ((alike & EQUAL) == 0) {
-      alike = side; // Only the values that are next to this one count.
-    }
-    long least = (alike & BELOW) != 0 ? Long.MIN_VALUE : bound + ((alike & EQUAL) != 0 ? 0 : 1);
-    long most = (alike & ABOVE) != 0 ? Long.MAX_VALUE : bound - ((alike & EQUAL) != 0 ? 0 : 1);
-    Count count = answer.count;
-    if (count != null) {
-      Seen needed = read.between(lengthAt(count, least), lengthAt(count, most));
-      require(count.id(), SeenValues.LENGTH, lengthAt(count, answer.value), needed);
-    } else if (holds) {
-      require(answer.atomic, SeenValues.GUARD, answer.value, read.between(least, most));
+      long least = (alike & BELOW) != 0 ? Long.MIN_VALUE : bound + ((alike & EQUAL) != 0 ? 0 : 1);
+      long most = (alike & ABOVE) != 0 ? Long.MAX_VALUE : bound - ((alike & EQUAL) != 0 ? 0 : 1);
+      Count count = answer.count;
+      if (count != null) {
+        Seen needed = answer.read.between(lengthAt(count, least), lengthAt(count, most));
+        require(count.id(), SeenValues.LENGTH, lengthAt(count, answer.value), needed);
+      } else if (holds) {
+        require(answer.atomic, SeenValues.GUARD, answer.value, answer.read.between(least, most));
+      }
     }
   }
 
