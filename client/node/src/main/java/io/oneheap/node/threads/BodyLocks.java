@@ -3,6 +3,7 @@ package io.oneheap.node.threads;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
@@ -48,7 +49,12 @@ final class BodyLocks {
 
   /** Returns for how long the body has now slept with the lock, or throws if that is too long. */
   private static int countSecond(CoreRunner runner, Strand strand, Handle lock, int seconds) {
-    if (!runner.call(() -> strand.parents.any(body -> sleepsWith(body, lock)))) {
+    Memberships stripes = runner.core().memberships();
+    // In an outage, the body may be waiting for the servers.
+    if (!runner.call(
+        () ->
+            stripes.areServing(stripes.everyStripe())
+                && strand.parents.any(body -> sleepsWith(body, lock)))) {
       return 0;
     } else if (seconds + 1 == PATIENCE_SECONDS) {
       throw runner.call(() -> giveUp(runner.core(), strand, lock));
@@ -61,6 +67,7 @@ final class BodyLocks {
     Thread thread = body.thread;
     return body.holds.kept.contains(lock)
         && body.waiter.queuedFor == Mode.NONE
+        && !body.stall.isWaiting()
         && thread != null
         && thread.getState() == Thread.State.WAITING;
   }
