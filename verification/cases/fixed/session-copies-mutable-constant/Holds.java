@@ -36,7 +36,12 @@ public class Holds {
     }
   }
 
+  static class Hall implements Serializable {
+    final Show show = new Show();
+  }
+
   static final Show CONSTANT = new Show();
+  static final Hall HALL = new Hall();
   final Show field = new Show();
   final Show counted = new CountedShow();
 
@@ -53,6 +58,11 @@ public class Holds {
     show(kind).add(-1);
     session.setAttribute("hold", new Hold(show(kind)));
     return "held";
+  }
+
+  @GetMapping("/hall")
+  void hall(HttpSession session) {
+    session.setAttribute("hall", HALL);
   }
 
   @GetMapping("/logout")

@@ -6,11 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.openjdk.jcstress.Main;
 import org.openjdk.jcstress.infra.runners.TestList;
 
+/** One race stops a thread for each sample. Where that thread has no core, jcstress times out. */
+@Tag("alone")
 class MemoryOrderingTest {
   /** Naming the options also keeps jcstress from trying every compiler in turn. */
   private static final String FORK_OPTIONS =

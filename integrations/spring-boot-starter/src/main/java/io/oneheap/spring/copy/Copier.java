@@ -51,10 +51,7 @@ public final class Copier {
   public Packed pack(
       Object root, Predicate<Object> share, Predicate<Object> isShared, UnknownFields unknown) {
     try {
-      // A shared object would have only the fields of this release's class.
-      Predicate<Object> shareWhole =
-          part -> !unknown.areReachedFrom(part, shapes, isShared) && share.test(part);
-      Packing packing = new Packing(shareWhole, unknown);
+      Packing packing = new Packing(share, isShared, unknown);
       packing.addObject(root, root.getClass().getTypeName(), false);
       packing.requireNoArrayBehindList();
       @Nullable Object[] tokens = packing.tokens.toArray();
@@ -103,11 +100,14 @@ public final class Copier {
     final List<Seen> objects = new ArrayList<>();
     private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
     private final Predicate<Object> share;
+    private final Predicate<Object> isShared;
     private final UnknownFields unknown;
     private final List<Object> arraysBehindLists = new ArrayList<>(0);
 
-    Packing(Predicate<Object> share, UnknownFields unknown) {
-      this.share = share;
+    Packing(Predicate<Object> share, Predicate<Object> isShared, UnknownFields unknown) {
+      // A shared object would have only the fields of this release's class.
+      this.share = part -> !unknown.areReachedFrom(part, shapes, isShared) && share.test(part);
+      this.isShared = isShared;
       this.unknown = unknown;
     }
 
@@ -121,9 +121,7 @@ public final class Copier {
         String place = objects.isEmpty() ? "" : " in a " + owner;
         throw new UnshareableException("Cannot copy the " + name + place + ". " + e.getMessage());
       }
-      if (shape.canChange()) {
-        classes.requireNoChangeableConstant(object);
-      }
+      requireNoChangeableConstant(object);
       Seen seen = new Seen(object, shape);
       numbers.put(object, objects.size());
       objects.add(seen);
@@ -141,6 +139,17 @@ public final class Copier {
           tokens.add(part);
         } else {
           addObject(part, name, JdkShapes.isView(part) && (flat || isSecuritys(object)));
+        }
+      }
+    }
+
+    /** The heap also refuses a constant that only has parts which it cannot share. */
+    private void requireNoChangeableConstant(Object object) {
+      try {
+        classes.requireNoChangeableConstant(object);
+      } catch (UnshareableException e) {
+        if (shapes.reaches(object, isShared, Copier.this::copiesChangeable)) {
+          throw e;
         }
       }
     }

@@ -31,7 +31,7 @@ final class Fields {
   private static final String NEVER_STORED =
       "org.springframework.security.core.AuthenticationException#authenticationRequest";
 
-  /** Stands among the fields, with the name of the method that holds a numbered class. */
+  /** Stands among the fields, with the {@link SourcePlace} of a class that has one. */
   private static final String MADE_IN = "made in";
 
   /** By the name that is stored, which is a renamed field's first. */
@@ -42,8 +42,7 @@ final class Fields {
 
   private final List<StoredField> all = new ArrayList<>();
 
-  /** For an anonymous or a local class, which the compiler numbers. Otherwise null. */
-  private final @Nullable Method madeIn;
+  private final @Nullable SourcePlace madeIn;
 
   /** The topmost class that is not the JDK's, if there is one. */
   private Class<?> top;
@@ -54,7 +53,7 @@ final class Fields {
 
   /** Throws {@link IllegalArgumentException}, with the reason, if fields do not tell all. */
   Fields(Class<?> type, Classes classes) {
-    madeIn = type.getEnclosingMethod();
+    madeIn = SourcePlace.of(type);
     top = type;
     for (base = type; !Shapes.isJdk(base); base = requireNonNull(base.getSuperclass())) {
       top = base;
@@ -124,7 +123,7 @@ final class Fields {
     parts[next++] = count;
     if (madeIn != null) {
       parts[next++] = MADE_IN;
-      parts[next++] = madeIn.getName();
+      parts[next++] = madeIn.name();
     }
     for (Map.Entry<String, Field> field : stored.entrySet()) {
       parts[next++] = field.getKey();
@@ -169,7 +168,9 @@ final class Fields {
     for (int i = 0; i < pairs.size(); i += 2) {
       known.put(cast(pairs.get(i)), pairs.get(i + 1));
     }
-    requireSameMethod(known.get(MADE_IN));
+    if (madeIn != null) {
+      madeIn.requireSame(known.get(MADE_IN));
+    }
     all.forEach(field -> field.claimLongName(known));
     Map<String, @Nullable Object> unknown = new LinkedHashMap<>(known);
     unknown.keySet().removeIf(name -> accepted.containsKey(name) || name.equals(MADE_IN));
@@ -179,19 +180,6 @@ final class Fields {
     pairs.addAll(pairsOf(known));
     parts.set(0, known.size());
     return pairsOf(unknown);
-  }
-
-  /** A method that is gone may only have been renamed. */
-  private void requireSameMethod(@Nullable Object storedIn) {
-    if (madeIn != null
-        && !madeIn.getName().equals(storedIn)
-        && Arrays.stream(madeIn.getDeclaringClass().getDeclaredMethods())
-            .anyMatch(method -> method.getName().equals(storedIn) && !method.isSynthetic())) {
-      throw new IllegalArgumentException(
-          ("The compiler has given that name to a class in %s, and the copy's was in %s. Add new"
-                  + " anonymous classes below the stored ones, or use named classes.")
-              .formatted(madeIn.getName(), storedIn));
-    }
   }
 
   private static List<@Nullable Object> pairsOf(Map<String, @Nullable Object> values) {

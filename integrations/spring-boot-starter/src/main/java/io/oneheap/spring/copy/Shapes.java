@@ -7,16 +7,23 @@ import io.oneheap.FrameworkHooks.Classes;
 import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.util.AbstractMap;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
@@ -84,6 +91,24 @@ final class Shapes {
   @Nullable Shape toWatch(Object object) {
     Shape shape = ifAny(object);
     return shape == null && Containers.isContainer(object) ? ANY_CONTENTS : shape;
+  }
+
+  /** Returns whether an unshared object is a match, or leads through unshared ones to a match. */
+  boolean reaches(Object start, Predicate<Object> isShared, Predicate<Object> match) {
+    Set<Object> passed = Collections.newSetFromMap(new IdentityHashMap<>());
+    Deque<Object> left = new ArrayDeque<>(List.of(start));
+    for (Object object = left.poll(); object != null; object = left.poll()) {
+      if (Watch.isPlain(object) || !passed.add(object) || isShared.test(object)) {
+        continue;
+      } else if (match.test(object)) {
+        return true;
+      }
+      Shape shape = toWatch(object);
+      if (shape != null) {
+        Arrays.stream(shape.parts().apply(object)).filter(Objects::nonNull).forEach(left::add);
+      }
+    }
+    return false;
   }
 
   @Nullable Shape ifAny(Object object) {

@@ -1,14 +1,9 @@
 package io.oneheap.spring.copy;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,23 +28,7 @@ public final class UnknownFields {
 
   /** Returns whether an object has such fields, or leads through unshared ones to one that has. */
   boolean areReachedFrom(Object start, Shapes shapes, Predicate<Object> isShared) {
-    if (byObject.isEmpty()) {
-      return false;
-    }
-    Set<Object> passed = Collections.newSetFromMap(new IdentityHashMap<>());
-    Deque<Object> left = new ArrayDeque<>(List.of(start));
-    for (Object object = left.poll(); object != null; object = left.poll()) {
-      if (Watch.isPlain(object) || !passed.add(object) || isShared.test(object)) {
-        continue;
-      } else if (byObject.containsKey(object)) {
-        return true;
-      }
-      Shape shape = shapes.toWatch(object);
-      if (shape != null) {
-        Arrays.stream(shape.parts().apply(object)).filter(Objects::nonNull).forEach(left::add);
-      }
-    }
-    return false;
+    return !byObject.isEmpty() && shapes.reaches(start, isShared, byObject::containsKey);
   }
 
   /** Takes over what another request knew of this graph. */

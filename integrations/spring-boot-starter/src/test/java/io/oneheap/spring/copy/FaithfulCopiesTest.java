@@ -314,21 +314,29 @@ class FaithfulCopiesTest {
         .hasMessageContainingAll("val$pence", "[val$cents]");
   }
 
-  private static Serializable discount(int pence) {
+  private static final Serializable NO_FEE = new Serializable() {};
+
+  private static Serializable fee(String currency) {
     return new Serializable() {
       @Override
       public String toString() {
-        return "discount " + pence;
+        return currency;
       }
     };
   }
 
   @Test
   void anAnonymousClassThatHasTakenAnothersNumberIsRefused() {
-    Object[] stored = pack(discount(20));
-    stored[1] = fee(0).getClass().getName();
-    assertThatThrownBy(() -> copier.unpack(stored, unknown))
-        .isInstanceOf(UnshareableException.class);
+    List<Serializable> all = List.of(fee(20), fee("EUR"), NO_FEE);
+    for (Serializable made : all) {
+      assertThat(copy(made)).hasSameClassAs(made);
+      for (Serializable other : all.stream().filter(each -> !each.equals(made)).toList()) {
+        Object[] stored = pack(made);
+        stored[1] = other.getClass().getName();
+        assertThatThrownBy(() -> copier.unpack(stored, unknown))
+            .hasMessageContaining("The compiler has given that name");
+      }
+    }
   }
 
   @Test
