@@ -42,6 +42,12 @@ final class LatePages extends HttpServlet {
       case "/throw" -> throw new IllegalStateException("Expected by the test");
       case "/error" -> errorPage(request, response);
       case "/page" -> response.getWriter().print("sorry");
+      case "/again" -> again(request, response);
+      case "/tags" -> {
+        request.setAttribute("tags", Collections.enumeration(List.of("red")));
+        response.getWriter().print(request.getAttribute("tags") != null);
+        response.getWriter().print(Collections.list((Enumeration<?>) request.getAttribute("tags")));
+      }
       case "/echo" -> echo(request);
       default -> response.sendError(HttpServletResponse.SC_NOT_FOUND);
     }
@@ -130,6 +136,17 @@ final class LatePages extends HttpServlet {
             async.complete();
           }
         });
+  }
+
+  private static void again(HttpServletRequest request, HttpServletResponse response)
+      throws IOException {
+    int count = request.getAttribute("count") instanceof Integer known ? known + 1 : 1;
+    request.setAttribute("count", count);
+    if (count < 600) {
+      request.startAsync().dispatch();
+    } else {
+      response.getWriter().print(count);
+    }
   }
 
   private static void echo(HttpServletRequest request) {

@@ -190,6 +190,16 @@ class ContainersIT {
     }
   }
 
+  @Test
+  void aRequestMayBeDispatchedManyTimes() {
+    assertThat(List.of(tomcat, jetty)).map(node -> node.get("/late/again")).containsOnly("600");
+  }
+
+  @Test
+  void anAttributeThatIsAnEnumerationIsLeftAsItIs() {
+    assertThat(List.of(tomcat, jetty)).map(node -> node.get("/late/tags")).containsOnly("true[red]");
+  }
+
   private static HttpRequest post(SiteNode node, String path, String name) {
     return new Client()
         .request(node, path)

@@ -27,7 +27,7 @@ final class FencedRequest extends HttpServletRequestWrapper {
     super(
         fence.proxy(
             HttpServletRequest.class,
-            (method, arguments) -> detached(Fence.invoke(method, inner, arguments)),
+            (method, arguments) -> detached(method, Fence.invoke(method, inner, arguments)),
             (method, arguments) -> refuse(method)));
     this.inner = inner;
     this.fence = fence;
@@ -35,8 +35,8 @@ final class FencedRequest extends HttpServletRequestWrapper {
   }
 
   /** Tomcat's enumerations read its headers as they go. */
-  private static @Nullable Object detached(@Nullable Object result) {
-    return result instanceof Enumeration<?> live
+  private static @Nullable Object detached(Method method, @Nullable Object result) {
+    return method.getReturnType() == Enumeration.class && result instanceof Enumeration<?> live
         ? Collections.enumeration(Collections.list(live))
         : result;
   }

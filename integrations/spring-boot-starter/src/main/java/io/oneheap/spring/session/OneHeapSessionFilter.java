@@ -5,7 +5,9 @@ import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletRequestWrapper;
 import jakarta.servlet.ServletResponse;
+import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
@@ -49,10 +51,8 @@ record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) imple
   private static void serve(
       Exchange exchange, HttpServletRequest asked, HttpServletResponse http, FilterChain chain)
       throws IOException, ServletException {
-    Fence fence = exchange.fence();
-    SavingResponse saving = new SavingResponse(new FencedResponse(http, fence), exchange.gate());
-    SessionRequest withSession =
-        new SessionRequest(new FencedRequest(asked, fence, exchange.gate()), saving, exchange);
+    HttpServletResponse saving = saving(exchange, http);
+    SessionRequest withSession = new SessionRequest(fenced(exchange, asked), saving, exchange);
     Visit visit = exchange.visit();
     if (visit.isDispatching()) {
       chain.doFilter(withSession, saving); // A forward, an include or a nested error page.
@@ -69,6 +69,22 @@ record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) imple
       // The container would end the request again, and Tomcat ends an HTTP/2 stream as a success.
       LOG.warn("An asynchronous request threw, and its session could not be saved", e);
     }
+  }
+
+  /** A later dispatch may bring the wrappers of an earlier one, and need no more. */
+  private static HttpServletResponse saving(Exchange exchange, HttpServletResponse response) {
+    return response instanceof SavingResponse
+            || (response instanceof ServletResponseWrapper wrapper
+                && wrapper.isWrapperFor(SavingResponse.class))
+        ? response
+        : new SavingResponse(new FencedResponse(response, exchange.fence()), exchange.gate());
+  }
+
+  private static HttpServletRequest fenced(Exchange exchange, HttpServletRequest request) {
+    return request instanceof ServletRequestWrapper wrapper
+            && wrapper.isWrapperFor(FencedRequest.class)
+        ? request
+        : new FencedRequest(request, exchange.fence(), exchange.gate());
   }
 
   private static void dispatch(Exchange exchange, HttpServletResponse http, Rest rest)
