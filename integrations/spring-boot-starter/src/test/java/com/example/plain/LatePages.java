@@ -48,6 +48,7 @@ final class LatePages extends HttpServlet {
         response.getWriter().print(request.getAttribute("tags") != null);
         response.getWriter().print(Collections.list((Enumeration<?>) request.getAttribute("tags")));
       }
+      case "/confirm" -> confirm(copy(request), response);
       case "/echo" -> echo(request);
       default -> response.sendError(HttpServletResponse.SC_NOT_FOUND);
     }
@@ -147,6 +148,14 @@ final class LatePages extends HttpServlet {
     } else {
       response.getWriter().print(count);
     }
+  }
+
+  private static void confirm(Object[] copy, HttpServletResponse response) throws IOException {
+    response.getWriter().print("working;");
+    response.flushBuffer();
+    spoil(copy);
+    response.getWriter().print("booked;");
+    response.flushBuffer();
   }
 
   private static void echo(HttpServletRequest request) {

@@ -1,5 +1,6 @@
 package io.oneheap.spring;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,8 +8,10 @@ import com.example.classic.ClassicSite;
 import com.example.plain.PlainSite;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.Ports;
 import java.io.File;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpClient.Version;
 import java.net.http.HttpRequest;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -197,7 +201,23 @@ class ContainersIT {
 
   @Test
   void anAttributeThatIsAnEnumerationIsLeftAsItIs() {
-    assertThat(List.of(tomcat, jetty)).map(node -> node.get("/late/tags")).containsOnly("true[red]");
+    assertThat(List.of(tomcat, jetty))
+        .map(node -> node.get("/late/tags"))
+        .containsOnly("true[red]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Tomcat sends what it had buffered before the flush",
+      withExceptions = AssertionError.class)
+  void aCommittedResponseSendsNothingWhoseSaveFailed() throws IOException {
+    // An HTTP client might drop the last bytes of a response that breaks off.
+    try (Socket socket = new Socket(Ports.HOST, tomcat.port())) {
+      String request = "GET /late/confirm HTTP/1.1\r\nHost: site\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+          .doesNotContain("booked");
+    }
   }
 
   private static HttpRequest post(SiteNode node, String path, String name) {
