@@ -8,5 +8,5 @@ Found while fixing [pool-shows-half-block](bug-pool-shows-half-block.md). It cam
 - **Not chosen:** going by objects, which gives an old value to a worker that reads one field while the block writes another; and waiting at the call's first read, which runs a node's requests one after another.
 - **Cost:** such a call takes the node's mutex for each read. A call that races in this way misses a write that one JVM would show it. A task by chance waits for its parent's unsaved batches before a call's first read.
 - **Test:** `OrderingsIT.aCallThatHasReadWhatTheBlockWritesNextSeesNoneOfTheBatch`, and `ChanceMeetingsIT`.
-- **Still open:** the check ends after 10,000 reads, and is off in an executor's task of another block, or under a lock that was taken behind an unsaved batch. `OrderingsIT.aLongCallSeesNoneOfTheBatchEither` is expected to fail.
+- **Still open:** the check ends after 10,000 reads, and is off in an executor's task of another block, or under a lock that was taken behind an unsaved batch. `ChanceMeetingsIT.aLongCallIsWholeToo` is expected to fail.
 - **Left to try:** noting slots with no mutex, which would lift the limit; and taking only the one batch out of what a moment has inherited.
