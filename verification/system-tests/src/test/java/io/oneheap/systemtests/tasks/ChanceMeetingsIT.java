@@ -206,6 +206,33 @@ class ChanceMeetingsIT {
         });
   }
 
+  /** The gateway answers once the read is over, or after 30 s if that waits for the block. */
+  @Test
+  @ExpectedToFail(
+      value = "pool-shows-half-block: a block that waits for any thread shows its drafts",
+      withExceptions = AssertionError.class)
+  void aLibrarysWaitInTheBlockShowsNothingToOneThatWasSignalled() {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("gateway", Bank::new);
+          Reader reader = new Reader(Place.LATCH, bank::total);
+          FutureTask<Object> gateway =
+              new FutureTask<>(
+                  () -> {
+                    reader.thread.join(30_000);
+                    return true;
+                  });
+          synchronized (bank) {
+            bank.from.cents -= 30;
+            reader.tellAndWorkOn();
+            new Thread(gateway).start();
+            Futures.getUnchecked(gateway);
+            bank.to.cents += 30;
+          }
+          assertThat(reader.result.get()).isEqualTo(100);
+        });
+  }
+
   enum Wait {
     FUTURE,
     JOIN,
