@@ -7,7 +7,7 @@ A login beside the older session's logout got a 500 too.
 
 **Cause.** The laptop's request held its session, and waited for the turn. The phone's held the turn, and waited for that session, to mark it as expired in an attribute.
 
-**Fix.** That mark is kept by the session's id in a map of its own, which needs no session's lock. As with Spring Security's own registry, a login that changes the id leaves the mark behind.
+**Fix.** That mark is kept by the session's id in a map of its own, which needs no session's lock. A login that changes the id leaves the mark behind, and [any other change of id](bug-ousted-login-survives.md) takes it along.
 
 **Test.** `RequestsIT.aLoginOustsAnOlderOne…` and `ofTwoLoginsThatOustEachOther…`.
 

@@ -132,6 +132,12 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
         .build();
   }
 
+  @GetMapping("/ousting/rotate")
+  void rotate(HttpServletRequest request, String gate) {
+    pause(gate);
+    request.changeSessionId();
+  }
+
   @GetMapping("/ousting/name")
   String name(Principal principal) {
     return principal == null ? "nobody" : principal.getName();

@@ -88,10 +88,11 @@ class RequestsIT extends OnTripSite {
         .hasSize(1);
   }
 
-  @Test
-  void aLoginOustsAnOlderOneWithoutWaitingForItsRequest() {
+  @ParameterizedTest
+  @ValueSource(strings = {"/holdSession", "/ousting/rotate"})
+  void aLoginOustsAnOlderOneWithoutWaitingForItsRequest(String path) {
     user.post(a, "/ousting/login", "none", Client.credentials("kim"));
-    var busy = paused("/holdSession");
+    var busy = paused(path);
     Client phone = new Client();
     var login = phone.post(b, "/ousting/login", "none", Client.credentials("kim"));
     resume(busy);

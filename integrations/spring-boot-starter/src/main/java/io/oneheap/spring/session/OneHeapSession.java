@@ -104,7 +104,7 @@ public final class OneHeapSession implements Session {
           if (!stored.id().equals(known)) {
             throw new IllegalStateException("Another request has changed the session's id.");
           }
-          store.table().changeId(stored, id);
+          store.table().changeId(stored, id, visit != null && visit.isLoggingIn());
         });
     return id;
   }

@@ -220,6 +220,11 @@ final class Visit {
     }
   }
 
+  /** Only a login takes another lock, for its user's turn. */
+  boolean isLoggingIn() {
+    return isDispatching() && !others.isEmpty();
+  }
+
   /** Takes the lock for a thread that holds others, and so waits only for a dispatch to end. */
   boolean takeSoon(Lock session) {
     if (isLingering && dispatcher != null && !isDispatching()) {

@@ -49,7 +49,8 @@ public final class SessionTable {
     byId.put(session.id(), session);
   }
 
-  public void changeId(StoredSession session, String newId) {
+  /** A session that has been ousted stays so, unless this is a new login. */
+  public void changeId(StoredSession session, String newId, boolean isLogin) {
     String oldId = session.id();
     heap.atomically(
         List.of(session.lock()),
@@ -58,7 +59,9 @@ public final class SessionTable {
           byId.put(newId, session);
           session.id(newId);
         });
-    forgetOusting(oldId, session.principal());
+    if (forgetOusting(oldId, session.principal()) && !isLogin) {
+      ousted.put(newId, true);
+    }
   }
 
   public void changeTimeout(StoredSession session, Duration timeout) {
@@ -97,6 +100,9 @@ public final class SessionTable {
     ousted.put(id, true);
     if (find(id) == null) { // It has left that id meanwhile, and may have missed the mark.
       ousted.remove(id);
+      if (!session.hasEnded() && !session.id().equals(id)) {
+        return oust(session);
+      }
     }
     return true;
   }
@@ -105,10 +111,9 @@ public final class SessionTable {
     return ousted.containsKey(session.id());
   }
 
-  private void forgetOusting(String id, @Nullable String principal) {
-    if (principal != null) {
-      ousted.remove(id);
-    }
+  /** Returns whether that id was marked. */
+  private boolean forgetOusting(String id, @Nullable String principal) {
+    return principal != null && ousted.remove(id) != null;
   }
 
   public List<StoredSession> findByPrincipal(String principal) {
