@@ -20,4 +20,6 @@ A reader that holds a write lock still runs the initializer itself, under that l
 
 Always running it on another thread would end these, and was not built. It would hang a plainer program on every run: `synchronized (orders) { orders.source == Importer.SOURCE }` waits for the class, whose initializer waits for the lock.
 
-**Left to try:** only a read that runs no initializer. See [`constant-runs-initializer-on-reader`](bug-constant-runs-initializer-on-reader.md).
+The fix does not reach a constant that is an instance of the class that declares it. Making its stored copy initializes that class, as making any instance does, and did in 61f5d626. `norIsThatOfTheConstantsOwnClass` is expected to fail.
+
+**Left to try:** sending the making of each class's first instance through the same wait. For the rest, only a read that runs no initializer. See [`constant-runs-initializer-on-reader`](bug-constant-runs-initializer-on-reader.md).

@@ -57,7 +57,7 @@ final class LocalClasses {
     record(entry, new Field("origin", first));
     List<Field> known = JoinedHeap.get().types().watch(entry).fields();
     String stored = known.isEmpty() ? first : originIn(known.get(known.size() - 1));
-    if (!first.equals(stored) && known.stream().noneMatch(each -> isSameClass(version, each))) {
+    if (!first.equals(stored) && !known.contains(version) && !hasLatestCode(version, known)) {
       throw new UnshareableException(
           ("The compiler's name %1$s now means %2$s, but the heap's %3$s is %4$s. In %5$s, list the"
                   + " class that is now %4$s as = %3$s, and %1$s under a new name. If it is the"
@@ -85,9 +85,9 @@ final class LocalClasses {
     return name.equals("origin") ? field.type() : name.substring(0, name.lastIndexOf(' '));
   }
 
-  private static boolean isSameClass(Field version, Field known) {
+  private static boolean hasLatestCode(Field version, List<Field> known) {
     String code = version.name().substring(version.name().lastIndexOf(' '));
-    return version.equals(known) || (!code.isBlank() && known.name().endsWith(code));
+    return !code.isBlank() && known.get(known.size() - 1).name().endsWith(code);
   }
 
   /** Returns a digest of a class's exact code, or nothing if a sibling has that code too. */

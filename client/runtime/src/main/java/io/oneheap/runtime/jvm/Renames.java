@@ -125,6 +125,12 @@ public final class Renames {
     return heapNames.get(type.getName() + "#" + name);
   }
 
+  /** Returns a static field's first class and first name, with a {@code #} between them. */
+  public String ofStaticField(Class<?> type, String name) {
+    String first = heapNames.getOrDefault(type.getName() + "#" + name, name);
+    return first.contains("#") ? first : ofType(type.getName()) + "#" + first;
+  }
+
   /** Returns the classes that have a line with this first name for one of their members. */
   public List<String> classesWithMember(String firstName) {
     return heapNames.entrySet().stream()

@@ -1,9 +1,13 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.runtime.jvm.HashHeaders;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.Renames;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.StableHash;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,16 +28,34 @@ public final class ConstantTwins {
         }
       };
 
+  /** By class loader, since reading them for each constant would slow a program's start. */
+  private static final WeakIdentityMap<Renames> RENAMES = new WeakIdentityMap<>(gone -> {});
+
   private ConstantTwins() {}
 
   /** Precedes the first use of a constant's identity hash by the runtime. */
   static void note(Object constant, Class<?> declarer, String field) {
     if (constant instanceof Shareable) {
-      int hash = Shared.identityHashFor(StableHash.ofText(declarer.getName() + "#" + field));
+      int hash = Shared.identityHashFor(StableHash.ofText(firstNameOf(declarer, field)));
       if (HashHeaders.offer(constant, hash)) {
         HASHES.get(constant.getClass()).add(hash);
       }
     }
+  }
+
+  /** A flaw in the renames must not fail an initializer. It is reported when the heap is used. */
+  private static String firstNameOf(Class<?> declarer, String field) {
+    Object loader = Objects.requireNonNullElse(declarer.getClassLoader(), Object.class);
+    Renames renames = RENAMES.get(loader);
+    if (renames == null) {
+      try {
+        renames = Installation.get().renames();
+      } catch (RuntimeException flawed) {
+        return declarer.getName() + "#" + field;
+      }
+      RENAMES.putIfAbsent(loader, renames);
+    }
+    return renames.ofStaticField(declarer, field);
   }
 
   /** Tells whether an object has the hash of a constant. */

@@ -1,7 +1,6 @@
 package io.oneheap.runtime.sharing;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.oneheap.node.state.Boxes;
 import io.oneheap.runtime.jvm.HashHeaders;
@@ -132,10 +131,7 @@ public final class ConstantValues implements ValueKind, Catalog {
       Object value = noted.get();
       Class<?> declarer = noted.declarer.get();
       if (value != null && declarer != null) {
-        String field = requireNonNullElse(renames.ofMember(declarer, noted.field), noted.field);
-        long name =
-            StableHash.ofText(
-                field.contains("#") ? field : renames.ofType(declarer.getName()) + "#" + field);
+        long name = StableHash.ofText(renames.ofStaticField(declarer, noted.field));
         OWN.offer(name, value);
         NAMES.putIfAbsent(value, name);
       }

@@ -160,6 +160,26 @@ class ConstantInitializersIT extends TwoNodes {
             });
   }
 
+  static class Own {
+    static final Own NONE = new Own();
+
+    static {
+      Startup.work.run();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("constant-read-deadlocks-initializer: making any instance initializes its class")
+  void norIsThatOfTheConstantsOwnClass() {
+    share(() -> new Box(Own.NONE))
+        .on(
+            bob,
+            box -> {
+              Startup.work = () -> box.set(null);
+              assertThat(Heap.connect().snapshot(() -> box.value)).isSameAs(Own.NONE);
+            });
+  }
+
   static class Writing {
     static final Customer SOURCE = new Customer("writing");
 

@@ -160,6 +160,11 @@ class EditedNamesIT extends TwoVersions {
     assertSettled(removed, "sorts", "Removed", making("orders", UP, DOWN));
     deploy(bob, "Removed", making("orders", DOWN));
     assertRefused(removed, "Removed$1");
+
+    Root<Box> revived = store("Revived", making("orders", UP));
+    assertSettled(revived, "sorts", "Revived", making("orders", DOWN));
+    deploy(bob, "Revived", making("orders", UP, DOWN));
+    assertRefused(revived, "Revived$1");
   }
 
   @Test
@@ -185,6 +190,25 @@ class EditedNamesIT extends TwoVersions {
             }
             box.value = new ArrayList<>(own);
           });
+    }
+  }
+
+  @Test
+  void aConstantWithAnEqualsThatHasMovedOrIsRenamed() throws Exception {
+    String body =
+        supplying(
+            "record Tier(int rank) {} static class %1$s { static final Tier %2$s = new Tier(1); }"
+                + " public Object get() { return %1$s.%2$s; }");
+    List<List<String>> edits =
+        List.of(
+            List.of("Tiers", "FREE", "~Plan0$Tiers#FREE = ~Plan0$Billing#FREE"),
+            List.of("Tiers", "FREE", "~Plan1$Tiers = ~Plan1$Billing"),
+            List.of("Billing", "BASIC", "~Plan2$Billing#BASIC = FREE"));
+    for (List<String> edit : edits) {
+      String name = "Plan" + edits.indexOf(edit);
+      Root<Box> root = store(name, body.formatted("Billing", "FREE"));
+      deploy(bob, name, body.formatted(edit.get(0), edit.get(1)), edit.get(2));
+      root.on(bob, box -> assertThat(box.value == make()).as(name).isTrue());
     }
   }
 
