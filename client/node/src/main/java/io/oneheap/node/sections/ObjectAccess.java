@@ -158,7 +158,6 @@ public final class ObjectAccess {
         return null;
       }
       requireDraftsToSuit(strand, handle, version);
-      TellerWaits.afterRead(strand, handle, slot);
       return strand.parents.over(handle, version, slot);
     } catch (HeapException | MomentLostException e) {
       cancel(strand, handle);

@@ -59,7 +59,7 @@ public final class Drafts {
   public void clear() {
     Teller told = teller;
     if (told != null) {
-      told.undrafted(edits);
+      told.undrafted(edits.keySet());
     }
     edits.clear();
     forgetLast();

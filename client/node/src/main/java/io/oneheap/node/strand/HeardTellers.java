@@ -18,16 +18,6 @@ public final class HeardTellers {
     this.view = view;
   }
 
-  public void add(Teller teller) {
-    all().add(teller);
-    view.toldReads.hasHeard = true;
-  }
-
-  public void clear() {
-    tellers.clear();
-    view.toldReads.hasHeard = false;
-  }
-
   public boolean isEmpty() {
     return tellers.isEmpty();
   }
@@ -48,7 +38,6 @@ public final class HeardTellers {
       long shown = view.isOpen() ? view.stamp : Long.MAX_VALUE;
       tellers.removeIf(teller -> teller.isOverBy(shown));
     }
-    view.toldReads.hasHeard = !tellers.isEmpty();
     return tellers;
   }
 }

@@ -77,7 +77,6 @@ public final class Viewpoint {
   int generation;
 
   public final Forks forks = new Forks(this);
-  public final ToldReads toldReads = new ToldReads();
 
   Viewpoint(Memberships memberships, NotedUses uses, Reads reads, Holds holds, Section section) {
     inCall = reads.noted.inCall;
@@ -262,11 +261,6 @@ public final class Viewpoint {
         : null;
   }
 
-  /** Returns whether each read must go through the node, for the {@link ToldReads}. */
-  public boolean notesToldReads() {
-    return toldReads.wantsMore() && isInMoment() && !inSnapshot;
-  }
-
   public boolean isInMoment() {
     return inCall[0] || inRendering[0] || inSnapshot;
   }
@@ -428,7 +422,6 @@ public final class Viewpoint {
     stamp = NOT_OPEN;
     reads.noted.shown = 0;
     shown.clear();
-    toldReads.clear();
     leased = 0;
     awaitedStamp = 0;
     isPinned = false;
@@ -471,7 +464,7 @@ public final class Viewpoint {
 
   /** Call it after loading the copy. The handle's stamp is then that copy's, or a later one. */
   private boolean shows(Handle handle, Membership owner, long through) {
-    boolean suits = !notesToldReads() && admits(owner.stripe, handle.since, through);
+    boolean suits = admits(owner.stripe, handle.since, through);
     if (suits) {
       reads.noted.shown |= Timeline.bitOf(handle.id());
       reads.add(handle.id());

@@ -9,7 +9,6 @@ import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Teller;
-import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.protocol.Mode;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -38,11 +37,6 @@ public final class TellerWaits {
     reader.heard.awaited = null;
     if (reader.heard.isEmpty() || slot == Parents.NO_SLOT || reader.isInSnapshot()) {
       return true;
-    } else if (!mayOpenMoment(reader)) {
-      return false;
-    } else if (mustKeepMoment(reader)) {
-      reader.inherited.clear();
-      return true;
     }
     for (Teller teller : reader.heard.all()) {
       if (!isPastDraft(reader, teller, handle, slot) || !isPastBatch(reader, teller, handle)) {
@@ -50,53 +44,6 @@ public final class TellerWaits {
       }
     }
     return true;
-  }
-
-  /**
-   * Has a call's first read wait for the unsaved batches of the parents that it may have met by
-   * chance, unless there is an outage. A moment that inherited them could not be checked.
-   */
-  private boolean mayOpenMoment(Strand reader) {
-    Viewpoint view = reader.viewpoint();
-    if (!view.isInMoment() || !view.isBlank() || reader.isBehindLock()) {
-      return true;
-    }
-    for (Strand parent : reader.parents.unsure()) {
-      Batch unsaved = parent.dependencies.newestUnsettled();
-      if (unsaved != null && memberships.areServing(memberships.everyStripe())) {
-        unsaved.wakeWhenSettled(reader.waiter);
-        return false;
-      }
-    }
-    if (!reader.inherited.isEmpty()) {
-      reader.restartMoment(); // The new one holds all that by its stamp.
-    }
-    return true;
-  }
-
-  /**
-   * A call that has read a slot which a teller wrote afterwards was racing with that teller, and so
-   * met it by chance. It goes on in its moment, without any of the batch.
-   */
-  private static boolean mustKeepMoment(Strand reader) {
-    Viewpoint view = reader.viewpoint();
-    return view.isOpen()
-        && !reader.isBehindLock()
-        && reader.heard.all().stream().anyMatch(it -> view.toldReads.areChangedBy(it, view.stamp));
-  }
-
-  /** Follows a read that {@link #mayRead} has allowed. */
-  public static void afterRead(Strand reader, Handle handle, int slot) {
-    Viewpoint view = reader.viewpoint();
-    if (!view.toldReads.isInUse()) {
-      return;
-    } else if (!reader.inherited.isEmpty()
-        || reader.dependencies.newestUnsettled() != null
-        || reader.parents.strands().size() > reader.parents.unsure().size()) {
-      view.toldReads.giveUp();
-    } else if (view.notesToldReads() && slot != Parents.NO_SLOT) {
-      view.toldReads.add(handle.id(), slot);
-    }
   }
 
   private boolean isPastDraft(Strand reader, Teller teller, Handle handle, int slot) {

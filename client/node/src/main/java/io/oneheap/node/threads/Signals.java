@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.lang.ref.WeakReference;
+import java.util.Collection;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -107,10 +108,12 @@ public final class Signals {
   }
 
   void hear(Strand strand, int place) {
+    Collection<Teller> heard = null;
     for (Visit visit = visits.get(bucketOf(place)); visit != null; visit = visit.next) {
       Teller teller = visit.isAt(place) ? visit.ifOpen() : null;
       if (teller != null && isNews(teller, strand)) {
-        strand.heard.add(teller);
+        heard = heard == null ? strand.heard.all() : heard;
+        heard.add(teller);
       }
     }
   }

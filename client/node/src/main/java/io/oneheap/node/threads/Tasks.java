@@ -8,7 +8,6 @@ import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Parents.Link;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.TaskTable;
-import io.oneheap.node.strand.Teller;
 import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.strand.Viewpoint;
 import java.util.List;
@@ -177,12 +176,6 @@ public final class Tasks {
     if (all.size() > strand.parents.links().size()) {
       inherit(strand, all, null);
       strand.viewpoint().renew();
-      for (Strand parent : strand.parents.unsure()) {
-        Teller teller = parent.drafts.teller;
-        if (teller != null) {
-          strand.heard.add(teller); // Its calls are then checked as after any other signal.
-        }
-      }
     } else if (!all.equals(strand.parents.links())) {
       strand.parents.links(all); // A link has become sure.
     }
@@ -212,7 +205,7 @@ public final class Tasks {
 
   private void runForParents(Runnable task) {
     if (!signals.isQuiet()) {
-      current.get().heard.clear();
+      current.get().heard.all().clear();
       hearAt(task);
     }
     if (openParents.get() == 0) {

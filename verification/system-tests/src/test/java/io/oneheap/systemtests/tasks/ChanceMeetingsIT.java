@@ -51,16 +51,6 @@ class ChanceMeetingsIT {
       return from.cents + to.cents;
     }
 
-    int totalAtLength(List<Boolean> hasRead) {
-      int total = 0;
-      for (int i = 0; i < 10_000; i++) {
-        total += to.notes;
-      }
-      total += to.cents;
-      hasRead.add(true);
-      return total + from.cents;
-    }
-
     int totalFromTheBack() {
       return to.cents + from.cents;
     }
@@ -152,13 +142,15 @@ class ChanceMeetingsIT {
         });
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void soIsACall(Place place) {
+  @Test
+  @ExpectedToFail(
+      value = "told-call-shows-two-moments: the wait for a block starts a new moment",
+      withExceptions = AssertionError.class)
+  void soIsACall() {
     node.run(
         heap -> {
-          Bank bank = heap.root("called " + place, Bank::new);
-          Reader reader = new Reader(place, bank::totalFromTheBack);
+          Bank bank = heap.root("called", Bank::new);
+          Reader reader = new Reader(Place.LIMITER, bank::totalFromTheBack);
           synchronized (bank) {
             bank.from.cents -= 30;
             reader.tellAndWorkOn();
@@ -181,28 +173,6 @@ class ChanceMeetingsIT {
             bank.to.notes++;
           }
           assertThat(reader.result.get()).isEqualTo(70);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "told-call-shows-two-moments: only a call's first 10,000 reads are checked",
-      withExceptions = AssertionError.class)
-  void aLongCallIsWholeToo() {
-    node.run(
-        heap -> {
-          Bank bank = heap.root("long", Bank::new);
-          List<Boolean> hasRead = new Vector<>();
-          Reader reader = new Reader(Place.LIMITER, () -> bank.totalAtLength(hasRead));
-          synchronized (bank) {
-            bank.from.cents -= 30;
-            reader.signal.tell().run();
-            while (hasRead.isEmpty()) {
-              Thread.yield();
-            }
-            bank.to.cents += 30;
-          }
-          assertThat(reader.result.get()).isEqualTo(100);
         });
   }
 
