@@ -10,6 +10,8 @@ import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Teller;
 import io.oneheap.protocol.Mode;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -87,12 +89,26 @@ public final class TellerWaits {
   private static boolean holdsUp(Strand reader, Strand writer) {
     Handle lock = writer.waiter.queuedFor == Mode.NONE ? null : writer.waiter.awaited;
     Teller other = writer.heard.awaited;
-    Thread thread = writer.thread;
     return (lock != null && reader.holds.on(lock) != null)
         || (other != null && other.strand() == reader)
-        || (reader.reads.early.locks.any()
-            && thread != null
-            && thread.getState() == Thread.State.BLOCKED);
+        || (reader.reads.early.locks.any() && wantsMonitorOf(reader.thread, writer.thread));
+  }
+
+  private static boolean wantsMonitorOf(@Nullable Thread owner, @Nullable Thread thread) {
+    if (owner == null || thread == null || thread.getState() != Thread.State.BLOCKED) {
+      return false;
+    }
+    // Without that module, or for a virtual thread, the wait ends only at its limit.
+    return ModuleLayer.boot().findModule("java.management").isPresent()
+        && Monitors.ownerWantedBy(thread) == owner.getId();
+  }
+
+  /** A class of its own, so that it is loaded only where its module is. */
+  private static final class Monitors {
+    static long ownerWantedBy(Thread thread) {
+      ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.getId());
+      return info == null ? -1 : info.getLockOwnerId();
+    }
   }
 
   /** Returns whether the writer is waiting for servers. Its drafts may have gone with a call. */

@@ -87,6 +87,44 @@ class OrderingsIT {
   }
 
   @Test
+  void soDoesOneWithALockOfItsOwnWhileTheWriterWaitsForAnother() {
+    node.run(
+        heap -> {
+          Order order = heap.root("contended", Order::new);
+          Signal signal = signal(Way.ATOMIC);
+          Thread writer = Thread.currentThread();
+          Object log = new Object();
+          Object own = new Object();
+          AtomicBoolean isLogging = new AtomicBoolean();
+          Callable<Object> read =
+              () -> {
+                awaitTrue(() -> writer.getState() == Thread.State.BLOCKED && isLogging.get());
+                synchronized (own) {
+                  return order.paid;
+                }
+              };
+          Reader reader = new Reader(signal, read);
+          Runnable logger =
+              () -> {
+                synchronized (log) {
+                  isLogging.set(true);
+                  reader.awaitItsRead();
+                }
+              };
+          new Thread(logger).start();
+          awaitTrue(isLogging::get);
+          synchronized (order) {
+            order.paid = 1;
+            signal.tell().run();
+            synchronized (log) {
+              order.shipped = 1;
+            }
+          }
+          assertThat(reader.result.get()).isEqualTo(1);
+        });
+  }
+
+  @Test
   @ExpectedToFail(
       value = "told-call-shows-two-moments: the wait for a block starts a new moment",
       withExceptions = AssertionError.class)
