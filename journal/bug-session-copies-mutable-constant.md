@@ -5,4 +5,5 @@
 - **Cause:** the heap now refuses such a constant, and a session takes any refusal to mean that it should copy.
 - **Fix:** the copier refuses it too, with the heap's message, if anything in it can change. One that only has unshareable parts, such as Spring's authorities, is still copied.
 - **First try:** it looked only at the constant's own fields. Another tester showed that a final list then became shared, while its owner and that one's monitor were copied.
+- **Second try:** it took every container for changeable, and so refused a guest principal with an unmodifiable list of roles, as a third tester showed. Read-only views and lists of authorities no longer count. `Arrays.asList` still does, as for the heap.
 - **Test:** the case `fixed/session-copies-mutable-constant`.

@@ -4,6 +4,9 @@ import jakarta.servlet.http.HttpSession;
 import jakarta.servlet.http.HttpSessionBindingEvent;
 import jakarta.servlet.http.HttpSessionBindingListener;
 import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -36,12 +39,17 @@ public class Holds {
     }
   }
 
+  static class Guest implements Serializable {
+    final List<String> roles = Collections.unmodifiableList(new ArrayList<>(List.of("guest")));
+  }
+
   static class Hall implements Serializable {
     final Show show = new Show();
   }
 
   static final Show CONSTANT = new Show();
   static final Hall HALL = new Hall();
+  static final Guest GUEST = new Guest();
   final Show field = new Show();
   final Show counted = new CountedShow();
 
@@ -63,6 +71,11 @@ public class Holds {
   @GetMapping("/hall")
   void hall(HttpSession session) {
     session.setAttribute("hall", HALL);
+  }
+
+  @GetMapping("/guest")
+  void guest(HttpSession session) {
+    session.setAttribute("guest", GUEST);
   }
 
   @GetMapping("/logout")

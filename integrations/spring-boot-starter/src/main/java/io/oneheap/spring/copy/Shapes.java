@@ -93,12 +93,12 @@ final class Shapes {
     return shape == null && Containers.isContainer(object) ? ANY_CONTENTS : shape;
   }
 
-  /** Returns whether an unshared object is a match, or leads through unshared ones to a match. */
-  boolean reaches(Object start, Predicate<Object> isShared, Predicate<Object> match) {
+  /** Returns whether an object is a match or leads to one, leaving out those that are skipped. */
+  boolean reaches(Object start, Predicate<Object> isSkipped, Predicate<Object> match) {
     Set<Object> passed = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Object> left = new ArrayDeque<>(List.of(start));
     for (Object object = left.poll(); object != null; object = left.poll()) {
-      if (Watch.isPlain(object) || !passed.add(object) || isShared.test(object)) {
+      if (Watch.isPlain(object) || !passed.add(object) || isSkipped.test(object)) {
         continue;
       } else if (match.test(object)) {
         return true;
