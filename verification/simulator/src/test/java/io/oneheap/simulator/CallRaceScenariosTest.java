@@ -48,6 +48,27 @@ class CallRaceScenariosTest extends StripesStory {
   }
 
   @Test
+  void alsoIfTheThreadHasResizedTheCountersListInAnEarlierSection() {
+    Adder caller = new Adder(a);
+    Adder rival = new Adder(join("c"));
+    Adder bystander = new Adder(a).lock(ELSEWHERE).finish(); // So the node remembers that change.
+    caller.lock(OWN).grow().unlock(OWN).finish();
+    Adder holder = heatTheLockOnB(caller);
+    new Adder(join("e")).lock(RIVALS).set(50).unlock(RIVALS).finish(); // Its copy is now stale.
+    aWhile();
+    caller.lock(OWN).call(GET);
+    aWhile();
+    rival.lock(RIVALS).call(100).unlock(RIVALS);
+    aWhile();
+    holder.serve(null);
+    rival.finish();
+
+    isRefused(caller.finish().set(1));
+    assertThat(a.core.statistics().sectionsShipped()).isOne();
+    bystander.unlock(ELSEWHERE).finish();
+  }
+
+  @Test
   void soIsALaterRunThatIsSavedBeforeTheAnswerIsToldAgain() {
     Adder caller = new Adder(a);
     Adder rival = new Adder(join("c"));
@@ -129,6 +150,11 @@ class CallRaceScenariosTest extends StripesStory {
 
     Adder set(int value) {
       steps.add(() -> core.set(strand, counter, 0, value));
+      return this;
+    }
+
+    Adder grow() {
+      steps.add(() -> core.splice(strand, counter, 1, 0, 1));
       return this;
     }
 

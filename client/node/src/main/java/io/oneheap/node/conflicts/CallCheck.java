@@ -65,8 +65,9 @@ public final class CallCheck {
       Handle handle = cache.peek(id);
       if (!Ids.isBucket(id) && (handle == null || handle.creation == Creation.SAVED)) {
         ReadList.Read read = Objects.requireNonNull(strand.reads.own.first(id));
-        List<Long> locks = excusing(strand, id, hold -> hold.takenAt > read.seen().time());
-        list(strand, id, stampOf(strand, read, id), locks, reads);
+        long stamp = stampOf(strand, read, id);
+        List<Long> locks = excusing(strand, id, stamp, hold -> hold.takenAt > read.seen().time());
+        list(strand, id, stamp, locks, reads);
       }
     }
     strand
@@ -75,7 +76,7 @@ public final class CallCheck {
         .all()
         .forEach(
             (id, read) -> {
-              List<Long> locks = excusing(strand, id, hold -> !read.held().contains(hold));
+              List<Long> locks = excusing(strand, id, read.stamp(), hold -> !read.held().contains(hold));
               if (read.answered() > read.stamp()) {
                 list(
                     strand,
@@ -98,11 +99,11 @@ public final class CallCheck {
   }
 
   /** A lock from before the read excuses only the section's own changes. */
-  private List<Long> excusing(Strand strand, long id, Predicate<Hold> isLater) {
+  private List<Long> excusing(Strand strand, long id, long readStamp, Predicate<Hold> isLater) {
     Handle handle = cache.peek(id);
     boolean hasWritten =
         strand.reads.shippedWrites.lastAnswer(id, Edit.ANY_SLOT) != null
-            || (handle != null && recent.isChangedBy(strand, handle, Edit.ANY_SLOT));
+            || (handle != null && recent.isChangedBy(strand, handle, Edit.ANY_SLOT, readStamp));
     return strand.holds.all().stream()
         .filter(hold -> hold.mode == Mode.WRITE && (hasWritten || isLater.test(hold)))
         .map(hold -> hold.lock.handle.id())

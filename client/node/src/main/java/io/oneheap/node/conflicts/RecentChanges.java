@@ -275,10 +275,12 @@ public final class RecentChanges {
   }
 
   /**
-   * Returns whether a section or its tasks have saved the last dated change to a slot, or to any.
+   * Returns whether a section or its tasks have saved the last dated change to a slot, or to any,
+   * after a stamp. An earlier change may be from another section of the same thread.
    */
-  boolean isChangedBy(Strand strand, Handle handle, int slot) {
-    return unseen(handle, slot, change -> !isFrom(strand, change.batch())) != null;
+  boolean isChangedBy(Strand strand, Handle handle, int slot, long afterStamp) {
+    Predicate<@Nullable Batch> isOwn = batch -> batch != null && batch.stamp > afterStamp && isFrom(strand, batch);
+    return unseen(handle, slot, change -> !isOwn.test(change.batch())) != null;
   }
 
   /** Returns the batches of a section and its tasks that are the last changes to any slots. */
