@@ -1,15 +1,14 @@
-# A map's `clear` passed a `computeIfAbsent` that was running (fixed)
+# A map's `clear` passes a `computeIfAbsent` that is running (open)
 
 - **Found** by a model that was trying to break the fix of `remove-passes-slow-compute`.
 - **Showed:** a cache loaded an old value for 100 ms. The program changed the database and called `clear`, and the old value was saved afterwards. The JDK's `clear` waits at the reserved bin, though its documentation does not promise that.
 - **Cause:** `clear` finds its entries by a scan of what is saved. A key that is only locked is in no scan, and a bucket's lock does not name its map.
-- **Fix:** the function of `computeIfAbsent` or `compute` for an absent key holds a read lock on its key's stripe, and `clear` first takes each such lock for writing. See `Loads`.
-- **Test:** `ReadsBesideWritersIT.soDoesClear` and `aClearThatWaitsKeepsNoOtherFunctionOut`.
-- **Cost:** a cached read lock for each such function, and two round trips a stripe for each `clear`. A `clear` deadlocks if its thread holds a lock that a running function needs, as it does in one JVM.
+- **Built and undone,** as f5b894e1: a function for an absent key held a read lock, which `clear` took for writing. Stale entries fell from 7 to 0 in a stress run.
+  But a request holds its session's lock, which one JVM does not have. A model acting as a tester showed a request that cleared a cache while another's loader wanted that session. Both stood for 30 s, in a program with no lock, which the release ran rightly.
+- **Test:** `ReadsBesideWritersIT.soDoesClear` is expected to fail.
+- **Left to try:** the same, with a wait that ends after a second if the clearing thread holds a shared lock.
 
-An atomic body takes no part, since it keeps locks that one JVM would have released. Nor does a function that two waiting calls of `clear` have kept out for 6 s.
-
-The first version had one lock a stripe, which a waiting `clear` closed to new functions. Beside a load of 5 s and a `clear`, on a busy machine:
+That fix first had one lock a stripe, which a waiting `clear` closed to new functions. Beside a load of 5 s and a `clear`, on a busy machine:
 
 | | Other loads | The slowest |
 |---|---|---|

@@ -76,7 +76,8 @@ public final class CallCheck {
         .all()
         .forEach(
             (id, read) -> {
-              List<Long> locks = excusing(strand, id, read.stamp(), hold -> !read.held().contains(hold));
+              List<Long> locks =
+                  excusing(strand, id, read.stamp(), hold -> !read.held().contains(hold));
               if (read.answered() > read.stamp()) {
                 list(
                     strand,

@@ -154,7 +154,8 @@ final class ObjectCheck implements Edit.Finder {
     List<Long> locks = HeldLock.ids(basis.locks(), lock -> true);
     Horizon written = caller.reads.shippedWrites.lastAnswer(handle.id(), slot);
     boolean mayBeOwn =
-        (written != null && slot == Edit.ANY_SLOT) || recent.isChangedBy(caller, handle, slot, read.stamp());
+        (written != null && slot == Edit.ANY_SLOT)
+            || recent.isChangedBy(caller, handle, slot, read.stamp());
     List<Long> excusing =
         mayBeOwn ? locks : locks.stream().filter(lock -> !read.isSpannedBy(caller, lock)).toList();
     if (written != null && !mayBeOwn) {

@@ -279,7 +279,8 @@ public final class RecentChanges {
    * after a stamp. An earlier change may be from another section of the same thread.
    */
   boolean isChangedBy(Strand strand, Handle handle, int slot, long afterStamp) {
-    Predicate<@Nullable Batch> isOwn = batch -> batch != null && batch.stamp > afterStamp && isFrom(strand, batch);
+    Predicate<@Nullable Batch> isOwn =
+        batch -> batch != null && batch.stamp > afterStamp && isFrom(strand, batch);
     return unseen(handle, slot, change -> !isOwn.test(change.batch())) != null;
   }
 

@@ -154,12 +154,15 @@ public final class Copier {
       }
     }
 
-    /** A principal's roles mostly lie behind a read-only view, or in a list that Spring has made. */
+    /**
+     * A principal's roles mostly lie behind a read-only view, or in a list that Spring has made.
+     */
     private boolean isNoChangeOfIts(Object part) {
       return isShared.test(part)
           || JdkShapes.isView(part)
           || (Containers.isContainer(part)
-              && Stream.of(Containers.contents(part)).anyMatch(it -> it != null && isSecuritys(it)));
+              && Stream.of(Containers.contents(part))
+                  .anyMatch(it -> it != null && isSecuritys(it)));
     }
 
     void requireNoArrayBehindList() {

@@ -12,7 +12,6 @@ import io.oneheap.systemtests.tasks.Orderings.Signal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
-import java.util.Vector;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;

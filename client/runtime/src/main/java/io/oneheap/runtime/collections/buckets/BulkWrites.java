@@ -116,7 +116,6 @@ final class BulkWrites<K, V> {
 
   void clear() {
     Strand strand = map.writer();
-    map.loads.awaitAll(strand);
     boolean hasTexts = map.texts.exist();
     long afterBucket = 0;
     for (boolean more = true; more; ) {
