@@ -17,13 +17,14 @@ The median of the nodes alone came first, and could not outvote the starting nod
 
 **Cost.** One small save a minute for each node, one more for the keeper, and three numbers in a welcome.
 
-**Left.** Only one node ran, its clock and the one in its welcome disagreed, and since then the active has changed and the clocks agree.
+**Left.** Only one node ran, its clock and the active's disagreed, and since then the active has changed and the clocks agree.
 "The node was an hour ahead, and five hours have passed" and "the server was an hour behind, and four have passed" leave the same
 readings in the heap and on every clock. A refusal has no remedy, since the wrong clock is gone, and one at the earlier time would stop
 nodes that serve rightly. The server is believed. `aServerThatWasBehind…` shows the other history.
 
-**Mirrors.** In a stripe of three, the mirrors' clocks tell the two histories apart at the time. So the pings between servers carry their dates,
-and the welcome has the mirrors' date if both are over 5 s from the active's, and agree. `DatesTest` shows that. It costs 8 bytes in a ping.
+That proves no fix only for a stripe of one server. In a stripe of three, the mirrors' clocks could have told the two histories apart at the time, and nothing asks them.
 
-What remains is a stripe of one server, or one that lacked a mirror when it welcomed that node. For one server, the argument above shows that **no fix is possible**.
-For a mirror that comes later, **one is left to try**: the active could show its clocks again with each renewal. It has not been built.
+**Built and undone,** as 8ff484d9. The pings carried dates, and the welcome had the mirrors' if both disagreed with the active. But with a mirror down, one welcome had their date and the next the active's own.
+A model acting as a tester showed that a machine which is steadily an hour ahead then ended every session at a restart, which it had not done before.
+
+**Left to try:** giving both dates in the welcome, so that a node compares like with like.

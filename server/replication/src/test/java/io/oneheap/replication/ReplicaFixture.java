@@ -12,7 +12,6 @@ import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +50,6 @@ final class ReplicaFixture implements Disk, StateMachine, AutoCloseable {
               this,
               none,
               () -> nowNanos,
-              () -> Instant.EPOCH,
               new SplittableRandom(1),
               settings,
               this);

@@ -5,6 +5,5 @@ package io.oneheap.protocol.message;
  *
  * @param startedMillis its wall clock when its process started, which tells processes apart
  * @param uptimeMillis the time since then, by its monotonic clock
- * @param wallMillis its date, or its mirrors' if both are against it
  */
 public record ActiveClock(long startedMillis, long uptimeMillis, long wallMillis) {}

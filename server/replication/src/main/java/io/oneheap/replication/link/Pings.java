@@ -9,8 +9,7 @@ public final class Pings {
 
   private final Timing timing;
   private final AverageDelay delay;
-  private Ping heard = new Ping(0, 0, 0, 0);
-  private boolean hasHeard;
+  private Ping heard = new Ping(0, 0, 0);
   private boolean awaited;
   private long sinceNanos;
 
@@ -41,11 +40,6 @@ public final class Pings {
 
   void received(Ping ping) {
     heard = ping;
-    hasHeard = true;
-  }
-
-  public boolean hasHeard() {
-    return hasHeard;
   }
 
   /** Returns the peer's latest ping. */

@@ -2,6 +2,7 @@ package io.oneheap.stripe.core;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Hello;
 import io.oneheap.protocol.message.Role;
@@ -80,7 +81,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
   private final ServerSettings settings;
   private final Host host;
-  private final ServerClocks clocks;
+  private final Supplier<ActiveClock> time;
   private final Counters counters = new Counters();
   private final ThrottledLog notices = new ThrottledLog();
   private final Outboxes outboxes;
@@ -108,7 +109,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     this.settings = settings;
     this.host = host;
     this.outboxes = new Outboxes(counters, Capacity.workingBytes(settings) / 8);
-    this.clocks = new ServerClocks(host);
+    this.time = host.clocksFromNow();
     this.saved =
         new SavedState(
             new ObjectStore(host.memory(), settings.pastBytes()),
@@ -123,7 +124,6 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             host.disk(),
             PeerLink.counting(host.network(), counters),
             host.clockNanos(),
-            host.calendar(),
             host.random(),
             settings.replica(),
             new Machine());
@@ -478,7 +478,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
           new ActiveView(
               view,
               host.calendar(),
-              () -> clocks.read(replica.peersWallMillis()),
+              time,
               saved,
               new Appender(replica),
               others,

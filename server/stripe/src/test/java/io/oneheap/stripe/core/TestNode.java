@@ -58,7 +58,6 @@ final class TestNode implements Connection.Listener, ToNode {
   long era;
   long through;
   long lockStamp;
-  long wallMillis;
   long lastBatch;
   long lastTicket;
   int frames;
@@ -222,7 +221,6 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void welcome(long last, long leaseNanos, long stamp, ActiveClock activeClock) {
     joined = true;
-    wallMillis = activeClock.wallMillis();
     through = stamp;
     heard.add("welcome " + last);
   }
