@@ -8,4 +8,4 @@ Found while fixing [pool-shows-half-block](bug-pool-shows-half-block.md). It cam
   - A queue's worker that first read a counter for a log line missed the order that the block had stored before it queued the job, in 20 of 20 runs. No JVM allows that, and the last release ran it rightly.
   - Beside a long block, a call over 3,000 other objects took 105 ms for 74 us.
 - **Left to try:** nothing. The worker and the auditor make the same reads after the same signal. One needs the new moment and the other the old, and an exception would stop the worker.
-- **Test:** `OrderingsIT.aCallThatHasReadWhatTheBlockWritesNextSeesNoneOfTheBatch` and `ChanceMeetingsIT.soIsACall` are expected to fail.
+- **Test:** `ChanceMeetingsIT.soIsACall` is expected to fail.

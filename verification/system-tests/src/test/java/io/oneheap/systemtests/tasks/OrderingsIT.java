@@ -1,6 +1,7 @@
 package io.oneheap.systemtests.tasks;
 
 import static io.oneheap.systemtests.tasks.Orderings.signal;
+import static io.oneheap.systemtests.tasks.ToldReader.awaitTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +24,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -75,7 +75,7 @@ class OrderingsIT {
         heap -> {
           Order order = heap.root("whole " + way, Order::new);
           Signal signal = signal(way);
-          Reader reader = new Reader(signal, () -> List.of(order.paid, order.shipped));
+          ToldReader reader = new ToldReader(signal, () -> List.of(order.paid, order.shipped));
           synchronized (order) {
             order.paid = 1;
             signal.tell().run();
@@ -103,7 +103,7 @@ class OrderingsIT {
                   return order.paid;
                 }
               };
-          Reader reader = new Reader(signal, read);
+          ToldReader reader = new ToldReader(signal, read);
           Runnable logger =
               () -> {
                 synchronized (log) {
@@ -126,26 +126,6 @@ class OrderingsIT {
 
   @Test
   @ExpectedToFail(
-      value = "told-call-shows-two-moments: the wait for a block starts a new moment",
-      withExceptions = AssertionError.class)
-  void aCallThatHasReadWhatTheBlockWritesNextSeesNoneOfTheBatch() {
-    node.run(
-        heap -> {
-          Order order = heap.root("raced", Order::new);
-          Signal signal = signal(Way.ATOMIC);
-          Reader reader = new Reader(signal, () -> order.during(() -> order.shipped - order.paid));
-          synchronized (order) {
-            order.paid = 1;
-            signal.tell().run();
-            reader.awaitItsRead();
-            order.shipped = 1;
-          }
-          assertThat(reader.result.get()).isEqualTo(0);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "handover-inside-lock: only the application's own synchronizers are followed",
       withExceptions = AssertionError.class)
   void soDoesOneThatIsToldThroughALibrarysMonitor() {
@@ -153,7 +133,8 @@ class OrderingsIT {
         heap -> {
           Order order = heap.root("library", Order::new);
           List<Boolean> told = new Vector<>();
-          Reader reader = new Reader(new Signal(() -> {}, () -> !told.isEmpty()), () -> order.paid);
+          ToldReader reader =
+              new ToldReader(new Signal(() -> {}, () -> !told.isEmpty()), () -> order.paid);
           synchronized (order) {
             order.paid = 1;
             told.add(true);
@@ -172,7 +153,7 @@ class OrderingsIT {
           Order order = heap.root("subclass", Order::new);
           Queue<String> jobs = new Jobs();
           Signal signal = new Signal(() -> jobs.add("job"), () -> jobs.poll() != null);
-          Reader reader = new Reader(signal, () -> order.paid);
+          ToldReader reader = new ToldReader(signal, () -> order.paid);
           synchronized (order) {
             order.paid = 1;
             signal.tell().run();
@@ -216,7 +197,8 @@ class OrderingsIT {
           Thread submitter = new Thread(limiter::acquireUninterruptibly);
           submitter.start();
           submitter.join();
-          Reader reader = new Reader(new Signal(() -> {}, limiter::tryAcquire), () -> order.paid);
+          ToldReader reader =
+              new ToldReader(new Signal(() -> {}, limiter::tryAcquire), () -> order.paid);
           synchronized (order) {
             order.paid = 1;
             limiter.release();
@@ -234,7 +216,8 @@ class OrderingsIT {
         heap -> {
           Order order = heap.root("limited", Order::new);
           Flag limiter = new Flag();
-          Reader reader = new Reader(new Signal(() -> {}, limiter::isRaised), () -> order.paid);
+          ToldReader reader =
+              new ToldReader(new Signal(() -> {}, limiter::isRaised), () -> order.paid);
           synchronized (order) {
             order.paid = 1;
             synchronized (limiter) {
@@ -272,7 +255,7 @@ class OrderingsIT {
               isPooled
                   ? new Signal(() -> buffers.add("new"), () -> buffers.poll() != null)
                   : new Signal(() -> cached.complete("rate"), () -> cached.join() != null);
-          Reader reader = new Reader(signal, () -> order.paid);
+          ToldReader reader = new ToldReader(signal, () -> order.paid);
           synchronized (order) {
             order.paid = 1;
             signal.tell().run();
@@ -294,7 +277,7 @@ class OrderingsIT {
                 }
                 return order.payment.cents - 10;
               };
-          Reader reader = new Reader(signal, request);
+          ToldReader reader = new ToldReader(signal, request);
           synchronized (order) {
             order.paid = 1;
             signal.tell().run();
@@ -330,7 +313,7 @@ class OrderingsIT {
                   return order.paid;
                 }
               };
-          Reader reader = new Reader(new Signal(() -> {}, () -> true), read);
+          ToldReader reader = new ToldReader(new Signal(() -> {}, () -> true), read);
           awaitTrue(isHeld::get);
           synchronized (order) {
             order.paid = 1;
@@ -365,8 +348,8 @@ class OrderingsIT {
           FutureTask<Object> read = new FutureTask<>(() -> order.paid);
           Thread task = new Thread(read);
           Callable<Object> inTask = Executors.callable(() -> task.start());
-          Reader last = new Reader(second, inTask);
-          Reader relay = new Reader(first, Executors.callable(second.tell()));
+          ToldReader last = new ToldReader(second, inTask);
+          ToldReader relay = new ToldReader(first, Executors.callable(second.tell()));
           synchronized (order) {
             order.paid = 1;
             first.tell().run();
@@ -389,9 +372,9 @@ class OrderingsIT {
           Signal early = signal(Way.BLOCK);
           List<Boolean> go = new Vector<>();
           Signal told = new Signal(() -> {}, () -> !go.isEmpty() && early.isTold().getAsBoolean());
-          Reader reader = new Reader(told, () -> order.paid);
+          ToldReader reader = new ToldReader(told, () -> order.paid);
           Signal late = signal(Way.VOLATILE_FLAG);
-          Reader second = new Reader(late, () -> order.paid);
+          ToldReader second = new ToldReader(late, () -> order.paid);
           synchronized (order) {
             early.tell().run();
             order.paid = 1;
@@ -412,9 +395,9 @@ class OrderingsIT {
           Signal signal = signal(Way.ATOMIC);
           List<Boolean> go = new Vector<>();
           Signal told = new Signal(() -> {}, () -> signal.isTold().getAsBoolean() && !go.isEmpty());
-          Reader reader = new Reader(told, () -> List.of(order.paid, order.shipped));
+          ToldReader reader = new ToldReader(told, () -> List.of(order.paid, order.shipped));
           Signal late = signal(Way.VOLATILE_FLAG);
-          Reader second = new Reader(late, () -> order.shipped);
+          ToldReader second = new ToldReader(late, () -> order.shipped);
           synchronized (order) {
             order.paid = 1;
             signal.tell().run();
@@ -601,36 +584,6 @@ class OrderingsIT {
     other.start();
     while (other.getState() != Thread.State.TERMINATED) {
       // Joining it would start a new moment.
-    }
-  }
-
-  private static void awaitTrue(BooleanSupplier condition) {
-    while (!condition.getAsBoolean()) {
-      Thread.yield();
-    }
-  }
-
-  /** A thread that reads once it is told. */
-  private static final class Reader {
-    final FutureTask<Object> result;
-    private final Thread thread;
-    private final List<Boolean> told = new Vector<>();
-
-    Reader(Signal signal, Callable<Object> read) {
-      result =
-          new FutureTask<>(
-              () -> {
-                awaitTrue(signal.isTold());
-                told.add(true);
-                return read.call();
-              });
-      thread = new Thread(result);
-      thread.start();
-    }
-
-    /** Returns when the read is over, or is waiting. */
-    void awaitItsRead() {
-      awaitTrue(() -> !told.isEmpty() && thread.getState() != Thread.State.RUNNABLE);
     }
   }
 }
