@@ -43,6 +43,13 @@ final class LatePages extends HttpServlet {
       case "/error" -> errorPage(request, response);
       case "/page" -> response.getWriter().print("sorry");
       case "/again" -> again(request, response);
+      case "/query" -> {
+        if (request.getDispatcherType() == DispatcherType.REQUEST) {
+          request.startAsync().dispatch();
+        } else {
+          response.getWriter().print(List.of(request.getParameterValues("seat")));
+        }
+      }
       case "/tags" -> {
         request.setAttribute("tags", Collections.enumeration(List.of("red")));
         response.getWriter().print(request.getAttribute("tags") != null);

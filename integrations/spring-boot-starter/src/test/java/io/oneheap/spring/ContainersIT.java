@@ -200,6 +200,16 @@ class ContainersIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "dispatch-doubles-parameters: the container adds the wrapper's query once more",
+      withExceptions = AssertionError.class)
+  void aDispatchLeavesTheParametersAsTheyWere() {
+    assertThat(List.of(tomcat, jetty))
+        .map(node -> node.get("/late/query?seat=1A"))
+        .containsOnly("[1A]");
+  }
+
+  @Test
   void anAttributeThatIsAnEnumerationIsLeftAsItIs() {
     assertThat(List.of(tomcat, jetty))
         .map(node -> node.get("/late/tags"))

@@ -12,6 +12,7 @@ import io.oneheap.simulator.world.FakeProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A thread of {@code a} is behind an unsaved batch through lock {@code two}. It takes lock {@code
@@ -56,6 +57,36 @@ class FreeLockScenariosTest extends StripesStory {
 
     succeeds(trier);
     heapHas(one.field(), 1);
+  }
+
+  @Test
+  void aTryOutwaitsAShortCutBetweenTheLastHolderAndAnotherStripe() {
+    isTakenByATryAfterACutOf(2 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail("trylock-gives-up-on-free-lock: 10 s with no answer count as a use")
+  void andALongOne() {
+    try {
+      isTakenByATryAfterACutOf(12 * SECOND);
+    } finally {
+      beginPlainly(); // A broken promise stops a story halfway, and that cannot be audited.
+    }
+  }
+
+  private void isTakenByATryAfterACutOf(long nanos) {
+    SimulatedThread outer = behindAnUnsavedBatch();
+    succeeds(outer.readLocked(one.field()));
+    Faults.Fault cut = sim.faults.cutOff(a, 1);
+    save.run();
+
+    boolean[] taken = {false};
+    SimulatedThread trier = b.thread();
+    trier.tryLock(one.lock(), Mode.WRITE, Caller.Patience.FOR_MESSAGES, () -> taken[0] = true);
+    sim.world.runFor(nanos);
+    cut.heal();
+    sim.finish(trier, outer.unlock(two.lock()));
+    assertThat(taken[0]).as("tryLock took a lock that no thread held").isTrue();
   }
 
   @Test

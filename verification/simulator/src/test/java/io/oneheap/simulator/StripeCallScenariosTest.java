@@ -15,6 +15,7 @@ import io.oneheap.simulator.workload.Transfers.Transfer;
 import io.oneheap.simulator.world.FakeProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node {@code a} holds a wallet on stripe 1, and ships to {@code b}, which has a lock on 0. */
 class StripeCallScenariosTest extends StripesStory {
@@ -281,6 +282,37 @@ class StripeCallScenariosTest extends StripesStory {
     die(b);
 
     takesEffect();
+  }
+
+  @Test
+  void aHotLockServesOtherCallsWhileTheWalletsStripeIsDown() {
+    heatTheLock();
+
+    anotherCallGoesOnWithoutTheWalletsStripe();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "run-holds-lock-through-outage: its part on the lock's stripe stays undecided",
+      withExceptions = AssertionError.class)
+  void soItDoesIfARunHadJustLeftForThatStripe() {
+    heatTheLock();
+    runWithOnePartLate();
+
+    anotherCallGoesOnWithoutTheWalletsStripe();
+  }
+
+  private void anotherCallGoesOnWithoutTheWalletsStripe() {
+    sim.faults.killStripe(1);
+    Payer other = sim.transfers.payer(b);
+    Transfer spared = sim.transfers.newTransfer(0, HOT, 0);
+    other.make(spared);
+    sim.world.runFor(15 * SECOND);
+    boolean wentOn = other.isIdle() && spared.tookEffect();
+
+    sim.faults.healAll();
+    sim.await("both calls", () -> payer.isIdle() && other.isIdle());
+    assertThat(wentOn).as("a call that needs only the lock's stripe went on").isTrue();
   }
 
   /** Leaves the wallet on {@code a} and the hot lock on {@code b}, which has a copy of both. */

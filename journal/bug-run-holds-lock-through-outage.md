@@ -1,0 +1,8 @@
+# A run that has left holds its lock through another stripe's outage (open)
+
+- **Found** by a model that compared the manual with the promise that calls which need only other stripes go on.
+- **Shows:** a shipped section has its hot lock on one stripe, and its caller's objects on another. That one goes down just after the run has left.
+  A later section, whose lock and objects are all on the healthy stripe, does not go on until the other is back. With no run under way, it does.
+- **Cause:** the run's part on the healthy stripe is undecided. The absent stripe may have voted for it, so nobody can tell which values the next section must read.
+- **Test:** `StripeCallScenariosTest.soItDoesIfARunHadJustLeftForThatStripe` is expected to fail.
+- **Left to try:** letting the hot lock's stripe alone decide a run. That changes the commit protocol, and an outage of that stripe would then hold up the callers' objects. No fix has been built.
