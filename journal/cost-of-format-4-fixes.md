@@ -44,6 +44,16 @@ The fourth:
 
 By its medians, `booking` has lost 29%, 31% on three stripes, and `hot` 8%. Only the first five seconds of each of its runs were kept, so its audits were not seen. Shorter runs of all three at that commit passed theirs, with no hand-offs in `hot`.
 
-By the medians of the last, at 0d541cd0, `booking` has lost 24%, 41% on three stripes, and `hot` 11%. Its runs took 27% more processor time. The further loss on three stripes was not traced.
+The fifth:
+
+| Workload | 0d541cd0 | 61f5d626 |
+|---|---|---|
+| `booking` | 48.3 / 50.8 / 50.4 | 52.6 / 69.9 / 66.4 |
+| `booking --stripes 3` | 24.1 / 24.0 / 26.4 | 34.7 / 44.8 / 40.8 |
+| `hot` | 51.2 / 49.0 / 52.7 | 56.9 / 62.4 / 57.3 |
+
+By its medians, `booking` has lost 24%, 41% on three stripes, and `hot` 11%. Its runs took 27% more processor time. The further loss on three stripes was not traced.
+
+The last, at 0867371f, is [in the manual](../docs/benchmarks.md#this-release). By its medians the losses are 22%, 41% and 19%, with 25% more processor time. The new commit's `hot` is where it was, and the old one's ran faster.
 
 No fix was timed alone. Not timed at all: a node's start, renderings, a concurrent map's `size`, queues, web sessions, and the stall of a failover.

@@ -1,0 +1,59 @@
+package check;
+
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A block counts a hit and wants a monitor, whose holder sees the hit and reads the block's field.
+ */
+public class Workers {
+  static class Order {
+    int paid;
+  }
+
+  static class FirstWorker extends Thread {
+    FirstWorker(Runnable work) {
+      super(work);
+    }
+
+    @Override
+    public long getId() {
+      return 0;
+    }
+  }
+
+  public static void main(String[] args) {
+    Kit.main(() -> meet(args[0]));
+  }
+
+  private static void meet(String kind) throws InterruptedException {
+    Order order = Kit.root(kind, Order::new);
+    Object log = new Object();
+    AtomicInteger hits = new AtomicInteger();
+    FutureTask<Object> write =
+        new FutureTask<>(
+            () -> {
+              synchronized (order) {
+                order.paid = 1;
+                hits.incrementAndGet();
+                synchronized (log) {
+                  return true;
+                }
+              }
+            });
+    Thread writer = kind.equals("numbered") ? new FirstWorker(write) : new Thread(write);
+    Object read =
+        Kit.outcome(
+            20,
+            () -> {
+              synchronized (log) {
+                writer.start();
+                while (hits.get() == 0 || writer.getState() != Thread.State.BLOCKED) {
+                  Thread.sleep(1);
+                }
+                return order.paid;
+              }
+            });
+    Kit.expect("the read returns: " + read, read instanceof Integer);
+  }
+}
