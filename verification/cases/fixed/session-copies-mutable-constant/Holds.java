@@ -16,15 +16,43 @@ import org.springframework.web.bind.annotation.RestController;
 @SpringBootApplication
 @RestController
 public class Holds {
-  static class Show implements Serializable {
+  interface Seats extends Serializable {
+    void add(int seats);
+
+    int free();
+  }
+
+  static class Show implements Seats {
     private int free = 10;
 
-    synchronized void add(int seats) {
+    @Override
+    public synchronized void add(int seats) {
       free += seats;
     }
 
-    synchronized int free() {
+    @Override
+    public synchronized int free() {
       return free;
+    }
+  }
+
+  static class Row implements Serializable {
+    int free = 10;
+  }
+
+  /** Its list never changes, and its monitor guards the row in it. */
+  static class ShowWithView implements Seats {
+    private final List<Row> rows =
+        Collections.unmodifiableList(new ArrayList<>(List.of(new Row())));
+
+    @Override
+    public synchronized void add(int seats) {
+      rows.get(0).free += seats;
+    }
+
+    @Override
+    public synchronized int free() {
+      return rows.get(0).free;
     }
   }
 
@@ -32,7 +60,7 @@ public class Holds {
     transient int views = 1;
   }
 
-  record Hold(Show show) implements Serializable, HttpSessionBindingListener {
+  record Hold(Seats show) implements Serializable, HttpSessionBindingListener {
     @Override
     public void valueUnbound(HttpSessionBindingEvent event) {
       show.add(1);
@@ -48,6 +76,7 @@ public class Holds {
   }
 
   static final Show CONSTANT = new Show();
+  static final Seats WITH_VIEW = new ShowWithView();
   static final Hall HALL = new Hall();
   static final Guest GUEST = new Guest();
   final Show field = new Show();
@@ -57,8 +86,13 @@ public class Holds {
     SpringApplication.run(Holds.class, args);
   }
 
-  Show show(String kind) {
-    return kind.equals("constant") ? CONSTANT : kind.equals("field") ? field : counted;
+  Seats show(String kind) {
+    return switch (kind) {
+      case "constant" -> CONSTANT;
+      case "constant-with-view" -> WITH_VIEW;
+      case "field" -> field;
+      default -> counted;
+    };
   }
 
   @GetMapping("/hold")
@@ -66,6 +100,11 @@ public class Holds {
     show(kind).add(-1);
     session.setAttribute("hold", new Hold(show(kind)));
     return "held";
+  }
+
+  @GetMapping("/add")
+  void add(String kind) {
+    show(kind).add(1);
   }
 
   @GetMapping("/hall")

@@ -6,6 +6,7 @@ import jakarta.servlet.http.HttpSessionListener;
 import java.io.IOException;
 import java.security.Principal;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -15,6 +16,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProp
 import org.springframework.boot.web.servlet.ServletRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
+import org.springframework.security.core.session.SessionInformation;
 import org.springframework.security.core.session.SessionRegistry;
 import org.springframework.security.core.session.SessionRegistryImpl;
 import org.springframework.security.core.userdetails.User;
@@ -22,6 +24,7 @@ import org.springframework.security.core.userdetails.UserDetailsService;
 import org.springframework.security.web.SecurityFilterChain;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.support.RequestContextUtils;
 import org.springframework.web.socket.TextMessage;
 import org.springframework.web.socket.WebSocketSession;
 import org.springframework.web.socket.config.annotation.EnableWebSocket;
@@ -122,14 +125,26 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
         .build();
   }
 
-  /** Here a new login ousts the older one. */
+  /** Here a new login ousts the older one, except that "admin" has no limit. */
   @Bean
   SecurityFilterChain ousting(HttpSecurity http) {
     return http.securityMatcher("/ousting/**")
         .csrf(csrf -> csrf.disable())
         .formLogin(login -> login.loginProcessingUrl("/ousting/login"))
-        .sessionManagement(sessions -> sessions.sessionConcurrency(it -> it.maximumSessions(1)))
+        .sessionManagement(
+            sessions ->
+                sessions.sessionConcurrency(
+                    it -> it.maximumSessions(who -> who.getName().equals("admin") ? -1 : 1)))
         .build();
+  }
+
+  /** Ends a user's logins, as after a change of password. */
+  @GetMapping("/expire")
+  int expire(HttpServletRequest request, String name) {
+    var context = Objects.requireNonNull(RequestContextUtils.findWebApplicationContext(request));
+    var logins = context.getBean(SessionRegistry.class).getAllSessions(name, false);
+    logins.forEach(SessionInformation::expireNow);
+    return logins.size();
   }
 
   @GetMapping("/ousting/rotate")

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session's lock, id and time, among requests that overlap or fail. */
 class RequestsIT extends OnTripSite {
@@ -99,6 +100,27 @@ class RequestsIT extends OnTripSite {
     assertThat(location(login)).endsWith("/");
     assertThat(user.get(a, "/ousting/name")).contains("has been expired");
     assertThat(phone.get(a, "/ousting/name")).isEqualTo("kim");
+  }
+
+  @Test
+  void aNewLoginOutlastsTheExpiryOfTheOldOne() {
+    assertThat(nameAfterExpiryAndLogin("max")).isEqualTo("max");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new-login-inherits-expiry: a login with no limit is taken for a mere change of id",
+      withExceptions = AssertionError.class)
+  void aNewLoginWithNoLimitOutlastsTheExpiryOfTheOldOne() {
+    assertThat(nameAfterExpiryAndLogin("admin")).isEqualTo("admin");
+  }
+
+  private String nameAfterExpiryAndLogin(String name) {
+    user.post(a, "/ousting/login", "none", Client.credentials(name));
+    assertThat(new Client().get(a, "/expire?name=" + name)).isEqualTo("1");
+    var login = user.post(a, "/ousting/login", "none", Client.credentials(name));
+    assertThat(location(login)).endsWith("/");
+    return user.get(a, "/ousting/name");
   }
 
   @Test
