@@ -5,6 +5,7 @@ import io.oneheap.node.moments.Moments;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
@@ -100,13 +101,13 @@ public final class TellerWaits {
     }
     // Without that module, or for a virtual thread, the wait ends only at its limit.
     return ModuleLayer.boot().findModule("java.management").isPresent()
-        && Monitors.ownerWantedBy(thread) == owner.getId();
+        && Monitors.ownerWantedBy(thread) == ThreadIds.of(owner);
   }
 
   /** A class of its own, so that it is loaded only where its module is. */
   private static final class Monitors {
     static long ownerWantedBy(Thread thread) {
-      ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.getId());
+      ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(ThreadIds.of(thread));
       return info == null ? -1 : info.getLockOwnerId();
     }
   }

@@ -1,5 +1,6 @@
 package io.oneheap.node.threads;
 
+import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.strand.Strand;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ final class Bells {
   private static final int MANY_CARRIERS = 128;
 
   private static final class Bell {
+    final Thread sleeper = Thread.currentThread();
     volatile boolean rung;
     volatile boolean parks;
 
@@ -36,13 +38,18 @@ final class Bells {
       }
     }
 
-    synchronized void ring() {
-      rung = true;
-      notifyAll();
+    void wake() {
+      synchronized (this) {
+        rung = true;
+        notifyAll();
+      }
+      if (parks) {
+        LockSupport.unpark(sleeper);
+      }
     }
   }
 
-  private final Map<Thread, Bell> hung = new ConcurrentHashMap<>();
+  private final Map<Long, Bell> hung = new ConcurrentHashMap<>();
 
   /** How many virtual threads keep their carriers while they wait for a lock. */
   private final AtomicInteger keepers = new AtomicInteger();
@@ -54,11 +61,11 @@ final class Bells {
 
   /** From now until {@link #takeDown}, no wake-up for this thread is lost. */
   void hang() {
-    hung.computeIfAbsent(Thread.currentThread(), unused -> new Bell());
+    hung.computeIfAbsent(ThreadIds.current(), unused -> new Bell());
   }
 
   void takeDown() {
-    hung.remove(Thread.currentThread());
+    hung.remove(ThreadIds.current());
   }
 
   /** Waits for the heap. It may return for no reason. */
@@ -98,20 +105,17 @@ final class Bells {
   }
 
   void ring(Thread thread) {
-    Bell bell = hung.get(thread);
+    Bell bell = hung.get(ThreadIds.of(thread));
     if (bell != null) {
-      bell.ring();
-      if (bell.parks) {
-        LockSupport.unpark(thread);
-      }
+      bell.wake();
     }
   }
 
   void ringAll() {
-    hung.keySet().forEach(this::ring);
+    hung.values().forEach(Bell::wake);
   }
 
   private Bell own() {
-    return Objects.requireNonNull(hung.get(Thread.currentThread()));
+    return Objects.requireNonNull(hung.get(ThreadIds.current()));
   }
 }

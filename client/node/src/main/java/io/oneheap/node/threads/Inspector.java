@@ -6,6 +6,7 @@ import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.Occupants.Question;
 import io.oneheap.node.locks.Occupants.Sighting;
+import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.NodeReport;
@@ -97,7 +98,7 @@ final class Inspector {
     for (Sighting strand : strands) {
       if (strand.thread() != null) {
         threads.merge(
-            strand.thread(),
+            ThreadIds.of(strand.thread()),
             strand,
             (one, other) ->
                 new Sighting(
@@ -119,7 +120,7 @@ final class Inspector {
     }
     String name = thread.getName();
     return new Occupant(
-        thread.getId(),
+        ThreadIds.of(thread),
         name.substring(0, Math.min(name.length(), MAX_NAME_CHARS)),
         thread.getState().name(),
         sighting.uses(),

@@ -2,6 +2,7 @@ package io.oneheap.runtime.boot;
 
 import io.oneheap.Heap;
 import io.oneheap.node.core.NodeSettings;
+import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.atomics.AtomicCatalog;
@@ -99,6 +100,7 @@ public final class Boot {
 
   /** Hands the runtime its node, and returns the heap as a program sees it. */
   static synchronized Heap start(Node node) {
+    ThreadIds.readWith(JdkInternals::idOf);
     DroppedFrames.prepare();
     node.names(new HeapNames());
     Heap started = new ConnectedHeap(node);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Blocks;
 import io.oneheap.node.threads.Carriers;
@@ -40,8 +41,10 @@ final class Roots {
   private final Node node;
   private final BucketTable table;
 
-  /** The root that each thread is naming. */
-  private final Map<Thread, String> naming = new ConcurrentHashMap<>();
+  private record Naming(Thread thread, String root) {}
+
+  /** The root that each thread is naming, by the thread's id. */
+  private final Map<Long, Naming> naming = new ConcurrentHashMap<>();
 
   private final Set<Making> makings = ConcurrentHashMap.newKeySet();
 
@@ -67,8 +70,8 @@ final class Roots {
 
     /** The JVM does not say which class a thread waits for, so any initializer counts. */
     void watch() {
-      if (naming.entrySet().stream()
-          .anyMatch(each -> each.getValue().equals(name) && isOtherInitializer(each.getKey()))) {
+      if (naming.values().stream()
+          .anyMatch(each -> each.root.equals(name) && isOtherInitializer(each.thread))) {
         Background.start(this::giveUpLock);
       } else if (hasLock.get()) {
         watchLater();
@@ -94,8 +97,8 @@ final class Roots {
   }
 
   Object get(String name, Supplier<?> initial) {
-    Thread thread = Thread.currentThread();
-    String outer = naming.put(thread, name);
+    long thread = ThreadIds.current();
+    Naming outer = naming.put(thread, new Naming(Thread.currentThread(), name));
     try {
       if (outer != null) {
         makeWay(name);

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.HeapException;
+import io.oneheap.runtime.jvm.JdkInternals;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,12 +34,12 @@ final class Sweeps {
     }
   }
 
-  private final Map<Thread, Sweep> running = new ConcurrentHashMap<>(0);
+  private final Map<Long, Sweep> running = new ConcurrentHashMap<>(0);
 
   /** The JDK's queue tests {@code step} elements at a time, and then removes those chosen. */
   <E> boolean run(Occurrences<E> elements, Predicate<? super E> filter, int step) {
     Sweep sweep = new Sweep(elements);
-    @Nullable Sweep outer = running.put(Thread.currentThread(), sweep);
+    @Nullable Sweep outer = running.put(JdkInternals.currentThreadId(), sweep);
     try {
       BitSet chosen = new BitSet();
       for (int index = 0; index < elements.size(); index++) {
@@ -53,14 +54,14 @@ final class Sweeps {
       sweep.due.clear(); // It may have dropped what the filter wrote for these elements.
       throw e;
     } finally {
-      running.compute(Thread.currentThread(), (thread, inner) -> outer);
+      running.compute(JdkInternals.currentThreadId(), (thread, inner) -> outer);
       sweep.catchUp();
     }
     return sweep.removedAny;
   }
 
   void catchUp() {
-    Sweep sweep = running.isEmpty() ? null : running.get(Thread.currentThread());
+    Sweep sweep = running.isEmpty() ? null : running.get(JdkInternals.currentThreadId());
     if (sweep != null) {
       sweep.catchUp();
     }

@@ -85,10 +85,14 @@ public final class JdkInternals {
     return call(() -> !(boolean) UNINITIALISED.invokeExact(type));
   }
 
-  /** A subclass can override {@link Thread#getId}, and {@code threadId} is newer than JDK 17. */
   public static long currentThreadId() {
+    return idOf(Thread.currentThread());
+  }
+
+  /** A subclass can override {@link Thread#getId}, and {@code threadId} is newer than JDK 17. */
+  public static long idOf(Thread thread) {
     try {
-      return (long) THREAD_ID.invokeExact(Thread.currentThread());
+      return (long) THREAD_ID.invokeExact(thread);
     } catch (Error e) {
       throw e;
     } catch (Throwable e) {

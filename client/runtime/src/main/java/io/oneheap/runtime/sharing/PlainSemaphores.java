@@ -1,6 +1,7 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.node.strand.UnsharedLocks;
+import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -43,7 +44,7 @@ final class PlainSemaphores {
       use.isNoLock = true;
       return;
     }
-    use.takerId = Thread.currentThread().getId();
+    use.takerId = JdkInternals.currentThreadId();
     ThreadLocks.current().took(new Held(semaphore, use, method));
   }
 
@@ -52,7 +53,7 @@ final class PlainSemaphores {
     Use use = useOf(semaphore);
     if (use.isNoLock) {
       return;
-    } else if (use.takerId == Thread.currentThread().getId()) {
+    } else if (use.takerId == JdkInternals.currentThreadId()) {
       use.takerId = 0;
       use.wasGivenBack = true;
     } else {

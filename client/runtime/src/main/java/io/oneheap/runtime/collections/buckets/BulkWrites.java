@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
@@ -40,7 +41,7 @@ final class BulkWrites<K, V> {
   private final Node node;
 
   /** The calls of {@link #removeWhere} that are under way. */
-  private final Map<Thread, Removals> removing = new ConcurrentHashMap<>();
+  private final Map<Long, Removals> removing = new ConcurrentHashMap<>();
 
   BulkWrites(BucketMap<K, V> map) {
     this.map = map;
@@ -140,7 +141,7 @@ final class BulkWrites<K, V> {
     map.reader();
     Cursor<K, V> cursor = new BucketCursor<>(map, null);
     Removals removals = new Removals(this, node);
-    Removals outer = removing.put(Thread.currentThread(), removals);
+    Removals outer = removing.put(ThreadIds.current(), removals);
     try {
       while (cursor.hasNext()) {
         cursor.advance();
@@ -150,14 +151,14 @@ final class BulkWrites<K, V> {
       }
       return removals.save();
     } finally {
-      removing.compute(Thread.currentThread(), (thread, ours) -> outer);
+      removing.compute(ThreadIds.current(), (thread, ours) -> outer);
       removals.save(); // A filter that throws leaves removed what it chose before.
     }
   }
 
   /** Removes what a filter on this thread has chosen so far. */
   void saveChosen() {
-    Removals chosen = removing.isEmpty() ? null : removing.get(Thread.currentThread());
+    Removals chosen = removing.isEmpty() ? null : removing.get(ThreadIds.current());
     if (chosen != null) {
       chosen.save();
     }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.contents;
 
+import io.oneheap.runtime.jvm.JdkInternals;
 import java.util.ConcurrentModificationException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +25,16 @@ public final class Edits {
 
   /** Returns the state after this thread has replaced an element. */
   Edits replaced() {
-    return new Edits(Thread.currentThread().getId(), lastResize, replacements + 1);
+    return new Edits(JdkInternals.currentThreadId(), lastResize, replacements + 1);
   }
 
   /** Returns the state after this thread has added or removed elements. */
   static Edits resized() {
-    return new Edits(Thread.currentThread().getId(), null, 0);
+    return new Edits(JdkInternals.currentThreadId(), null, 0);
   }
 
   public boolean isByThisThread() {
-    return thread == Thread.currentThread().getId();
+    return thread == JdkInternals.currentThreadId();
   }
 
   /** Returns how many elements this node has replaced since, or 0 if it has also resized. */

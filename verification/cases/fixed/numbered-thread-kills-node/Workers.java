@@ -1,5 +1,7 @@
 package check;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -20,10 +22,49 @@ public class Workers {
     public long getId() {
       return 0;
     }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof FirstWorker;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
   }
 
   public static void main(String[] args) {
-    Kit.main(() -> meet(args[0]));
+    Kit.main(
+        () -> {
+          if (args[0].equals("equal")) {
+            takeTurns();
+          } else {
+            meet(args[0]);
+          }
+        });
+  }
+
+  /** Threads that are equal wait for one lock, and each must be woken. */
+  private static void takeTurns() throws InterruptedException {
+    Order order = Kit.root("turns", Order::new);
+    List<FutureTask<Object>> payments = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      payments.add(new FutureTask<>(() -> pay(order), true));
+      new FirstWorker(payments.get(i)).start();
+    }
+    for (FutureTask<Object> payment : payments) {
+      Object outcome = Kit.outcome(10, payment);
+      Kit.expect("an equal thread ends: " + outcome, outcome.equals(true));
+    }
+  }
+
+  private static void pay(Order order) {
+    for (int i = 0; i < 50; i++) {
+      synchronized (order) {
+        order.paid++;
+      }
+    }
   }
 
   private static void meet(String kind) throws InterruptedException {
