@@ -69,7 +69,10 @@ class TrafficIT {
                   ? fillMap(cast(shared))
                   : shared instanceof BitSet bits ? fillBits(bits) : fillCollection(cast(shared));
           Shelf.of(heap, species.name()).share(shared);
-          List<Long> bytes = changes.stream().map(each -> bytesSent(heap, shared, each)).toList();
+          // A change that takes an inner lock ends with a note that waits for the next frame or
+          // tick. So one change alone can be charged for two notes, and the next for none.
+          List<Long> bytes =
+              changes.stream().map(each -> bytesSent(heap, shared, 2, each)).toList();
           System.err.println(species + " sent these bytes to add, remove and replace: " + bytes);
           assertThat(bytes).allMatch(sent -> sent > 0 && sent <= limit);
         });
@@ -84,8 +87,8 @@ class TrafficIT {
           Shelf.of(heap, "heap").share(queue);
           List<Long> bytes =
               List.of(
-                  bytesSent(heap, queue, i -> queue.add(-1 - i)),
-                  bytesSent(heap, queue, i -> queue.poll()));
+                  bytesSent(heap, queue, 1, i -> queue.add(-1 - i)),
+                  bytesSent(heap, queue, 1, i -> queue.poll()));
           System.err.println("PRIORITY_QUEUE sent these bytes to add and poll: " + bytes);
           assertThat(bytes).allMatch(sent -> sent > 0 && sent <= MAX_CHANGE_BYTES);
         });
@@ -102,7 +105,7 @@ class TrafficIT {
           IntConsumer add = number -> species.add(shared, number);
           IntStream.range(TRIES, species == Species.ENUM_MAP ? 12 : 150).forEach(add);
           Shelf.of(heap, species.name()).share(shared);
-          assertThat(bytesSent(heap, shared, add)).isBetween(1L, limit);
+          assertThat(bytesSent(heap, shared, 1, add)).isBetween(1L, limit);
         });
   }
 
@@ -123,18 +126,22 @@ class TrafficIT {
         : List.of(i -> elements.add(-1 - i), i -> elements.remove(5 + i));
   }
 
-  /** Takes the median of like changes, since the node also answers the stripe's garbage cycles. */
-  private static long bytesSent(Heap heap, Object lock, IntConsumer change) {
+  /**
+   * Returns the bytes of one change, rounded up. Takes the median of several tries, since the node
+   * also answers the stripe's garbage cycles.
+   */
+  private static long bytesSent(Heap heap, Object lock, int changesPerTry, IntConsumer change) {
     long[] sent = new long[TRIES];
-    for (int i = 0; i < TRIES; i++) {
+    for (int i = 0; i < TRIES * changesPerTry; i++) {
+      long before;
       synchronized (lock) {
-        sent[i] = -heap.statistics().bytesSent();
+        before = heap.statistics().bytesSent();
         change.accept(i);
       }
-      sent[i] += heap.statistics().bytesSent();
+      sent[i / changesPerTry] += heap.statistics().bytesSent() - before;
     }
     Arrays.sort(sent);
-    return sent[TRIES / 2];
+    return (sent[TRIES / 2] + changesPerTry - 1) / changesPerTry;
   }
 
   @Test
