@@ -12,5 +12,3 @@
 
 **Left to try:** the task could give its drafts and locks to the body in place of saving them. That is a new kind of release, which returns before its save, and has not been built.
 Refusing the task's write would be simple, but stops every body that has such a task and does not throw.
-
-A tester found that `gather(…).collect(…)` on JDK 24 and later still forks in a body, since `GathererOp` never calls the `evaluate` that clears the flag. Hooking its two `collect` methods is left to try. The case `verification/cases/open/gather-escapes-atomically` shows it.

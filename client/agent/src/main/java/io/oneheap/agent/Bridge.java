@@ -44,6 +44,7 @@ enum Bridge {
   ARRAY_FILLED(Consumer.class),
   ENTER_RENDERING(Supplier.class),
   ENTER_STREAM(Function.class),
+  ENTER_GATHERING(Function.class),
   IS_PARALLEL(IntUnaryOperator.class),
   STREAM_SOURCE(BiFunction.class),
   ENTER_FOR_EACH(Function.class),

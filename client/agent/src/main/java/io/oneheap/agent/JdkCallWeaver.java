@@ -1,5 +1,6 @@
 package io.oneheap.agent;
 
+import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
@@ -14,6 +15,8 @@ import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
+import io.oneheap.runtime.jvm.JdkInternals;
+import java.lang.reflect.Field;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
 import java.util.Arrays;
@@ -28,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -82,9 +86,7 @@ final class JdkCallWeaver {
 
   static void weaveWalks(ClassNode node) {
     for (MethodNode method : Bracket.methodsOf(node, Set.of("forEach"))) {
-      InsnList enter = Code.listOf(Bridge.ENTER_FOR_EACH.load(), new VarInsnNode(ALOAD, 0));
-      enter.add(callForCell("Function", "apply", "(Ljava/lang/Object;)"));
-      Bracket.weaveInJdk(method, enter);
+      weaveOnReceiver(method, Bridge.ENTER_FOR_EACH);
     }
     for (MethodNode method : Bracket.methodsOf(node, Set.of("stream", "parallelStream"))) {
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
@@ -151,6 +153,39 @@ final class JdkCallWeaver {
         new InsnNode(SWAP),
         Bridge.IS_PARALLEL.call(),
         new FieldInsnNode(PUTFIELD, pipeline.name, "parallel", "Z"));
+  }
+
+  /** Returns the classes for {@link #weaveGatherer}, which came with Java 24. */
+  static List<Class<?>> connectGatherers() throws ReflectiveOperationException {
+    if (Runtime.version().feature() < 24) {
+      return List.of();
+    }
+    Field stage = Class.forName(PIPELINE).getDeclaredField("sourceStage");
+    Field source = Class.forName(PIPELINE).getDeclaredField("sourceSpliterator");
+    Function<Stream<?>, @Nullable Object> enter =
+        stream -> {
+          Stream<?> last = TaskHooks.isParallel(1) == 0 ? stream.sequential() : stream;
+          Object first = requireNonNull(JdkInternals.get(last, stage));
+          return SharedSpliterator.enterStream(JdkInternals.get(first, source));
+        };
+    if (enter.apply(Stream.empty()) != null) { // This links it.
+      throw new IllegalStateException("A new stream is never shared");
+    }
+    Bridge.ENTER_GATHERING.set(enter);
+    return List.of(Class.forName("java.util.stream.GathererOp"));
+  }
+
+  /** Its {@code collect} goes round the methods that {@link #weaveStreams} changes. */
+  static void weaveGatherer(ClassNode gatherer) {
+    for (MethodNode method : Bracket.methodsOf(gatherer, Set.of("collect"))) {
+      weaveOnReceiver(method, Bridge.ENTER_GATHERING);
+    }
+  }
+
+  private static void weaveOnReceiver(MethodNode method, Bridge entrance) {
+    InsnList enter = Code.listOf(entrance.load(), new VarInsnNode(ALOAD, 0));
+    enter.add(callForCell("Function", "apply", "(Ljava/lang/Object;)"));
+    Bracket.weaveInJdk(method, enter);
   }
 
   private static InsnList callForCell(String function, String name, String parameters) {

@@ -135,6 +135,9 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
           List.of(Class.forName(JdkCallWeaver.PIPELINE)),
           classFile -> rewrite(classFile, JdkCallWeaver::weaveStreams));
       change(
+          JdkCallWeaver.connectGatherers(),
+          classFile -> rewrite(classFile, JdkCallWeaver::weaveGatherer));
+      change(
           FutureWeaver.streamClosers(), classFile -> rewrite(classFile, FutureWeaver::weaveCloser));
       change(JdkCallWeaver.PRINTERS, classFile -> rewrite(classFile, JdkCallWeaver::weavePrinter));
       change(
