@@ -27,7 +27,8 @@ public final class Ports {
 
   /**
    * Returns the first of {@code count} consecutive ports that are free now. No other JVM chooses
-   * them while this one runs, even if nothing listens there. The variable {@code LOCAL_PORTS}, such
+   * them while this one runs, even if nothing listens there. This one chooses them again only
+   * once it finds no others. The variable {@code LOCAL_PORTS}, such
    * as {@code 20000-20499}, limits the choice.
    */
   public static int free(int count) {
@@ -40,13 +41,22 @@ public final class Ports {
       throw new ClusterException(
           "LOCAL_PORTS must span " + count + " ports or more, as " + DEFAULT_RANGE + " does");
     }
-    return ThreadLocalRandom.current()
-        .ints(TRIES, ends[0], ends[1] - count + 2)
+    return IntStream.concat(
+            draw(ends, count).filter(first -> areNew(first, count)), draw(ends, count))
         .filter(
             first ->
                 IntStream.range(first, first + count).allMatch(port -> isFree(port) && claim(port)))
         .findFirst()
         .orElseThrow(() -> new ClusterException("Found no " + count + " free ports on " + HOST));
+  }
+
+  private static IntStream draw(int[] ends, int count) {
+    return ThreadLocalRandom.current().ints(TRIES, ends[0], ends[1] - count + 2);
+  }
+
+  /** One that was chosen before may be free only because its server has yet to start. */
+  private static synchronized boolean areNew(int first, int count) {
+    return IntStream.range(first, first + count).noneMatch(CLAIMS::containsKey);
   }
 
   private static synchronized boolean claim(int port) {
