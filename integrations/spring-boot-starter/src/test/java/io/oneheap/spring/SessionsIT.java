@@ -518,9 +518,7 @@ class SessionsIT {
   }
 
   private static long objects() {
-    return actives().stream()
-        .mapToLong(each -> each.status().orElseThrow().contents().objects())
-        .sum();
+    return actives().stream().mapToLong(each -> each.awaitStatus().contents().objects()).sum();
   }
 
   private static List<LocalServer> actives() {

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 /** One server of a {@link LocalCluster}: its files, and its process if it has one. Thread-safe. */
 public final class LocalServer {
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
+  private static final Duration ANSWER_LIMIT = Duration.ofMinutes(2);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
 
   private final int index;
@@ -83,6 +84,13 @@ public final class LocalServer {
   /** What the server says of itself, or nothing if it is down or does not answer in a second. */
   public Optional<ServerStatus> status() {
     return pidFile.process().flatMap(this::askProcess);
+  }
+
+  /** Like {@link #status}, but waits for a server that is starting or busy. */
+  public ServerStatus awaitStatus() {
+    return Await.value(ANSWER_LIMIT, this::status)
+        .orElseThrow(
+            () -> new ClusterException(this + " does not answer. " + Processes.logTail(log)));
   }
 
   /** Starts the process unless it runs, without waiting for it to serve. */

@@ -27,9 +27,9 @@ public final class Ports {
 
   /**
    * Returns the first of {@code count} consecutive ports that are free now. No other JVM chooses
-   * them while this one runs, even if nothing listens there. This one chooses them again only
-   * once it finds no others. The variable {@code LOCAL_PORTS}, such
-   * as {@code 20000-20499}, limits the choice.
+   * them while this one runs, even if nothing listens there. This one chooses them again only once
+   * it finds no others. The variable {@code LOCAL_PORTS}, such as {@code 20000-20499}, limits the
+   * choice.
    */
   public static int free(int count) {
     String range = System.getenv().getOrDefault("LOCAL_PORTS", DEFAULT_RANGE);

@@ -102,7 +102,7 @@ class OutlivingIT {
       assertThatThrownBy(() -> node.run(heap -> heap.root("moved", () -> Timetable.of(heap))))
           .isInstanceOf(HeapUnavailableException.class)
           .hasMessageContainingAll("another heap", "restarted");
-      assertThat(other.active().status().orElseThrow().contents().objects()).isZero();
+      assertThat(other.active().awaitStatus().contents().objects()).isZero();
     }
   }
 }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 abstract class FaultCases {
   static ServerStatus.Contents contents() {
-    return CLUSTER.servers().active().status().orElseThrow().contents();
+    return CLUSTER.servers().active().awaitStatus().contents();
   }
 
   @Test

@@ -46,11 +46,11 @@ class DiskIT {
     mirrors.forEach(LocalServer::freeze);
     blank.wipe();
     blank.start();
-    assertThat(statusOf(blank).isInStep()).isFalse();
+    assertThat(blank.awaitStatus().isInStep()).isFalse();
     mirrors.forEach(LocalServer::thaw);
     servers.awaitServing();
 
-    assertThat(statusOf(blank).role()).isEqualTo("mirror");
+    assertThat(blank.awaitStatus().role()).isEqualTo("mirror");
     assertHeldBy(blank, 10, traffic.stop());
   }
 
@@ -66,7 +66,7 @@ class DiskIT {
     }
 
     assertThat(Await.within(PATIENCE, () -> mayStop.get().reason().contains("disk"))).isTrue();
-    assertThat(statusOf(emptied).warnings()).anyMatch(line -> line.contains("was deleted"));
+    assertThat(emptied.awaitStatus().warnings()).anyMatch(line -> line.contains("was deleted"));
     node.run(heap -> Freight.load(heap, 10, 11));
 
     emptied.kill();
@@ -107,7 +107,7 @@ class DiskIT {
     keeper.kill();
     mirrors.get(1).wipe();
     mirrors.forEach(LocalServer::start);
-    mirrors.forEach(DiskIT::statusOf);
+    mirrors.forEach(LocalServer::awaitStatus);
 
     assertThat(Await.value(Duration.ofSeconds(4), servers::findActive)).isEmpty();
     keeper.start();
@@ -136,8 +136,8 @@ class DiskIT {
 
   /** Restarts the heap from this one server's disk, and reads it all on a new node. */
   private void assertHeldBy(LocalServer server, int crates, long increments) {
-    long saved = statusOf(servers.active()).log().savedPosition();
-    assertThat(Await.within(PATIENCE, () -> statusOf(server).log().savedPosition() >= saved))
+    long saved = servers.active().awaitStatus().log().savedPosition();
+    assertThat(Await.within(PATIENCE, () -> server.awaitStatus().log().savedPosition() >= saved))
         .isTrue();
     node.process().kill();
     servers.stopAll();
@@ -151,10 +151,6 @@ class DiskIT {
               Freight.verify(heap, crates);
               assertThat(Tally.of(heap, Traffic.TALLY).read()).isEqualTo(increments);
             });
-  }
-
-  private static ServerStatus statusOf(LocalServer server) {
-    return Await.value(PATIENCE, server::status).orElseThrow();
   }
 
   private static Path largestFile(LocalServer server) {

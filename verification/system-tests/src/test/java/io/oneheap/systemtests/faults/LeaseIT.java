@@ -196,7 +196,7 @@ class LeaseIT {
   }
 
   private static ServerStatus active() {
-    return Await.value(PATIENCE, cluster.servers().active()::status).orElseThrow();
+    return cluster.servers().active().awaitStatus();
   }
 
   private static long token(Heap heap, String name) {

@@ -97,7 +97,7 @@ class LimitsIT {
                     }))
         .isInstanceOf(BatchRefusedException.class)
         .hasMessageContaining("full");
-    assertThat(cluster.servers().active().status().orElseThrow().warnings()).isNotEmpty();
+    assertThat(cluster.servers().active().awaitStatus().warnings()).isNotEmpty();
     assertThatThrownBy(() -> reader.run(heap -> addText(heap, "filler 0")))
         .isInstanceOf(BatchRefusedException.class);
     assertCounts("filler 0", 1, 1, 0);

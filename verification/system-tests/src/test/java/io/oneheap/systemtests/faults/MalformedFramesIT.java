@@ -29,7 +29,7 @@ class MalformedFramesIT {
   void aBadFrameClosesOnlyItsOwnConnection() throws IOException {
     TestNode node = cluster.node();
     Holder holder = Holder.enter(node, "held throughout");
-    long view = cluster.servers().active().status().orElseThrow().view();
+    long view = cluster.servers().active().awaitStatus().view();
 
     List<byte[]> openings = new ArrayList<>(List.of(new byte[0]));
     Arrays.stream(Greeting.values()).forEach(greeting -> openings.add(framed(greeting.frame())));
@@ -51,7 +51,7 @@ class MalformedFramesIT {
 
     holder.leave();
     cluster.servers().awaitServing();
-    assertThat(cluster.servers().active().status().orElseThrow().view()).isEqualTo(view);
+    assertThat(cluster.servers().active().awaitStatus().view()).isEqualTo(view);
     assertThat(node.<Long>call(heap -> Tally.of(heap, "held throughout").read())).isEqualTo(100);
   }
 

@@ -27,7 +27,7 @@ class SickServerIT {
     Traffic traffic = Traffic.start(cluster.node());
     LocalServer slow = cluster.servers().active();
 
-    for (int round = 0; round < 300 && slow.status().orElseThrow().isActive(); round++) {
+    for (int round = 0; round < 300 && slow.awaitStatus().isActive(); round++) {
       slow.freeze();
       Await.sleep(Duration.ofMillis(160));
       slow.thaw();
@@ -43,7 +43,7 @@ class SickServerIT {
   void aServerWithNoFileDescriptorsLeftDoesNotBlameItsDisk() throws Exception {
     Traffic traffic = Traffic.start(cluster.node());
     LocalServer mirror = cluster.servers().mirrors().get(0);
-    String pid = "--pid=" + mirror.status().orElseThrow().pid();
+    String pid = "--pid=" + mirror.awaitStatus().pid();
 
     assertThat(new ProcessBuilder("prlimit", pid, "--nofile=3:").start().waitFor()).isZero();
     cluster.node().run(heap -> heap.root("enough for a new log file", () -> new byte[4 << 20]));

@@ -44,13 +44,13 @@ class SlowNodeIT {
     writer.run(heap -> publish(heap, 1));
     assertThat(reader.<Integer>call(heap -> Notice.of(heap).edition)).isEqualTo(1);
     var active = cluster.servers().active();
-    long sentBefore = active.status().orElseThrow().counters().nodeBytesSent();
+    long sentBefore = active.awaitStatus().counters().nodeBytesSent();
 
     reader.process().freeze();
     writer.run(heap -> publish(heap, 1));
-    assertThat(active.status().orElseThrow().contents().nodes()).isEqualTo(2);
+    assertThat(active.awaitStatus().contents().nodes()).isEqualTo(2);
     writer.run(heap -> publish(heap, WRITES));
-    long sent = active.status().orElseThrow().counters().nodeBytesSent() - sentBefore;
+    long sent = active.awaitStatus().counters().nodeBytesSent() - sentBefore;
     reader.process().thaw();
 
     assertThat(sent).isLessThan(WRITES * TEXT_BYTES / 100);

@@ -2,6 +2,7 @@ package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.admin.client.StatusClient;
 import io.oneheap.cluster.Await;
@@ -105,7 +106,7 @@ class TlsIT {
         credentials().resolve("server.pem"),
         StandardCopyOption.REPLACE_EXISTING);
     await(() -> warnings(server).contains("is valid only until"));
-    await(() -> server.status().isEmpty());
+    await(() -> catchThrowable(() -> ask(server.address(), cluster.servers().security())) != null);
     assertThatThrownBy(() -> ask(server.address(), cluster.servers().security()))
         .hasMessageContainingAll("its certificate expired at", "oneheap rotate certificates");
 

@@ -87,7 +87,7 @@ class UnevenRecoveryIT {
     node.run(work);
     node.process().kill();
     for (LocalServer active : cluster.actives()) {
-      long end = active.status().orElseThrow().log().lastPosition();
+      long end = active.awaitStatus().log().lastPosition();
       LocalServer survivor = cluster.servers().servers(active.stripe()).get(2);
       BooleanSupplier hasAll =
           () -> survivor.status().filter(now -> now.log().savedPosition() >= end).isPresent();

@@ -52,7 +52,7 @@ class ChurnIT {
       closer.run(heap -> sessions(heap).clear());
       if ((round + 1) % Math.max(6, ROUNDS / 12) == 0) {
         LocalServer active = cluster.servers().active();
-        ServerStatus status = active.status().orElseThrow();
+        ServerStatus status = active.awaitStatus();
         long diskBytes = bytesIn(active.directory());
         List<Long> liveBytes = Footprints.liveBytes(cluster, opener, closer);
         System.out.printf(
@@ -69,8 +69,7 @@ class ChurnIT {
         assertThat(liveBytes).allMatch(bytes -> bytes < JAVA_HEAP_BYTES);
       }
     }
-    assertThat(cluster.servers().active().status().orElseThrow().counters().freedObjects())
-        .isPositive();
+    assertThat(cluster.servers().active().awaitStatus().counters().freedObjects()).isPositive();
   }
 
   /** The sessions can arrive faster than so small a store is collected. It must then recover. */

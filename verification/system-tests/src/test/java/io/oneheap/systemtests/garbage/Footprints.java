@@ -20,7 +20,7 @@ final class Footprints {
     // A node forgets a dead handle only after the collection that finds it.
     Stream.of(nodes).forEach(node -> liveBytes(node.process().pid()));
     return Stream.concat(
-            cluster.servers().servers().stream().map(each -> each.status().orElseThrow().pid()),
+            cluster.servers().servers().stream().map(each -> each.awaitStatus().pid()),
             Stream.of(nodes).map(node -> node.process().pid()))
         .map(Footprints::liveBytes)
         .toList();

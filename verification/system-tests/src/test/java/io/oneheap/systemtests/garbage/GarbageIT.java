@@ -102,9 +102,7 @@ class GarbageIT {
   @Order(Order.DEFAULT + 1)
   void aRingAcrossStripesIsFreed_andNoStripeStoresItForANodeThatWasAway() {
     for (LocalServer server : STRIPED.actives()) {
-      assertThat(
-              Await.within(
-                  PATIENCE, () -> server.status().orElseThrow().counters().freedObjects() >= 3))
+      assertThat(Await.within(PATIENCE, () -> server.awaitStatus().counters().freedObjects() >= 3))
           .as("a parcel, its weights and its map: %s", server.status())
           .isTrue();
     }
@@ -207,8 +205,7 @@ class GarbageIT {
     writer.run(heap -> heap.removeRoot("items"));
 
     for (LocalServer server : cluster.servers().servers()) {
-      assertThat(
-              Await.within(PATIENCE, () -> server.status().orElseThrow().contents().objects() < 10))
+      assertThat(Await.within(PATIENCE, () -> server.awaitStatus().contents().objects() < 10))
           .as("%s", server.status())
           .isTrue();
     }
@@ -245,7 +242,7 @@ class GarbageIT {
   }
 
   private ServerStatus activeStatus() {
-    return cluster.servers().active().status().orElseThrow();
+    return cluster.servers().active().awaitStatus();
   }
 
   private void awaitActive(Predicate<ServerStatus> condition) {

@@ -50,7 +50,7 @@ class LockNamesIT {
           Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
           until,
           bytes.stream().map(each -> each >> 10).toList(),
-          cluster.servers().active().status().orElseThrow().contents().grants());
+          cluster.servers().active().awaitStatus().contents().grants());
       first = round == 0 ? bytes : first;
       for (int process = 0; process < bytes.size(); process++) {
         assertThat(bytes.get(process)).isLessThan(first.get(process) + SLACK_BYTES);

@@ -32,7 +32,7 @@ public final class Homes {
     TestNode builder = cluster.node();
     for (int stripe : IntStream.range(0, STRIPES).toArray()) {
       builder.run(heap -> on(heap, stripe, "ballast", () -> new long[100][1]));
-      assertThat(cluster.servers().active(stripe).status().orElseThrow().contents().objects())
+      assertThat(cluster.servers().active(stripe).awaitStatus().contents().objects())
           .isBetween(100L, 199L);
     }
     builder.process().stop();

@@ -39,7 +39,7 @@ public final class TestCluster extends HeapCluster {
 
   /** Adds up a figure of each stripe's active. */
   public long sum(ToLongFunction<ServerStatus> figure) {
-    return actives().stream().map(each -> each.status().orElseThrow()).mapToLong(figure).sum();
+    return actives().stream().map(each -> each.awaitStatus()).mapToLong(figure).sum();
   }
 
   public long objects() {
