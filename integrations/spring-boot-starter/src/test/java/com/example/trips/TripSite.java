@@ -1,5 +1,6 @@
 package com.example.trips;
 
+import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpSessionEvent;
 import jakarta.servlet.http.HttpSessionListener;
@@ -22,6 +23,7 @@ import org.springframework.security.core.session.SessionRegistryImpl;
 import org.springframework.security.core.userdetails.User;
 import org.springframework.security.core.userdetails.UserDetailsService;
 import org.springframework.security.web.SecurityFilterChain;
+import org.springframework.session.security.SpringSessionBackedSessionRegistry;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.servlet.support.RequestContextUtils;
@@ -125,17 +127,36 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
         .build();
   }
 
-  /** Here a new login ousts the older one, except that "admin" has no limit. */
   @Bean
   SecurityFilterChain ousting(HttpSecurity http) {
-    return http.securityMatcher("/ousting/**")
+    return oustingIn("/ousting", http).build();
+  }
+
+  @Bean
+  SecurityFilterChain sameId(HttpSecurity http) {
+    return oustingIn("/sameId", http)
+        .sessionManagement(sessions -> sessions.sessionFixation(id -> id.none()))
+        .build();
+  }
+
+  @Bean
+  SecurityFilterChain ownRegistry(HttpSecurity http, OneHeapSessionRepository repository) {
+    var registry = new SpringSessionBackedSessionRegistry<>(repository);
+    return oustingIn("/ownRegistry", http)
+        .sessionManagement(
+            sessions -> sessions.sessionConcurrency(it -> it.sessionRegistry(registry)))
+        .build();
+  }
+
+  /** Here a new login ousts the older one, except that "admin" has no limit. */
+  private static HttpSecurity oustingIn(String area, HttpSecurity http) {
+    return http.securityMatcher(area + "/**")
         .csrf(csrf -> csrf.disable())
-        .formLogin(login -> login.loginProcessingUrl("/ousting/login"))
+        .formLogin(login -> login.loginProcessingUrl(area + "/login"))
         .sessionManagement(
             sessions ->
                 sessions.sessionConcurrency(
-                    it -> it.maximumSessions(who -> who.getName().equals("admin") ? -1 : 1)))
-        .build();
+                    it -> it.maximumSessions(who -> who.getName().equals("admin") ? -1 : 1)));
   }
 
   /** Ends a user's logins, as after a change of password. */

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** A session's lock, id and time, among requests that overlap or fail. */
 class RequestsIT extends OnTripSite {
@@ -102,25 +103,18 @@ class RequestsIT extends OnTripSite {
     assertThat(phone.get(a, "/ousting/name")).isEqualTo("kim");
   }
 
-  @Test
-  void aNewLoginOutlastsTheExpiryOfTheOldOne() {
-    assertThat(nameAfterExpiryAndLogin("max")).isEqualTo("max");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "new-login-inherits-expiry: a login with no limit is taken for a mere change of id",
-      withExceptions = AssertionError.class)
-  void aNewLoginWithNoLimitOutlastsTheExpiryOfTheOldOne() {
-    assertThat(nameAfterExpiryAndLogin("admin")).isEqualTo("admin");
-  }
-
-  private String nameAfterExpiryAndLogin(String name) {
-    user.post(a, "/ousting/login", "none", Client.credentials(name));
+  /** Only "admin" has no limit on sessions. */
+  @CartesianTest
+  void aNewLoginOutlastsTheExpiryOfTheOldOne(
+      @Values(strings = {"max", "admin"}) String name,
+      @Values(strings = {"/ousting", "/sameId", "/ownRegistry"}) String area) {
+    user.post(a, area + "/login", "none", Client.credentials(name));
     assertThat(new Client().get(a, "/expire?name=" + name)).isEqualTo("1");
-    var login = user.post(a, "/ousting/login", "none", Client.credentials(name));
-    assertThat(location(login)).endsWith("/");
-    return user.get(a, "/ousting/name");
+    assertThat(location(user.post(b, area + "/login", "none", Client.credentials(name))))
+        .endsWith("/");
+    String shown = user.get(a, "/ousting/name");
+    user.get(a, "/invalidate");
+    assertThat(shown).isEqualTo(name);
   }
 
   @Test

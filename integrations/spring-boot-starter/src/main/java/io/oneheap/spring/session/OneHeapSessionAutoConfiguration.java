@@ -41,7 +41,6 @@ import org.springframework.session.MapSession;
 import org.springframework.session.SessionIdGenerator;
 import org.springframework.session.SessionRepository;
 import org.springframework.session.UuidSessionIdGenerator;
-import org.springframework.session.security.SpringSessionBackedSessionRegistry;
 import org.springframework.session.web.http.CookieHttpSessionIdResolver;
 import org.springframework.session.web.http.CookieSerializer;
 import org.springframework.session.web.http.HttpSessionIdResolver;
@@ -207,7 +206,7 @@ public final class OneHeapSessionAutoConfiguration {
     @Bean
     @ConditionalOnMissingBean(SessionRegistry.class)
     SessionRegistry oneHeapSessionRegistry(OneHeapSessionRepository repository) {
-      return new SpringSessionBackedSessionRegistry<>(repository);
+      return new LoginRegistry(repository);
     }
 
     @Bean

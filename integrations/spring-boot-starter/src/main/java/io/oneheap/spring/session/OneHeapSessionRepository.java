@@ -13,10 +13,6 @@ import org.springframework.session.FindByIndexNameSessionRepository;
  */
 public final class OneHeapSessionRepository
     implements FindByIndexNameSessionRepository<OneHeapSession> {
-  /** By name, since an application without Spring Security lacks the class. */
-  private static final String LIMITER =
-      "org.springframework.security.web.authentication.session.ConcurrentSessionControlAuthenticationStrategy";
-
   private final Store store;
 
   OneHeapSessionRepository(Store store) {
@@ -70,10 +66,7 @@ public final class OneHeapSessionRepository
    */
   private void takeTurnIfLoggingIn(String principal) {
     Visit visit = store.visits().current();
-    if (visit != null
-        && visit.isDispatching()
-        && StackWalker.getInstance()
-            .walk(all -> all.anyMatch(it -> it.getClassName().equals(LIMITER)))) {
+    if (visit != null && visit.isDispatching() && LoginStep.COUNT_SESSIONS.isUnderWay()) {
       visit.holdAlso("web sessions/logins of " + principal);
     }
   }

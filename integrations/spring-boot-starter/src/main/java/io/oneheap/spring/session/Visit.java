@@ -220,9 +220,9 @@ final class Visit {
     }
   }
 
-  /** Only a login takes another lock, for its user's turn. */
+  /** Only a login takes another lock, for its user's turn. One with no limit takes no turn. */
   boolean isLoggingIn() {
-    return isDispatching() && !others.isEmpty();
+    return (isDispatching() && !others.isEmpty()) || LoginStep.CHANGE_ID.isUnderWay();
   }
 
   /** Takes the lock for a thread that holds others, and so waits only for a dispatch to end. */

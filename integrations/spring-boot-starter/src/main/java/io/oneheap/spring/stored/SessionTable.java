@@ -107,6 +107,11 @@ public final class SessionTable {
     return true;
   }
 
+  /** Undoes {@link #oust}, for a new login under that id. */
+  public void reinstate(String id) {
+    ousted.remove(id);
+  }
+
   public boolean isOusted(StoredSession session) {
     return ousted.containsKey(session.id());
   }
