@@ -375,4 +375,37 @@ class CopiesIT extends OnTripSite {
   private void assertEverywhere(String shown) {
     assertThat(List.of(a, b)).map(node -> user.get(node, "/show")).containsOnly(shown);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SEATS_IN_VIEW",
+        "SEATS_IN_MAP_VIEW",
+        "BERTHS_IN_VIEW",
+        "SEAT_AMONG_ROLES",
+        "COUNTER",
+        "QUEUE",
+        "SYNCHRONIZED"
+      })
+  void aConstantIsRefusedIfAPartCanChange(String name) {
+    assertThat(user.get(a, "/constant/store?name=" + name))
+        .contains("ConstantPages." + name, "heap.root");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VALUES_IN_VIEW", "SORTED_VIEW", "DAYS", "ROLES", "USER"})
+  void aConstantWithFixedPartsIsStored(String name) {
+    assertThat(user.get(a, "/constant/store?name=" + name)).isEqualTo("stored");
+    assertThat(user.get(b, "/constant/isAlike?name=" + name)).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unchanged-constant-is-refused: nothing tells that the part will never change",
+      withExceptions = AssertionError.class)
+  void aConstantThatNothingChangesIsStored() {
+    assertThat(new String[] {"NO_ROLES", "AS_LIST", "LIST", "ARRAY", "DATE"})
+        .extracting(name -> user.get(a, "/constant/store?name=" + name))
+        .containsOnly("stored");
+  }
 }

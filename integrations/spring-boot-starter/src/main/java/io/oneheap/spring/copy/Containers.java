@@ -3,6 +3,7 @@ package io.oneheap.spring.copy;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,12 +22,23 @@ final class Containers {
 
   /** Returns whether the class is, or extends, a concrete collection or map of the JDK. */
   static boolean isJdkContainer(Class<?> type) {
-    Class<?> base = type;
-    while (!Shapes.isJdk(base)) {
-      base = requireNonNull(base.getSuperclass());
-    }
+    Class<?> base = jdkBase(type);
     return (Collection.class.isAssignableFrom(base) || Map.class.isAssignableFrom(base))
         && !Modifier.isAbstract(base.getModifiers());
+  }
+
+  /**
+   * None of the JDK's read-only containers is public. The agent's synchronized ones are proxies.
+   */
+  static boolean isOpenToChange(Class<?> type) {
+    Class<?> base = jdkBase(type);
+    return base == Proxy.class
+        || base.getName().startsWith("java.util.Collections$Synchronized")
+        || (isJdkContainer(base) && Modifier.isPublic(base.getModifiers()));
+  }
+
+  private static Class<?> jdkBase(Class<?> type) {
+    return Shapes.isJdk(type) ? type : jdkBase(requireNonNull(type.getSuperclass()));
   }
 
   /** Returns whether the JDK places this object's contents by their hash or their order. */

@@ -148,21 +148,10 @@ public final class Copier {
       try {
         classes.requireNoChangeableConstant(object);
       } catch (UnshareableException e) {
-        if (shapes.reaches(object, this::isNoChangeOfIts, Copier.this::copiesChangeable)) {
+        if (new ConstantParts(shapes, isShared).canChangeIn(object)) {
           throw e;
         }
       }
-    }
-
-    /**
-     * A principal's roles mostly lie behind a read-only view, or in a list that Spring has made.
-     */
-    private boolean isNoChangeOfIts(Object part) {
-      return isShared.test(part)
-          || JdkShapes.isView(part)
-          || (Containers.isContainer(part)
-              && Stream.of(Containers.contents(part))
-                  .anyMatch(it -> it != null && isSecuritys(it)));
     }
 
     void requireNoArrayBehindList() {

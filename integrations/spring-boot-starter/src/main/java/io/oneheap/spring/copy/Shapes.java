@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,14 @@ final class Shapes {
 
   /** Returns whether an object is a match or leads to one, leaving out those that are skipped. */
   boolean reaches(Object start, Predicate<Object> isSkipped, Predicate<Object> match) {
+    return reaches(start, this::partsOf, isSkipped, match);
+  }
+
+  static boolean reaches(
+      Object start,
+      Function<Object, @Nullable Object[]> partsOf,
+      Predicate<Object> isSkipped,
+      Predicate<Object> match) {
     Set<Object> passed = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Object> left = new ArrayDeque<>(List.of(start));
     for (Object object = left.poll(); object != null; object = left.poll()) {
@@ -103,12 +112,15 @@ final class Shapes {
       } else if (match.test(object)) {
         return true;
       }
-      Shape shape = toWatch(object);
-      if (shape != null) {
-        Arrays.stream(shape.parts().apply(object)).filter(Objects::nonNull).forEach(left::add);
-      }
+      Arrays.stream(partsOf.apply(object)).filter(Objects::nonNull).forEach(left::add);
     }
     return false;
+  }
+
+  /** Returns none for an object that cannot be watched. */
+  @Nullable Object[] partsOf(Object object) {
+    Shape shape = toWatch(object);
+    return shape == null ? new Object[0] : shape.parts().apply(object);
   }
 
   @Nullable Shape ifAny(Object object) {
