@@ -89,7 +89,7 @@ public final class JdkInternals {
     return idOf(Thread.currentThread());
   }
 
-  /** A subclass can override {@link Thread#getId}, and {@code threadId} is newer than JDK 17. */
+  /** A subclass can override {@link Thread#getId}, and {@code threadId()} is newer than JDK 17. */
   public static long idOf(Thread thread) {
     try {
       return (long) THREAD_ID.invokeExact(thread);
