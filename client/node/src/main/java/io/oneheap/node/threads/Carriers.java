@@ -97,9 +97,16 @@ public final class Carriers {
     }
   }
 
-  /** {@code Thread.isVirtual} is newer than JDK 17. */
   static boolean mayPin() {
-    return MONITORS_PIN
-        && Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread");
+    return MONITORS_PIN && isVirtual();
+  }
+
+  static boolean unmountsInAnyWait() {
+    return !MONITORS_PIN && isVirtual();
+  }
+
+  /** {@code Thread.isVirtual} is newer than JDK 17. */
+  private static boolean isVirtual() {
+    return Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread");
   }
 }

@@ -16,14 +16,21 @@ final class Mutex {
   private static final long FIRST_NAP_NANOS = 50_000;
   private static final long LONGEST_NAP_NANOS = 4_000_000;
 
+  /** How long a virtual thread spins to keep its carrier. Getting one back can take far longer. */
+  private static final long CARRIER_SPIN_NANOS = 2_000_000;
+
   private final AtomicBoolean held = new AtomicBoolean();
 
   /** Set once the network thread has waited long. It renews the lease, and so must not starve. */
   private volatile boolean isReserved;
 
+  /** Set once that spin has been in vain. The holder may need a carrier, so no others spin. */
+  private volatile boolean isHeldLong;
+
   void lock() {
-    if (!tryLock(false)) {
+    if (!tryLock(false) && !(Carriers.unmountsInAnyWait() && spinOnCarrier())) {
       await(false);
+      isHeldLong = false;
     }
   }
 
@@ -40,6 +47,19 @@ final class Mutex {
 
   void unlock() {
     held.setRelease(false);
+  }
+
+  private boolean spinOnCarrier() {
+    long start = System.nanoTime();
+    while (!isHeldLong) {
+      if (tryLock(false)) {
+        return true;
+      } else if (System.nanoTime() - start > CARRIER_SPIN_NANOS) {
+        isHeldLong = true;
+      }
+      Thread.onSpinWait();
+    }
+    return false;
   }
 
   private void await(boolean first) {

@@ -50,6 +50,7 @@ public final class Node implements AutoCloseable {
   private final Tasks tasks;
   private final SkippedReleases skippedReleases;
   private final Rewrites rewrites;
+  private final Reentries reentries;
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
   private final Strands strands = new Strands(() -> tasks().forStartedThread(blankStrand()));
@@ -63,6 +64,7 @@ public final class Node implements AutoCloseable {
     guests = new Guests(this, runner);
     skippedReleases = new SkippedReleases(runner);
     rewrites = new Rewrites(this, runner);
+    reentries = new Reentries(runner);
     tasks = new Tasks(runner, strands);
   }
 
@@ -269,7 +271,9 @@ public final class Node implements AutoCloseable {
 
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
-    if (BodyLocks.mayBlock(strand)) {
+    if (reentries.enter(strand, handle, mode)) {
+      return;
+    } else if (BodyLocks.mayBlock(strand)) {
       BodyLocks.acquire(runner, strand, handle, mode);
     } else {
       runner.blockUntil(() -> core.acquire(strand, handle, mode), strand);
@@ -310,8 +314,9 @@ public final class Node implements AutoCloseable {
   /** Takes a lock unless the time passes or the thread is interrupted; then it holds nothing. */
   public boolean acquire(Strand strand, Handle handle, Mode mode, long limitNanos)
       throws InterruptedException {
-    if (limitNanos == Bells.FOREVER
-        && BodyLocks.acquireWhileKept(this, runner, strand, handle, mode)) {
+    if (reentries.enter(strand, handle, mode)
+        || (limitNanos == Bells.FOREVER
+            && BodyLocks.acquireWhileKept(this, runner, strand, handle, mode))) {
       return true;
     }
     return runner.blockUntil(
@@ -425,7 +430,9 @@ public final class Node implements AutoCloseable {
     try {
       guests.beforeRelease(strand, handle);
       PartlySaved.locate(strand, handle);
-      runner.leave(() -> core.release(strand, handle));
+      if (!reentries.leave(strand, handle)) {
+        runner.leave(() -> core.release(strand, handle));
+      }
     } catch (HeapUnavailableException e) {
       // After a breakdown, the core is not asked.
       throw guests.releaseFailed(strand, Failures.in(strand.section, e));
