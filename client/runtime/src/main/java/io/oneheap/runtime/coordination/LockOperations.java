@@ -6,6 +6,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -50,16 +51,17 @@ public final class LockOperations {
       }
     }
     Strand strand = node.strand();
+    Supplier<T> undoable = () -> Undoing.around(body);
     Supplier<T> behindGates =
         () -> {
           gates.forEach((lock, gate) -> strand.holds.require(lock).writersGate = gate);
-          return body.get();
+          return undoable.get();
         };
     return node.blocks.atomically(
         strand,
         first,
         gates.isEmpty()
-            ? body
+            ? undoable
             : () -> node.blocks.atomically(strand, List.copyOf(gates.keySet()), behindGates));
   }
 

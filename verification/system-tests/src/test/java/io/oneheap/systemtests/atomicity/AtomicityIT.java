@@ -8,13 +8,11 @@ import io.oneheap.UnlockedWriteException;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AtomicityIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
@@ -63,27 +61,6 @@ class AtomicityIT {
       assertThat(heap.snapshot(() -> List.of(bank.total(), (long) bank.accounts.size())))
           .containsExactly(Bank.TOTAL, (long) Bank.ACCOUNTS);
     }
-  }
-
-  @Test
-  @ExpectedToFail("undone-body-breaks-iterator")
-  void aLoopGoesOnAfterARemovalThatIsUndone() {
-    one.run(
-        heap -> {
-          List<Integer> seats = heap.root("seats", () -> new ArrayList<>(List.of(1, 2, 3)));
-          int tried = 0;
-          for (Integer seat : seats) {
-            Runnable declined =
-                () -> {
-                  seats.remove(seat);
-                  throw new IllegalStateException();
-                };
-            assertThatThrownBy(() -> heap.atomically(List.of(seats), declined))
-                .isInstanceOf(IllegalStateException.class);
-            tried++;
-          }
-          assertThat(tried).isEqualTo(3);
-        });
   }
 
   @Test

@@ -32,6 +32,7 @@ public final class Contents {
   /** Plain, because a thread relies only on seeing the edits that it made itself. */
   private Edits edits = Edits.NONE;
 
+  private long changes;
   private int clears;
 
   private int headerSlots;
@@ -108,7 +109,19 @@ public final class Contents {
 
   /** Notes that a map has let go of all its entries, if its slots do not show that later. */
   public void cleared() {
+    Undoing.before(this, this::restorer);
     clears++;
+  }
+
+  private Runnable restorer() {
+    Edits editsBefore = edits;
+    int clearsBefore = clears;
+    return () -> {
+      if (edits.isByThisThread()) {
+        edits = editsBefore;
+        clears = clearsBefore;
+      }
+    };
   }
 
   public Slots read() {
@@ -205,7 +218,9 @@ public final class Contents {
   }
 
   void changed(boolean resized) {
-    edits = resized ? Edits.resized() : edits.replaced();
+    Undoing.before(this, this::restorer);
+    changes++;
+    edits = resized ? Edits.resized(changes) : edits.replaced(changes);
     ExecutorThread.Guarded section = ExecutorThread.guarded();
     if (section != null) {
       section.changed(handle, resized);

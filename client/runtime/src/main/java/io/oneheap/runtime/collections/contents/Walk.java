@@ -27,7 +27,8 @@ public final class Walk {
     Edits edits = contents.edits();
     if (edits != seen) {
       edits.requireNoResizeSince(seen);
-      if (edits.isByThisThread()) {
+      // An iterator whose own removal is undone goes on in the version that its place refers to.
+      if (edits.isChangedByThisThreadSince(seen) && !edits.undoesResizeOf(seen)) {
         catchUp();
       }
       seen = edits;

@@ -104,7 +104,7 @@ public final class EnumSlotMap<K extends Enum<K>, V extends @Nullable Object>
     @Override
     public boolean hasNext() {
       Edits edits = contents.edits();
-      if (edits != seen && edits.isByThisThread()) {
+      if (edits.isChangedByThisThreadSince(seen)) {
         version = contents.read();
         entries = byOrdinal();
       }

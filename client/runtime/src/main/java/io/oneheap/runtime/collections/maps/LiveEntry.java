@@ -4,6 +4,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.runtime.collections.contents.Edits;
+import io.oneheap.runtime.collections.contents.Undoing;
 import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.List;
@@ -56,7 +57,8 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
     Edits latest = map.contents.edits();
     Hold hold = newestHoldOf(strand);
     boolean mayHavePut =
-        latest != edits && (latest.isByThisThread() || writes != strand.writes().count());
+        latest.isChangedByThisThreadSince(edits)
+            || (latest != edits && writes != strand.writes().count());
     if (mayHavePut || (hold != null && hold != newestHold)) {
       readAgain();
       edits = latest;
@@ -76,6 +78,7 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
     } else if (entry != SlotMap.ABSENT) {
       map.setValue(version, entry, map.contents.encode(next));
     }
+    Undoing.before(this, this::restorer);
     value = next;
     return previous;
   }
@@ -102,7 +105,17 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
 
   /** Spares the search of the whole map that a missing key would cost. */
   void removed() {
+    Undoing.before(this, this::restorer);
     removed = true;
+  }
+
+  private Runnable restorer() {
+    boolean wasRemoved = removed;
+    V valueBefore = value;
+    return () -> {
+      removed = wasRemoved;
+      value = valueBefore;
+    };
   }
 
   private static @Nullable Hold newestHoldOf(Strand strand) {

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections.maps;
 
 import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
 import io.oneheap.runtime.sharing.Places;
 import java.util.AbstractCollection;
@@ -294,7 +295,9 @@ public final class MapViews {
     @Override
     public V setValue(V value) {
       map.setValue(getKey(), value);
-      return super.setValue(value);
+      V before = super.setValue(value);
+      Undoing.before(this, () -> () -> super.setValue(before));
+      return before;
     }
   }
 }
