@@ -144,31 +144,44 @@ class TrafficIT {
     return (sent[TRIES / 2] + changesPerTry - 1) / changesPerTry;
   }
 
+  /** Takes the median, since a garbage cycle may have the node give up an absent key meanwhile. */
   @Test
   void callsThatChangeNothingSendNothingAndSplitNoBatch() {
     writer.run(
         heap -> {
-          Map<String, String> map = heap.root("quiet", ConcurrentHashMap::new);
-          Shelf shelf = Shelf.of(heap, "quiet shelf");
-          shelf.share("before");
-          map.put("here", "value");
-          map.get("absent");
-          shelf.item(); // Its stripe may have to catch up with the map's.
-          NodeStatistics before = heap.statistics();
-          synchronized (shelf) {
-            shelf.share("private until the end");
-            map.get("here");
-            map.computeIfAbsent("here", key -> "other");
-            map.putIfAbsent("here", "other");
-            map.remove("here", "other");
-            map.replace("here", "other", "third");
-            map.remove("absent");
-            map.replace("absent", "other");
-            map.computeIfPresent("absent", (key, old) -> "other");
-            assertThat(heap.statistics().bytesSent()).isEqualTo(before.bytesSent());
-          }
-          assertThat(heap.statistics().batches()).isEqualTo(before.batches() + 1);
+          long[] sent =
+              IntStream.range(0, TRIES)
+                  .mapToLong(i -> bytesSentToChangeNothing(heap, "quiet " + i))
+                  .sorted()
+                  .toArray();
+          assertThat(sent[TRIES / 2]).isZero();
         });
+  }
+
+  private static long bytesSentToChangeNothing(Heap heap, String name) {
+    Map<String, String> map = heap.root(name, ConcurrentHashMap::new);
+    Shelf shelf = Shelf.of(heap, name + " shelf");
+    shelf.share("before");
+    map.put("here", "value");
+    map.get("absent");
+    shelf.item(); // Its stripe may have to catch up with the map's.
+
+    NodeStatistics before = heap.statistics();
+    long sent;
+    synchronized (shelf) {
+      shelf.share("private until the end");
+      map.get("here");
+      map.computeIfAbsent("here", key -> "other");
+      map.putIfAbsent("here", "other");
+      map.remove("here", "other");
+      map.replace("here", "other", "third");
+      map.remove("absent");
+      map.replace("absent", "other");
+      map.computeIfPresent("absent", (key, old) -> "other");
+      sent = heap.statistics().bytesSent() - before.bytesSent();
+    }
+    assertThat(heap.statistics().batches()).isEqualTo(before.batches() + 1);
+    return sent;
   }
 
   @Test
