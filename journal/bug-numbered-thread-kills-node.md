@@ -5,6 +5,7 @@
 - **Cause:** `TellerWaits` passed `Thread.getId`, which is not final, to the JVM's `getThreadInfo`, inside the core.
 - **Found while fixing it:** threads that override `equals` shared one entry in `Bells`, so three of four hung for ever on a free lock. The last release does not have that.
   Equal ids or threads were also confused by `oneheap locks`, the check on concurrent modification, unshared semaphores, `removeIf` and the naming of roots.
+  A thread that waited for a web session threw `IllegalArgumentException` if such a worker held that in `withLock`. On JDK 17, `ThreadInfo` gives a lock's owner by its `getId`, so that check accepts either id.
 - **Fix:** all of these use the JVM's own id of the thread, from its field `tid`.
-- **Test:** the case `fixed/numbered-thread-kills-node`, which fails in both ways without the fix.
+- **Test:** the case `fixed/numbered-thread-kills-node`, which fails in both ways without the fix, and `RequestsIT.aJobIsToldOfADeadlockWithARequest`.
 - **Cost:** none measured.

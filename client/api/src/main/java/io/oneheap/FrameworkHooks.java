@@ -97,6 +97,9 @@ public interface FrameworkHooks {
 
   boolean isShared(Object object);
 
+  /** Returns the JVM's own id of a thread, whose class may override {@link Thread#getId}. */
+  long idOf(Thread thread);
+
   /** Returns the clocks of the server that has a shared object, which this node has read. */
   ServerClock serverClock(Object shared);
 

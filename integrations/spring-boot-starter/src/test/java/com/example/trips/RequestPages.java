@@ -9,6 +9,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpSession;
 import java.security.Principal;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.util.WebUtils;
@@ -91,20 +92,45 @@ class RequestPages {
     };
   }
 
+  /** Workers are often numbered from 0, by a method that happens to override the JDK's. */
+  private static final class Worker extends Thread {
+    Worker(Runnable work) {
+      super(work);
+    }
+
+    @Override
+    public long getId() {
+      return 0;
+    }
+  }
+
   @GetMapping("/job")
-  void job(HttpSession session, String gate) {
-    new Thread(
-            () -> {
-              synchronized (programsLock) {
-                pause(gate);
-                try {
-                  session.removeAttribute("seat");
-                } catch (SessionBusyException e) {
-                  note("told of the deadlock " + e.getMessage().contains("this thread holds"));
-                }
-              }
-            })
-        .start();
+  void job(HttpSession session, String gate, boolean numbered) {
+    Runnable job =
+        () -> {
+          synchronized (programsLock) {
+            pause(gate);
+            try {
+              session.removeAttribute("seat");
+            } catch (SessionBusyException e) {
+              note(gate + " told of the deadlock " + e.getMessage().contains("this thread holds"));
+            }
+          }
+        };
+    (numbered ? new Worker(job) : new Thread(job)).start();
+  }
+
+  @GetMapping("/numbered/behindJob")
+  CompletableFuture<String> numberedBehindJob(HttpSession session) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            sessions.withLock(
+                session.getId(),
+                locked -> {
+                  behindJob(session);
+                  return "done";
+                }),
+        work -> new Worker(work).start());
   }
 
   @GetMapping("/behindJob")

@@ -190,15 +190,16 @@ class RequestsIT extends OnTripSite {
     assertThat(user.get(a, "/count")).isEqualTo("2");
   }
 
-  @Test
-  void aJobIsToldOfADeadlockWithARequest() {
-    var job = paused("/job");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobIsToldOfADeadlockWithARequest(boolean numbered) {
+    var job = paused("/job?numbered=" + numbered);
     job.join();
-    var request = send(a, "/behindJob");
+    var request = send(a, numbered ? "/numbered/behindJob" : "/behindJob");
     await(() -> a.events("behind " + id) == 1);
     resume(job);
     assertThat(request.join().statusCode()).isEqualTo(200);
-    assertThat(a.events("told of the deadlock true")).isOne();
+    assertThat(a.events(gate + " told of the deadlock true")).isOne();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
+import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.runtime.calls.Errands;
@@ -114,6 +115,11 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   @Override
   public int stripeOf(Lock lock) {
     return node.stripeOf(LockOperations.handleOf(lock).id());
+  }
+
+  @Override
+  public long idOf(Thread thread) {
+    return ThreadIds.of(thread);
   }
 
   @Override

@@ -140,14 +140,24 @@ final class SessionLocks {
     }
   }
 
-  private static void requireNoDeadlock(@Nullable Thread holder) {
+  private void requireNoDeadlock(@Nullable Thread holder) {
     ThreadInfo info =
-        holder == null ? null : ManagementFactory.getThreadMXBean().getThreadInfo(holder.getId());
-    if (info != null && info.getLockOwnerId() == Thread.currentThread().getId()) {
+        holder == null
+            ? null
+            : ManagementFactory.getThreadMXBean().getThreadInfo(hooks.idOf(holder));
+    if (info != null && waitsForThisThread(info)) {
       throw new SessionBusyException(
           "A request holds this web session, and waits for %s, which this thread holds.%s"
               .formatted(info.getLockName(), ORDER));
     }
+  }
+
+  /** JDK 17 reports the owner's {@code getId}, which threads may have in common. */
+  private boolean waitsForThisThread(ThreadInfo waiter) {
+    Thread self = Thread.currentThread();
+    long owner = waiter.getLockOwnerId();
+    return (owner == hooks.idOf(self) || owner == self.getId())
+        && self.getName().equals(waiter.getLockOwnerName());
   }
 
   private static SessionBusyException busy(Duration waited) {
