@@ -8,4 +8,4 @@
 - **Test:** `LostResultScenariosTest`.
 - **Cost:** a new message in the unreleased wire version, of a few bytes for each unconfirmed batch.
 - **Not chosen:** ending such a moment, which would throw in an ordinary failover.
-- **Limit:** an expired node's batches still get the stamp of the expiry. Its threads have lost that stripe's locks, so they throw.
+- **Wrong guess:** that an expired node needs none of this, since its threads have lost that stripe's locks. See [expiry-doubles-list-addition](bug-expiry-doubles-list-addition.md).

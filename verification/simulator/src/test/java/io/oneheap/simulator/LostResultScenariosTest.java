@@ -34,6 +34,32 @@ class LostResultScenariosTest extends StripesStory {
     succeeds(first, second, reader);
   }
 
+  @Test
+  void norDoesItIfTheNodeHasExpiredThereAndTheLockIsOnAnotherStripe() {
+    succeeds(append());
+    succeeds(a.thread().readLocked(one.list()));
+    Faults.Fault results = holdMessagesTo(a, 1);
+    SimulatedThread last = append();
+    aWhile();
+    Faults.Fault cut = sim.faults.cutOff(a, 1);
+    runAhead(one);
+    succeeds(a.thread().readLocked(one.list())); // The next moment is later than that batch.
+    a.thread().lock(two.lock()).lock(one.lock()).unlock(one.lock()).unlock(two.lock());
+    aWhile();
+
+    SimulatedThread reader = a.thread().lock(one.lock());
+    reader.call(() -> reader.read(two.neighbour()).sleep(6 * SECOND).read(two.list()));
+    reader.unlock(one.lock());
+    aWhile();
+    // This waits for the expiry. After it, the reader needs the list as of its moment.
+    succeeds(b.thread().increment(two.neighbour()).increment(two.list()));
+    a.lastWire(1).lose();
+    results.heal();
+    cut.heal();
+
+    succeeds(last, reader);
+  }
+
   private SimulatedThread append() {
     return a.thread().lock(two.lock()).splice(two.list(), 0, 0, 1).unlock(two.lock());
   }

@@ -136,7 +136,9 @@ public final class Window {
     }
   }
 
-  /** A moment may lie between a batch's own stamp and the welcome's, and must have it once. */
+  /**
+   * A moment may lie between a batch's own stamp and the stripe's latest, and must have it once.
+   */
   public void onCounted(long number, long stamp) {
     retold.put(number, sent -> sent.onCounted(stamp));
   }

@@ -64,7 +64,7 @@ public final class CommitMessages {
 
     /**
      * Tells the stamp of a batch whose result may have been lost with a connection. It comes ahead
-     * of a welcome, and of any other word on that batch or part.
+     * of a welcome or an expiry, and of any other word on that batch or part.
      */
     void counted(long number, long stamp);
 

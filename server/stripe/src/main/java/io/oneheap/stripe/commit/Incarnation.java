@@ -13,6 +13,7 @@ public final class Incarnation {
 
   public final long id;
   public final String name;
+  final UnconfirmedBatches trail = new UnconfirmedBatches();
   private final ArrayDeque<Refused> unconfirmed = new ArrayDeque<>(0);
   private long lastBatch;
 
@@ -52,7 +53,9 @@ public final class Incarnation {
     unconfirmed.add(new Refused(lastBatch, reason));
   }
 
-  public void tellRefusals(ToNode node) {
+  /** Retells the stamps and refusals of the batches that the node has not confirmed. */
+  public void tellResults(ToNode node) {
+    trail.tellStamps(lastBatch, node);
     unconfirmed.forEach(refused -> node.refused(refused.batch(), refused.reason()));
   }
 

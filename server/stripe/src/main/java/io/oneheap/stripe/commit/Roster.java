@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The saved incarnations: all that are live, and the latest that have expired. */
@@ -51,6 +52,7 @@ public final class Roster {
   Incarnation expire(long id) {
     Incarnation incarnation = live(id);
     live.remove(id);
+    incarnation.trail.keepOnlyStamps();
     expired.put(id, incarnation);
     if (expired.size() > EXPIRED_KEPT) {
       expired.removeFirst();
@@ -69,6 +71,20 @@ public final class Roster {
       boolean isLive = chunk.readBoolean();
       Incarnation incarnation = Incarnation.read(chunk);
       (isLive ? live : expired).put(incarnation.id, incarnation);
+    }
+  }
+
+  /** Writes their unconfirmed batches, in chunks that must follow those of {@link #write}. */
+  void writeTrails(Supplier<Output> chunk) {
+    Stream.concat(live.values().stream(), expired.values().stream())
+        .filter(each -> each.lastBatch() > 0)
+        .forEach(each -> each.trail.write(chunk.get().writeFixed(each.id)));
+  }
+
+  void restoreTrails(Input chunk) {
+    while (chunk.hasRemaining()) {
+      long id = chunk.readFixed();
+      (hasExpired(id) ? expired.get(id) : live(id)).trail.restore(chunk);
     }
   }
 }

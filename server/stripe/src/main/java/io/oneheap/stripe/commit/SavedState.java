@@ -9,7 +9,6 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Progress;
-import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
@@ -20,13 +19,10 @@ import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +66,6 @@ public final class SavedState implements Records.Visitor {
   private final Counters counters;
   private final boolean isFirstStripe;
   private final LongList foreseen = new LongArrayList();
-  private final Long2ObjectMap<UnconfirmedBatches> trails = new Long2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<Progress> seen = new Int2ObjectAVLTreeMap<>();
   private final LockHistory lockHistory;
   private Roster roster = new Roster();
@@ -321,14 +316,6 @@ public final class SavedState implements Records.Visitor {
     parts.forget(first.incarnation(), first.number(), last);
   }
 
-  /** Tells a live node the stamps of the batches that it has not confirmed. */
-  public void tellStamps(Incarnation sender, ToNode node) {
-    UnconfirmedBatches trail = trails.get(sender.id);
-    if (trail != null) {
-      trail.tellStamps(sender.lastBatch(), node);
-    }
-  }
-
   /** Counts a node's next batch or part, and returns that node. */
   private Incarnation advance(Records.Batch batch) {
     Incarnation sender = roster.live(batch.incarnation());
@@ -341,10 +328,7 @@ public final class SavedState implements Records.Visitor {
 
   /** Must see every batch and part. Returns why this one is refused, if its premises fail. */
   private @Nullable Refusal checkPremises(Records.Batch batch, Incarnation sender, boolean isRun) {
-    boolean wellBased =
-        trails
-            .computeIfAbsent(sender.id, first -> new UnconfirmedBatches())
-            .add(batch, store, skipsDoubtedBases);
+    boolean wellBased = sender.trail.add(batch, store, skipsDoubtedBases);
     if (sender.hasRefusedAny(batch.premises().dependencies())
         || (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
         || (isRun && !answers.admits(batch))) {
@@ -386,7 +370,6 @@ public final class SavedState implements Records.Visitor {
     Incarnation expired = roster.expire(incarnation);
     answers.expired(incarnation);
     parts.expired(incarnation);
-    trails.remove(incarnation);
     if (observer != null) {
       observer.expired(expired);
     }
@@ -486,8 +469,7 @@ public final class SavedState implements Records.Visitor {
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
     answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
     parts.write(chunks);
-    Supplier<Output> trailsChunk = chunks.beginMany(SnapshotChunks.TRAILS);
-    trails.forEach((id, trail) -> trail.write(trailsChunk.get().writeFixed(id)));
+    roster.writeTrails(chunks.beginMany(SnapshotChunks.TRAILS));
     lockHistory.chunks().forEach(chunk -> chunks.later(SnapshotChunks.LOCK_HISTORY, chunk));
     store.beginSnapshot();
     return chunks;
@@ -495,7 +477,6 @@ public final class SavedState implements Records.Visitor {
 
   public void reset() {
     store.clear();
-    trails.clear();
     roster = new Roster();
     answers = new SavedAnswers(roster);
     parts = new SavedParts(roster);
@@ -550,11 +531,7 @@ public final class SavedState implements Records.Visitor {
       }
       case SnapshotChunks.ANSWERS -> calls(chunk);
       case SnapshotChunks.PARTS -> parts.restore(chunk);
-      case SnapshotChunks.TRAILS -> {
-        while (chunk.hasRemaining()) {
-          trails.put(chunk.readFixed(), UnconfirmedBatches.read(chunk));
-        }
-      }
+      case SnapshotChunks.TRAILS -> roster.restoreTrails(chunk);
       case SnapshotChunks.LOCK_HISTORY -> lockHistory.restore(chunk);
       case SnapshotChunks.OBJECTS -> store.restore(chunk);
       default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);

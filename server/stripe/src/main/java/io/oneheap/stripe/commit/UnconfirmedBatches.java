@@ -66,6 +66,13 @@ final class UnconfirmedBatches {
     }
   }
 
+  /** An expired incarnation adds no more batches, but its node may yet ask about these. */
+  void keepOnlyStamps() {
+    stamps.trim();
+    covered.clear();
+    covered.trim();
+  }
+
   void tellStamps(long lastBatch, ToNode node) {
     long number = lastBatch - stamps.size();
     for (long stamp : stamps) {
@@ -82,14 +89,12 @@ final class UnconfirmedBatches {
     covered.forEach((id, by) -> out.writeVar(id).writeVar(by.stamp()).writeVar(by.byBatch()));
   }
 
-  static UnconfirmedBatches read(Input in) {
-    UnconfirmedBatches trail = new UnconfirmedBatches();
+  void restore(Input in) {
     for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
-      trail.stamps.add(in.readVar());
+      stamps.add(in.readVar());
     }
     for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
-      trail.covered.put(in.readVar(), new Covered(in.readVar(), in.readVar()));
+      covered.put(in.readVar(), new Covered(in.readVar(), in.readVar()));
     }
-    return trail;
   }
 }

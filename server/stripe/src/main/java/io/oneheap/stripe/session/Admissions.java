@@ -171,8 +171,7 @@ final class Admissions {
     Incarnation incarnation = saved.roster().live(node.member.incarnation);
     ToNode to = session.outbox().now();
     to.era(saved.eraName());
-    saved.tellStamps(incarnation, to);
-    incarnation.tellRefusals(to);
+    incarnation.tellResults(to);
     saved.parts().retell(incarnation.id, to);
     to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through(), active.time.get());
     NodeStream stream = active.streams.open(session.outbox());
@@ -298,7 +297,7 @@ final class Admissions {
     if (incarnation == null) {
       to.expired(ToNode.FORGOTTEN, active.clock.through());
     } else {
-      incarnation.tellRefusals(to);
+      incarnation.tellResults(to);
       saved.parts().retell(id, to);
       active.calls.tellAnswers(to, id);
       to.expired(incarnation.lastBatch(), active.clock.through());

@@ -56,7 +56,8 @@ public final class Census {
           "Contention.hottest",
           "Roster.expired",
           "Eras.ended",
-          "Incarnation.unconfirmed");
+          "Incarnation.unconfirmed",
+          "UnconfirmedBatches.stamps");
 
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
