@@ -86,6 +86,12 @@ public interface FrameworkHooks {
   /** Returns a test, for any thread, of whether the calling thread has writes that are unsaved. */
   BooleanSupplier unsavedWrites();
 
+  /**
+   * Says that the caller will leave the shared lock that it has just taken, whatever is thrown. So
+   * OneHeap's exception does not release it on leaving the method that took it.
+   */
+  void willUnlock(Lock lock);
+
   /** Returns the number of the stripe that has a shared lock. */
   int stripeOf(Lock lock);
 

@@ -49,6 +49,20 @@ class RequestsIT extends OnTripSite {
     a.get("/release?gate=" + gate);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestThatCatchesOneHeapsExceptionKeepsItsChanges(boolean makesItsSession) {
+    Client client = makesItsSession ? new Client() : user;
+    assertThat(client.get(a, "/takeDespiteSideJob")).isEqualTo("taken");
+    assertThat(client.get(b, "/show")).isEqualTo("9 ");
+  }
+
+  @Test
+  void itFailsIfThatExceptionHasSkippedAnUnlock() {
+    assertThat(send(a, "/takeDespiteSideJob?skipsUnlock=true").join().statusCode()).isEqualTo(500);
+    assertThat(user.get(b, "/show")).isEqualTo("10 ");
+  }
+
   @Test
   void aPollThatBeganBeforeALoginSetsNoCookie() {
     var poll = paused("/idLater");

@@ -10,6 +10,7 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.runtime.calls.Errands;
 import io.oneheap.runtime.coordination.LockOperations;
+import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.Kinds;
@@ -110,6 +111,11 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   @Override
   public BooleanSupplier unsavedWrites() {
     return node.blocks.unsavedWrites(node.strand());
+  }
+
+  @Override
+  public void willUnlock(Lock lock) {
+    ExplicitHolds.leaveToTaker(LockOperations.handleOf(lock));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -44,12 +45,18 @@ public final class ExplicitHolds {
   /** Notes the program's unlock, and returns false if that hold is already released. */
   public static boolean unlock(HeapLock lock, Mode mode) {
     ExplicitHolds current = CURRENT.get();
-    return removeLast(current.holds, lock, mode) || !removeLast(current.abandoned, lock, mode);
+    return removeLast(current.holds, lock.handle(), mode)
+        || !removeLast(current.abandoned, lock.handle(), mode);
   }
 
-  private static boolean removeLast(List<Taken> holds, HeapLock lock, Mode mode) {
+  /** Forgets the latest write hold on a lock, so that only its own unlock releases it. */
+  public static void leaveToTaker(Handle lock) {
+    removeLast(CURRENT.get().holds, lock, Mode.WRITE);
+  }
+
+  private static boolean removeLast(List<Taken> holds, Handle lock, Mode mode) {
     for (int i = holds.size() - 1; i >= 0; i--) {
-      if (holds.get(i).mode == mode && holds.get(i).lock.handle().equals(lock.handle())) {
+      if (holds.get(i).mode == mode && holds.get(i).lock.handle().equals(lock)) {
         holds.remove(i);
         return true;
       }

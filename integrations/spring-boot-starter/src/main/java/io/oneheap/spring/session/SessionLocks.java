@@ -80,6 +80,7 @@ final class SessionLocks {
   Runnable hold(StoredSession session, boolean isRequest) {
     Local local = local(session);
     Lock lock = isRequest ? lockInTurn(session, local) : lock(session);
+    hooks.willUnlock(lock);
     Thread self = Thread.currentThread();
     boolean outermost = !self.equals(local.dispatcher.getAndSet(self));
     return () -> {
@@ -128,6 +129,7 @@ final class SessionLocks {
       throw new SessionBusyException(
           "Another request has held %s for over %d ms.".formatted(lock, limit.toMillis()));
     }
+    hooks.willUnlock(lock);
     return lock;
   }
 
@@ -212,6 +214,7 @@ final class SessionLocks {
       spare = hooks.stripeOf(named) == stripe ? named : null;
     }
     spare.lock();
+    hooks.willUnlock(spare);
     return spare;
   }
 
