@@ -1,12 +1,16 @@
-# A map's `clear` passes a `computeIfAbsent` that is running (open)
+# A map's `clear` passed a `computeIfAbsent` that was running (fixed, up to a limit of time)
 
 - **Found** by a model that was trying to break the fix of `remove-passes-slow-compute`.
 - **Showed:** a cache loaded an old value for 100 ms. The program changed the database and called `clear`, and the old value was saved afterwards. The JDK's `clear` waits at the reserved bin, though its documentation does not promise that.
 - **Cause:** `clear` finds its entries by a scan of what is saved. A key that is only locked is in no scan, and a bucket's lock does not name its map.
-- **Built and undone,** as f5b894e1: a function for an absent key held a read lock, which `clear` took for writing. Stale entries fell from 7 to 0 in a stress run.
-  But a request holds its session's lock, which one JVM does not have. A model acting as a tester showed a request that cleared a cache while another's loader wanted that session. Both stood for 30 s, in a program with no lock, which the release ran rightly.
-- **Test:** `ReadsBesideWritersIT.soDoesClear` is expected to fail.
-- **Left to try:** the same, with a wait that ends after a second if the clearing thread holds a shared lock.
+- **Fix:** the function of `computeIfAbsent` or `compute` for an absent key holds a read lock on its key's stripe, and `clear` first takes each such lock for writing. See `Loads`.
+  It stops waiting after 1 s if its thread or its parent holds a shared lock, and otherwise after 20 s.
+- **Test:** `ReadsBesideWritersIT.soDoesClear`, which was expected to fail, and the tests after it. Three nodes that loaded and cleared one cache for 12 s saw no stale entry in four runs, on one stripe or three. Without the fix each saw 10 to 35.
+- **Cost:** a cached read lock for each such function, and two round trips a stripe for each `clear`. In that run, on an overloaded machine, there were half as many calls of `clear`, and the slowest took 3.6 s for 1.6 s.
+- **Still open:** a function that outlasts the wait, or that runs in an atomic body. `aClearUnderALockWaitsForALongFunction` is expected to fail.
+
+**Built and undone,** as f5b894e1: a wait with no limit. A request holds its session's lock, which one JVM does not have. A model acting as a tester showed a request that cleared a cache while another's loader wanted that session.
+Both stood for 30 s, in a program with no lock. With the limit they end after a second. A longer one would only trade a stale entry for a longer stall, since nothing tells `clear` what a function is waiting for.
 
 That fix first had one lock a stripe, which a waiting `clear` closed to new functions. Beside a load of 5 s and a `clear`, on a busy machine:
 

@@ -13,9 +13,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -104,15 +106,77 @@ class ReadsBesideWritersIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clear-passes-slow-load: only saved entries are found",
-      withExceptions = AssertionError.class)
   void soDoesClear() {
     cluster.node().run(heap -> removeBesideLoad(session(heap, "clear").map, Map::clear));
   }
 
+  @Test
+  void aClearThatWaitsKeepsNoOtherFunctionOut() {
+    cluster
+        .node()
+        .run(
+            heap ->
+                removeBesideLoad(
+                    session(heap, "others").map,
+                    Map::clear,
+                    map ->
+                        IntStream.range(0, 20)
+                            .forEach(seat -> map.computeIfAbsent("seat " + seat, key -> seat))));
+  }
+
+  @Test
+  void aClearEndsItsWaitForAFunctionThatNeedsItsLock() {
+    cluster
+        .node()
+        .run(
+            heap -> {
+              Session session = session(heap, "locked");
+              var loading = new CompletableFuture<Boolean>();
+              Function<String, Integer> load = key -> loading.complete(true) ? session.touch() : 0;
+              var loader = new FutureTask<>(() -> session.map.computeIfAbsent("fare", load));
+              synchronized (session) {
+                new Thread(loader).start();
+                loading.join();
+                session.map.clear();
+              }
+              assertThat(loader.get()).isOne();
+              assertThat(session.map).containsOnlyKeys("fare");
+            });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clear-passes-slow-load: under a shared lock the wait ends after a second",
+      withExceptions = AssertionError.class)
+  void aClearUnderALockWaitsForALongFunction() {
+    cluster
+        .node()
+        .run(
+            heap -> {
+              Session session = session(heap, "long");
+              var cleared = new CompletableFuture<Boolean>();
+              removeBesideLoad(
+                  session.map,
+                  map -> {
+                    synchronized (session) {
+                      map.clear();
+                    }
+                    cleared.complete(true);
+                  },
+                  map -> cleared.completeOnTimeout(false, 30, TimeUnit.SECONDS).join());
+            });
+  }
+
   private static void removeBesideLoad(
       Map<String, Integer> cache, Consumer<Map<String, Integer>> remove) throws Exception {
+    removeBesideLoad(cache, remove, map -> {});
+  }
+
+  private static void removeBesideLoad(
+      Map<String, Integer> cache,
+      Consumer<Map<String, Integer>> remove,
+      Consumer<Map<String, Integer>> meanwhile)
+      throws Exception {
     var loading = new CompletableFuture<Boolean>();
     var loaded = new CompletableFuture<Integer>();
     Function<String, Integer> load = key -> loading.complete(true) ? loaded.join() : 0;
@@ -125,6 +189,7 @@ class ReadsBesideWritersIT {
     // Each read waits as long as the removal would, were it a read.
     assertThat(cache.get("fare")).isNull();
     assertThat(cache.get("fare")).isNull();
+    meanwhile.accept(cache);
     loaded.complete(10);
     removal.get();
     loader.join();

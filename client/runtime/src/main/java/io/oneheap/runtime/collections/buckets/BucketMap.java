@@ -44,6 +44,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   final CountedAdditions additions;
   final StoredKeys storedKeys;
   final KeyTexts texts;
+  private final Loads loads;
   private final Node node;
   private final BulkWrites<K, V> bulk;
 
@@ -53,6 +54,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     table = new BucketTable(node, contents.handle());
     storedKeys = new StoredKeys(this);
     texts = new KeyTexts(this);
+    loads = new Loads(node, table);
     additions = new CountedAdditions(node, contents.handle(), table);
     bulk = new BulkWrites<>(this);
   }
@@ -213,7 +215,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
     requireNonNull(function);
-    return addIfAbsent(key, old -> function.apply(key)).after;
+    return addIfAbsent(key, (Loading<V>) old -> function.apply(key)).after;
   }
 
   @Override
@@ -235,7 +237,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
             ? Operations.offer(bucket, shell(), "compute", key, function)
             : null;
     boolean isBlind = BlindFunctions.ignores(function, BlindFunctions.SECOND);
-    return after(shipped, bucket, key, old -> function.apply(key, old), isBlind);
+    return after(shipped, bucket, key, (Loading<V>) old -> function.apply(key, old), isBlind);
   }
 
   @Override
@@ -268,6 +270,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
         ? (V) shipped.nextObject()
         : update(bucket, key, old -> true, change, isBlind).after;
   }
+
+  /** A change that calls the program even if the key is absent. */
+  private interface Loading<V> extends UnaryOperator<@Nullable V> {}
 
   /** A key's value around one call. Null stands for no entry. */
   private record Update<V>(@Nullable V before, @Nullable V after, boolean applied) {}
@@ -307,7 +312,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       boolean isBlind) {
     Strand strand = node.strand();
     try (CountedAdditions.Call adding = additions.open();
-        StoredKeys.NewKeys newKeys = storedKeys.newKeys(strand)) {
+        StoredKeys.NewKeys newKeys = storedKeys.newKeys(strand);
+        Loads.Load load = loads.open(strand)) {
       return table.write(
           strand,
           bucket,
@@ -318,6 +324,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
             }
             if (!condition.test(before)) {
               return new Update<>(before, before, false);
+            }
+            if (before == null && change instanceof Loading) {
+              load.begin(bucket);
             }
             V after = change.apply(before);
             // The function may have written to this very bucket.
@@ -393,6 +402,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   @Override
   public void clear() {
+    loads.await(writer());
     bulk.clear();
   }
 
