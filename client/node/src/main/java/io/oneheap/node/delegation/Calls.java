@@ -206,7 +206,11 @@ public final class Calls {
     if (receipt.isSaved()) {
       strand.noteSaved();
     }
-    return receipt.writtenIds();
+    LongSet written = receipt.writtenIds();
+    if (strand.hasSavedUnderReadLock()) {
+      written.forEach((long id) -> strand.reads.shippedReads.addLock(id, call.lock.id()));
+    }
+    return written;
   }
 
   /**

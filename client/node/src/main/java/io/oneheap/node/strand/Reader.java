@@ -6,8 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +28,16 @@ public final class Reader {
   /** How many notes a task takes from others than its own tasks. Each would else copy them all. */
   private static final int MAX_FROM_OTHERS = 16;
 
+  private static final int MAX_CORRECTIONS = 1 << 10;
+
   private static final long NOW = Long.MAX_VALUE;
 
   /** What a reader had seen when it handed something over. */
   public record Loan(LentLocks locks, Reader from, long step) {}
 
   private record Running(Reader task, BooleanSupplier hasEnded) {}
+
+  private record Place(long id, long place) {}
 
   final SeenPlaces places = new SeenPlaces();
 
@@ -46,6 +52,9 @@ public final class Reader {
 
   /** The last of this reader's steps that each other reader has taken up. */
   private @Nullable Map<Reader, Long> told;
+
+  /** Where this reader has seen another value than its lenders. Those notes are always passed on. */
+  private volatile @Nullable Set<Place> corrections;
 
   Reader() {
     loan = null;
@@ -113,9 +122,17 @@ public final class Reader {
   /** Takes up another's reads. None replaces a read of its own, which it may still be using. */
   void takeUp(Reader other, long lastStep) {
     boolean isOwnTask = other.descendsFrom(this);
-    if (other == this || (!isOwnTask && othersLeft <= 0)) {
+    if (other == this) {
       return;
+    } else if (isOwnTask || othersLeft > 0) {
+      copyNotes(other, lastStep, isOwnTask);
     }
+    if (!isOwnTask && other.corrections != null) {
+      other.corrections().forEach(at -> correct(at, other.places.get(at.id, at.place, lastStep)));
+    }
+  }
+
+  private void copyNotes(Reader other, long lastStep, boolean isOwnTask) {
     // What the holder has lent need not be copied. A task's reads must be, to get back to the
     // holder.
     long lent = loan != null && loan.from == other && other.loan == null ? loan.step : 0;
@@ -127,13 +144,52 @@ public final class Reader {
     for (SeenPlaces.Entry entry : entries) {
       Note own = places.get(entry.id(), entry.place(), NOW);
       if (own == null || own.seen() == null || gives(own, own.seen(), entry.seen())) {
-        places.put(entry.id(), entry.place(), entry.seen(), false);
+        note(entry.id(), entry.place(), entry.seen(), false);
       }
     }
   }
 
+  /** Replaces an older note, such as a lender's, with the fresh read that this one has waited for. */
+  private void correct(Place at, @Nullable Note fresh) {
+    Note own = places.get(at.id, at.place, NOW);
+    Note known = own != null ? own : lentNote(at.id, at.place);
+    if (fresh != null
+        && known != null
+        && known.seen() != null
+        && (own == null || !own.isOwnRead())
+        && isAsNew(fresh.seen(), known.seen())) {
+      note(at.id, at.place, fresh.seen(), false);
+    }
+  }
+
+  private void note(long id, long place, @Nullable Seen seen, boolean isRead) {
+    places.put(id, place, seen, isRead);
+    Note lent = lentNote(id, place);
+    Seen old = lent == null ? null : lent.seen();
+    if (old != null && (seen == null || !old.admits(seen.least()) || !old.admits(seen.most()))) {
+      addCorrection(new Place(id, place));
+    }
+  }
+
+  private synchronized void addCorrection(Place at) {
+    Set<Place> all = corrections == null ? new HashSet<>(2) : corrections;
+    if (all.size() < MAX_CORRECTIONS) {
+      all.add(at);
+    }
+    corrections = all;
+  }
+
+  private synchronized List<Place> corrections() {
+    Set<Place> all = corrections;
+    return all == null ? List.of() : List.copyOf(all);
+  }
+
   private static boolean gives(Note own, Seen ownSeen, @Nullable Seen others) {
-    return !own.isOwnRead() && (others == null || others.time() >= ownSeen.time());
+    return !own.isOwnRead() && isAsNew(others, ownSeen);
+  }
+
+  private static boolean isAsNew(@Nullable Seen others, Seen known) {
+    return others == null || others.time() >= known.time();
   }
 
   private synchronized long tell(Reader hearer, long lastStep) {
@@ -144,7 +200,7 @@ public final class Reader {
   }
 
   void put(long id, long place, @Nullable Seen seen, boolean isRead) {
-    places.put(id, place, seen, isRead);
+    note(id, place, seen, isRead);
     if (loan != null) {
       loan.locks.noteRead(id);
     }
@@ -152,11 +208,17 @@ public final class Reader {
 
   @Nullable Seen get(long id, long place) {
     joinEnded();
-    Note note = places.get(id, place, NOW);
+    Note own = places.get(id, place, NOW);
+    Note note = own != null ? own : lentNote(id, place);
+    return note == null ? null : note.seen();
+  }
+
+  private @Nullable Note lentNote(long id, long place) {
+    Note note = null;
     for (Loan from = loan; note == null && from != null; from = from.from.loan) {
       note = from.from.places.get(id, place, from.step);
     }
-    return note == null ? null : note.seen();
+    return note;
   }
 
   @Nullable Seen getOwn(long id, long place) {

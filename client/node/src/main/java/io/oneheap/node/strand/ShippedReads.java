@@ -53,8 +53,13 @@ public final class ShippedReads {
     if (reads.putIfAbsent(id, read) == null) {
       section.addUnfollowed(id);
     } else if (reads.get(id).lock != read.lock) {
-      laterLocks.computeIfAbsent(id, first -> new LinkedHashSet<>()).add(read.lock);
+      addLock(id, read.lock);
     }
+  }
+
+  /** Notes a call's use of an object, which it may only have carried as a draft, and saved. */
+  public void addLock(long id, long lock) {
+    laterLocks.computeIfAbsent(id, first -> new LinkedHashSet<>()).add(lock);
   }
 
   /** Returns the locks of all the calls that have used an object. */

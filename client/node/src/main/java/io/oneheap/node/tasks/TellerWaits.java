@@ -101,7 +101,7 @@ public final class TellerWaits {
     }
     // Without that module, or for a virtual thread, the wait ends only at its limit.
     return ModuleLayer.boot().findModule("java.management").isPresent()
-        && Monitors.ownerWantedBy(thread) == ThreadIds.of(owner);
+        && Monitors.ownerWantedBy(thread) == Monitors.asOwner(owner);
   }
 
   /** A class of its own, so that it is loaded only where its module is. */
@@ -109,6 +109,11 @@ public final class TellerWaits {
     static long ownerWantedBy(Thread thread) {
       ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(ThreadIds.of(thread));
       return info == null ? -1 : info.getLockOwnerId();
+    }
+
+    /** Before JDK 19, a {@link ThreadInfo} has whatever the owner's own {@code getId} returns. */
+    static long asOwner(Thread thread) {
+      return Runtime.version().feature() < 19 ? thread.getId() : ThreadIds.of(thread);
     }
   }
 

@@ -33,6 +33,33 @@ class ReaderTest {
     assertThat(readBy(holder)).hasSize(500);
   }
 
+  @Test
+  void aFreshReadPassesAlongAChainHoweverMuchElseItsStagesRead() {
+    Seen fresh = new Seen(5, 5, 1, false);
+    holder.put(0, 0, SEEN, true);
+    Reader last = taskThatReads(0, 0);
+    last.put(0, 0, fresh, true);
+    for (int stage = 1; stage < 5; stage++) {
+      for (int id = 1; id < 100; id++) {
+        last.put(id, 0, SEEN, true);
+      }
+      Reader next = taskThatReads(0, 0);
+      next.takeUp(last, last.lend(locks).step());
+      last = next;
+    }
+    assertThat(last.get(0, 0)).isEqualTo(fresh);
+  }
+
+  @Test
+  void butItExcusesNoReadOfTheWaitersOwn() {
+    holder.put(0, 0, SEEN, true);
+    Reader waiter = taskThatReads(0, 1);
+    Reader sibling = taskThatReads(0, 0);
+    sibling.put(0, 0, new Seen(5, 5, 1, false), true);
+    waiter.takeUp(sibling, sibling.lend(locks).step());
+    assertThat(waiter.get(0, 0)).isEqualTo(SEEN);
+  }
+
   private Reader taskThatReads(int first, int count) {
     Reader task = new Reader(holder.lend(locks), null);
     for (int id = first; id < first + count; id++) {

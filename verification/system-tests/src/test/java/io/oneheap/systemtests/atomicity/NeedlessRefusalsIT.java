@@ -22,9 +22,6 @@ class NeedlessRefusalsIT extends RivalSales {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "sibling-fresh-read-is-dropped: a task takes on only a sibling's last 16 reads",
-      withExceptions = AssertionError.class)
   void soItMayIfTheSiblingHasReadMuchElse() {
     assertThat(sellAfterSiblingReads(20)).isEqualTo(SAVED);
   }
