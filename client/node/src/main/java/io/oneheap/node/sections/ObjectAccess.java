@@ -70,7 +70,7 @@ public final class ObjectAccess {
     if (slot < 0) {
       copies.keepWhole(handle);
     }
-    Slots base = readBeneathDraft(strand, handle, slot);
+    Slots base = readBeneathDraft(strand, handle, slot, true);
     if (base == null) {
       return null;
     }
@@ -122,7 +122,7 @@ public final class ObjectAccess {
     stalls.done(strand);
   }
 
-  private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
+  private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot, boolean sees) {
     boolean isClear =
         tellerWaits.mayRead(strand, handle, slot) && ParentWaits.mayRead(strand, handle, slot);
     if (isClear) {
@@ -151,7 +151,11 @@ public final class ObjectAccess {
           strand.shipped.fetched.add(handle);
         }
       } else {
-        strand.reads.add(handle, strand.shownBatches());
+        if (sees && !handle.hasOverlays && version == handle.goodCopy()) {
+          strand.reads.addLatest(handle); // It may have waited for changes, which it now shows.
+        } else {
+          strand.reads.add(handle, strand.shownBatches());
+        }
         strand.reads.noteIfOlder(strand.viewpoint(), handle, Objects.requireNonNull(version));
       }
       if (version == null) {
@@ -194,7 +198,8 @@ public final class ObjectAccess {
     if (strand.viewpoint().isInMoment()) {
       moments.beforeWrite(strand);
     }
-    Slots base = readBeneathDraft(strand, handle, slot);
+    // A write shows the thread nothing, but what it waits for is a change that it is ordered after.
+    Slots base = readBeneathDraft(strand, handle, slot, strand.stall.isWaiting());
     if (base == null) {
       return null;
     }

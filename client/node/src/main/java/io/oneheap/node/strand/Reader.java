@@ -53,7 +53,9 @@ public final class Reader {
   /** The last of this reader's steps that each other reader has taken up. */
   private @Nullable Map<Reader, Long> told;
 
-  /** Where this reader has seen another value than its lenders. Those notes are always passed on. */
+  /**
+   * Where this reader has seen another value than its lenders. Those notes are always passed on.
+   */
   private volatile @Nullable Set<Place> corrections;
 
   Reader() {
@@ -149,7 +151,9 @@ public final class Reader {
     }
   }
 
-  /** Replaces an older note, such as a lender's, with the fresh read that this one has waited for. */
+  /**
+   * Replaces an older note, such as a lender's, with the fresh read that this one has waited for.
+   */
   private void correct(Place at, @Nullable Note fresh) {
     Note own = places.get(at.id, at.place, NOW);
     Note known = own != null ? own : lentNote(at.id, at.place);

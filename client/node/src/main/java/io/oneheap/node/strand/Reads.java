@@ -118,22 +118,22 @@ public final class Reads {
   }
 
   void add(long id) {
-    add(id, null);
+    add(id, time, null);
   }
 
-  private void add(long id, @Nullable Dependencies unsaved) {
+  private void add(long id, long shown, @Nullable Dependencies unsaved) {
     ChangeClock clock = changes;
     if (clock == null) {
       return;
     }
-    if (inSection && own.add(id, time, clock) && unsaved != null) {
+    if (inSection && own.add(id, shown, clock) && unsaved != null) {
       own.showed(unsaved);
     } else if (!inSection && early.isOn()) {
-      early.add(id, time, noted.hasPaused);
+      early.add(id, shown, noted.hasPaused);
       noted.hasPaused = false;
     }
     for (TaskReads.Task task : asTask) {
-      if (task.section.isOpen() && task.list.add(id, time, clock) && unsaved != null) {
+      if (task.section.isOpen() && task.list.add(id, shown, clock) && unsaved != null) {
         task.list.showed(unsaved);
       }
     }
@@ -141,7 +141,12 @@ public final class Reads {
 
   /** Notes a read that shows those of the object's unsaved edits that are in {@code visible}. */
   public void add(Handle handle, Dependencies visible) {
-    add(handle.id(), handle.hasOverlays ? visible : null);
+    add(handle.id(), time, handle.hasOverlays ? visible : null);
+  }
+
+  /** Notes a read that has missed no change that the node knows of. Call it under the mutex. */
+  public void addLatest(Handle handle) {
+    add(handle.id(), changes == null ? time : changes.now(), null);
   }
 
   /** Has the reads that follow go into a map too, or with null no longer. */

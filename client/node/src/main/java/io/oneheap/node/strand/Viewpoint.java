@@ -438,6 +438,8 @@ public final class Viewpoint {
    * before loading the copy: a copy that is followed after that has missed nothing up to the stamp.
    */
   private long throughOf(Membership owner) {
+    // Before the read is dated, so that its date covers every change up to this stamp.
+    long through = owner.timeline.through();
     if (section.owed != null) {
       return NOT_OPEN; // The thread must first learn what became of its last batch.
     } else if (reads.isEarlyDue()) {
@@ -445,7 +447,7 @@ public final class Viewpoint {
     } else if (!isInMoment()) {
       reads.catchUp();
       takeFloor();
-      return hasLease(owner) ? owner.timeline.through() : NOT_OPEN;
+      return hasLease(owner) ? through : NOT_OPEN;
     } else if (stamp == NOT_OPEN) {
       if (freshness.isOpening()) {
         return NOT_OPEN;
@@ -454,7 +456,7 @@ public final class Viewpoint {
     } else if (isBlank()) {
       reads.catchUp();
     }
-    return (leased & owner.bit()) != 0 ? owner.timeline.through() : NOT_OPEN;
+    return (leased & owner.bit()) != 0 ? through : NOT_OPEN;
   }
 
   /** The release of a lock checks its stripe's lease, and so vouches for what was read there. */
