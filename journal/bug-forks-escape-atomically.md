@@ -10,5 +10,17 @@
 
 **Still open:** a task that the body hands over itself, a `RecursiveAction` too, saves on its own, and that stays if the body throws. `norOfATaskThatItHasHandedOver` is expected to fail.
 
-**Left to try:** the task could give its drafts and locks to the body in place of saving them. That is a new kind of release, which returns before its save, and has not been built.
-Refusing the task's write would be simple, but stops every body that has such a task and does not throw.
+**Built and undone,** as "Run an atomic body's fork at once, on the body's thread". Each of these bodies threw at its end:
+
+| The body | Before | With it |
+|---|---|---|
+| Books 64 seats in a `RecursiveAction` | 63 stayed | None stayed |
+| The same, through `pool.invoke` | 64 stayed | 64 stayed |
+| Books one in a `CompletableFuture` | It stayed | It stayed |
+| Forks a consumer, and then feeds it | Ended in 36 ms | **Hung** |
+| Forks three calls of 300 ms | 325 ms | 915 ms |
+| Forks a task that records the attempt, and never joins it | Recorded | **Lost** |
+
+**Nothing is left to try.** At a task's release, nothing tells a part of the body from a task that stands alone, such as that record, since a join comes later or never. The release can do one of three things.
+It saves, which is this bug. It waits for the body or throws, which stops every body that joins such a task and does not throw.
+Or it gives its drafts to the body and returns, and then a task that has confirmed its write to a customer can lose it. That breaks the first promise, so it was not built.

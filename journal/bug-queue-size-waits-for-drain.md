@@ -7,4 +7,6 @@
 - **Test:** `BusyQueuesIT`, and the case of this name.
 - **Cost:** `remove(Object)` on a shared lock-free queue takes a read lock for each 128 elements that it passes, and then the write lock.
 - **Still open,** as `shared-put-waits-for-drain`: a put in a shared queue waits for a drain, so it hangs if its thread holds the target's monitor. `BusyQueuesIT.norAPutInASharedOne` is expected to fail.
+- **Built and undone,** as "Take a synchronized target's monitor before a shared queue's lock in a drain". That put then went through. But an atomic body keeps the queue's lock after a put, so one that next asked the target's size
+  deadlocked with a drain, in the 13th of 200 rounds that all end without it.
 - **Left to try:** nothing that keeps the stored form. The drain is one batch, and has drafted the length that the put must write. Ending that batch first lets other takers pass an element that the target then refuses, and lets a node's death lose what a shared target had yet to get. A lock and a count for each end would be a new data format.

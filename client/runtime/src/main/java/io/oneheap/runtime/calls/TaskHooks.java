@@ -6,7 +6,6 @@ import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -166,9 +165,7 @@ public final class TaskHooks {
   /** Called as a fork-join task, such as a part of a parallel stream, is forked. */
   public static void fork(Object task) {
     Tasks tasks = joined;
-    if (tasks != null && tasks.isInAtomicBody()) {
-      ((ForkJoinTask<?>) task).quietlyInvoke(); // The pool then finds it done.
-    } else if (tasks != null) {
+    if (tasks != null) {
       tasks.fork(task);
       Errands.handOver(task);
     }

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
-import java.util.Vector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,19 +33,6 @@ final class Drain<E> {
   }
 
   int run() {
-    boolean isSynchronized = target instanceof Vector || Proxy.isProxyClass(target.getClass());
-    if (isSynchronized
-        && source.hasTwoLocks()
-        && source.oneheapHandle() != null
-        && Shared.handleOf(target) == null) {
-      synchronized (target) { // So the drain never waits for it under the queue's lock.
-        return drain();
-      }
-    }
-    return drain();
-  }
-
-  private int drain() {
     GuardedQueue<?> queue = QueueSubstitute.coreOf(target);
     boolean targetIsShared = Shared.handleOf(target) != null;
     try {
