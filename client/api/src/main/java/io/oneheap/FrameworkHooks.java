@@ -43,6 +43,15 @@ public interface FrameworkHooks {
    */
   record ServerClock(long process, long uptimeMillis, long wallMillis) {}
 
+  /**
+   * What a thread is in the midst of.
+   *
+   * @param canSave false in a snapshot and in a body of {@link Heap#atomically}
+   * @param isInMoment whether its reads must show one state: in a call, a rendering or a snapshot
+   * @param locks how many shared locks it holds
+   */
+  record Situation(boolean canSave, boolean isInMoment, int locks) {}
+
   /** What only the agent can tell of classes and their objects. */
   interface Classes {
     /** Returns the name that the heap knows a class or an array by, which is its first one. */
@@ -91,6 +100,15 @@ public interface FrameworkHooks {
    * OneHeap's exception does not release it on leaving the method that took it.
    */
   void willUnlock(Lock lock);
+
+  /** Describes the calling thread. */
+  Situation situation();
+
+  /**
+   * Runs {@code work} once, on this thread, when it can save again. This replaces any work that has
+   * yet to run.
+   */
+  void whenAbleToSave(Runnable work);
 
   /** Returns the number of the stripe that has a shared lock. */
   int stripeOf(Lock lock);

@@ -57,6 +57,7 @@ public final class PlainSite implements ServletContainerInitializer {
       tomcat.getConnector().addUpgradeProtocol(new Http2Protocol());
       Context context = tomcat.addContext("", null);
       context.addServletContainerInitializer(new PlainSite(), null);
+      context.setSuspendWrappedResponseAfterForward(true);
       ErrorPage errors = new ErrorPage();
       errors.setErrorCode(500);
       errors.setLocation(LatePages.ERROR_PAGE);
@@ -78,6 +79,7 @@ public final class PlainSite implements ServletContainerInitializer {
     ServletRegistration.Dynamic late = context.addServlet("late", new LatePages());
     late.setAsyncSupported(true);
     late.addMapping("/late/*");
+    context.addServlet("long", new LongPages()).addMapping("/long/*");
     FilterRegistration.Dynamic filter = context.addFilter("oneheap", OneHeapServletFilter.class);
     filter.setAsyncSupported(true);
     filter.addMappingForUrlPatterns(EnumSet.of(REQUEST, ASYNC, ERROR), false, "/*");

@@ -216,14 +216,44 @@ class ContainersIT {
         .containsOnly("true[red]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot", "atomically"})
+  void aFlushInABlockWaitsForItsEnd_andForTheSave(String block) {
+    assertThat(longPages("/block?how=" + block)).containsOnly("early false, sent true, saved true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rendering", "call", "readOnly"})
+  void aLongPageShowsOneMoment(String how) {
+    assertThat(longPages("/total?how=" + how)).containsOnly("0");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Tomcat sends what it had buffered before the flush",
+      value = "huge-page-shows-half-batch: the request saves once 16 MiB have been held back",
       withExceptions = AssertionError.class)
-  void aCommittedResponseSendsNothingWhoseSaveFailed() throws IOException {
+  void aHugePageShowsOneMoment() {
+    assertThat(longPages("/total?how=huge")).containsOnly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/loop", "/forward", "/reset"})
+  void outputThatWaitsForASaveIsSentOrDroppedAsInTheContainer(String path) {
+    assertThat(longPages(path)).containsOnly("end");
+  }
+
+  /** Returns each container's page, without the spaces that make it long. */
+  private List<String> longPages(String path) {
+    user.get(tomcat, "/long/begin");
+    return Stream.of(tomcat, jetty).map(node -> user.get(node, "/long" + path).strip()).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/late/confirm", "/late/confirmLater"})
+  void aCommittedResponseSendsNothingWhoseSaveFailed(String path) throws IOException {
     // An HTTP client might drop the last bytes of a response that breaks off.
     try (Socket socket = new Socket(Ports.HOST, tomcat.port())) {
-      String request = "GET /late/confirm HTTP/1.1\r\nHost: site\r\nConnection: close\r\n\r\n";
+      String request = "GET " + path + " HTTP/1.1\r\nHost: site\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
           .doesNotContain("booked");

@@ -408,4 +408,35 @@ class CopiesIT extends OnTripSite {
         .extracting(name -> user.get(a, "/constant/store?name=" + name))
         .containsOnly("stored");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"atomically", "set"})
+  void aRequestLoopsOverANewListInACopy(String how) {
+    user.get(a, "/loop/book?how=" + how);
+    assertThat(user.get(b, "/show")).isEqualTo("7 1A1B1C");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "booking-loop-breaks-on-copy: a part that cannot be copied is shared with the batch",
+      withExceptions = AssertionError.class)
+  void aRequestLoopsOverANewListInAPartThatCannotBeCopied() {
+    user.get(a, "/loop/book?how=party");
+  }
+
+  @Test
+  void aKeptObjectThatWasStoredWithAnotherIsSetAgain_unlessItHasChanged() {
+    user.get(a, "/loop/choose");
+    for (SiteNode node : new SiteNode[] {a, b, a}) {
+      user.get(node, "/loop/addChosen");
+    }
+    user.get(a, "/loop/choose");
+    assertThat(user.visit(a, "/loop/choose?seat=1A").statusCode()).isEqualTo(500);
+    assertThat(user.get(b, "/show")).isEqualTo("10 +++");
+  }
+
+  @Test
+  void noAttributeHasTheNameNull() {
+    assertThat(user.get(a, "/loop/unnamed")).isEqualTo("null");
+  }
 }

@@ -6,6 +6,7 @@ import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.state.ThreadIds;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.runtime.calls.Errands;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The heap as a program sees it. */
 final class ConnectedHeap implements Heap, FrameworkHooks {
+  private static final ThreadLocal<@Nullable Runnable> AFTER_BLOCK = new ThreadLocal<>();
+
   private final Node node;
   private final Roots roots;
   private final Participants participants = new Participants();
@@ -46,7 +49,7 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
 
   @Override
   public <T extends @Nullable Object> T snapshot(Supplier<T> body) {
-    return DroppedFrames.watch(() -> node.blocks.snapshot(node.strand(), body));
+    return runBlock(() -> node.blocks.snapshot(node.strand(), body));
   }
 
   @Override
@@ -54,7 +57,19 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
     if (locks.isEmpty()) {
       throw new IllegalArgumentException("atomically needs at least one shared object to lock.");
     }
-    return DroppedFrames.watch(() -> participants.atomically(locks, body));
+    return runBlock(() -> participants.atomically(locks, body));
+  }
+
+  private <T extends @Nullable Object> T runBlock(Supplier<T> block) {
+    try {
+      return DroppedFrames.watch(block::get);
+    } finally {
+      Runnable work = AFTER_BLOCK.get();
+      if (work != null && situation().canSave()) {
+        AFTER_BLOCK.remove();
+        work.run();
+      }
+    }
   }
 
   @Override
@@ -116,6 +131,20 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   @Override
   public void willUnlock(Lock lock) {
     ExplicitHolds.leaveToTaker(LockOperations.handleOf(lock));
+  }
+
+  @Override
+  public Situation situation() {
+    Strand strand = node.strand();
+    return new Situation(
+        !strand.isInSnapshot() && !strand.isAtomic(),
+        strand.viewpoint().isInMoment(),
+        strand.holds.count());
+  }
+
+  @Override
+  public void whenAbleToSave(Runnable work) {
+    AFTER_BLOCK.set(work);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.Vector;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -80,11 +82,13 @@ final class Shapes {
     return known.computeIfAbsent(new Key(type, variant), this::classify);
   }
 
-  /** A view of a collection of enums, or of a library's that cannot be copied, keeps no more. */
+  /** A view keeps only its contents if what it wraps is whole, and nothing else can copy that. */
   private boolean isOnlyContents(Object wrapped) {
     Class<?> type = wrapped.getClass();
     return wrapped instanceof EnumSet
         || wrapped instanceof EnumMap
+        || (isJdk(type) && (wrapped instanceof Vector || wrapped instanceof Hashtable))
+        || type.getName().equals("java.util.Collections$CopiesList")
         || (!isJdk(type) && !type.getPackageName().startsWith(RUNTIME) && ifAny(wrapped) == null);
   }
 

@@ -15,7 +15,7 @@ final class AtomicCopies implements Participant {
   /** Writes the earlier changes, which must stay if the body throws. */
   AtomicCopies(Visit visit) {
     this.visit = visit;
-    visit.allSessions().forEach(OneHeapSession::writeCopies);
+    visit.allSessions().forEach(OneHeapSession::writeCopiesAsTheyAre);
     copies().forEach(each -> marks.put(each, each.mark()));
   }
 
@@ -25,7 +25,7 @@ final class AtomicCopies implements Participant {
     visit
         .allSessions()
         .filter(session -> session.store().locks().isHeld(session.stored()))
-        .forEach(OneHeapSession::writeCopies);
+        .forEach(OneHeapSession::writeCopiesAsTheyAre);
   }
 
   @Override

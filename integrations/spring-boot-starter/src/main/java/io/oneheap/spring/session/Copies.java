@@ -115,10 +115,7 @@ final class Copies {
   private Loan unpack(StoredCopy copy) {
     Object version = copy.version();
     Watch watch = store.copier().unpack(StoredCopy.tokensOf(version), unknown);
-    Object[] pairs =
-        watch.root() instanceof Object[] all && all.length > 0 && all[0] instanceof StoredCopy
-            ? all
-            : new Object[] {copy, watch.root()};
+    Object[] pairs = pairsIn(watch, copy);
     Graph graph = new Graph(watch, new ArrayList<>(1), unknown, false);
     for (int i = 0; i < pairs.length; i += 2) {
       Origin origin = new Origin((StoredCopy) pairs[i], version);
@@ -128,6 +125,13 @@ final class Copies {
       }
     }
     return graph.loans().stream().filter(it -> it.origin.copy.equals(copy)).findAny().orElseThrow();
+  }
+
+  /** Returns each copy that was packed with this one, and its attribute, in turn. */
+  private static Object[] pairsIn(Watch watch, StoredCopy copy) {
+    return watch.root() instanceof Object[] all && all.length > 0 && all[0] instanceof StoredCopy
+        ? all
+        : new Object[] {copy, watch.root()};
   }
 
   private @Nullable Loan latestOf(StoredCopy copy) {
@@ -155,10 +159,11 @@ final class Copies {
   /**
    * If {@code value} stands for a copy that the session has, saves its changes and returns that.
    *
+   * @param isSavedLater whether the request's own save can do that, and share new parts only then
    * @throws ConcurrentModificationException if that would undo another request's
    */
   @SuppressWarnings("ReferenceEquality")
-  @Nullable StoredCopy update(Object value) {
+  @Nullable StoredCopy update(Object value, boolean isSavedLater) {
     Loan loan =
         Stream.concat(loans.stream(), left().all().stream())
             .filter(it -> it.value == value)
@@ -174,7 +179,7 @@ final class Copies {
       if (!loans.contains(loan)) {
         add(loan);
       }
-      if (loan.needsSaving()) {
+      if (loan.needsSaving() && !(isSavedLater && loan.isGood())) {
         save(loan.graph.loans());
       }
     }
@@ -183,22 +188,53 @@ final class Copies {
 
   /** Takes over an object that another request had, which only packing can compare. */
   private void adopt(Object value, Origin origin) {
-    if (origin.dropped || !origin.isAll) {
-      throw new ConcurrentModificationException(
-          "This object of the session attribute %s is left from an earlier request or a failed save. Get the attribute again, and change that."
-              .formatted(namesOf(origin.copy)));
+    if (origin.dropped) {
+      throw leftOver(origin);
+    } else if (!origin.isAll) {
+      adoptPart(value, origin);
+      return;
     }
     Packed packed = pack(value, false);
-    Loan loan =
-        new Loan(value, origin, new Graph(packed.watch(), new ArrayList<>(1), unknown, false));
-    loan.graph.loans().add(loan);
-    @Nullable Object[] was = StoredCopy.tokensOf(origin.version);
-    @Nullable Object[] now = packed.tokens();
-    if (was.length != now.length
-        || !IntStream.range(0, now.length).allMatch(i -> Watch.isSameValue(was[i], now[i]))) {
+    Loan loan = loanOf(value, origin, packed);
+    if (!areSame(StoredCopy.tokensOf(origin.version), packed.tokens())) {
       save(loan.graph.loans());
     }
     add(loan);
+  }
+
+  /** Saving such an object alone would lose the rest of its version, so it must not change. */
+  private void adoptPart(Object value, Origin origin) {
+    Watch was = store.copier().unpack(StoredCopy.tokensOf(origin.version), new UnknownFields());
+    List<Object> pairs = List.of(pairsIn(was, origin.copy));
+    Packed packed = packAlone(value);
+    if (!areSame(packAlone(pairs.get(pairs.indexOf(origin.copy) + 1)).tokens(), packed.tokens())) {
+      throw leftOver(origin);
+    }
+    loans.add(loanOf(value, new Origin(origin.copy, new Object()), packed)); // Outdated at once.
+  }
+
+  private Packed packAlone(Object value) {
+    return store
+        .copier()
+        .pack(value, this::shareIfNeeded, store.hooks()::isShared, new UnknownFields());
+  }
+
+  private Loan loanOf(Object value, Origin origin, Packed packed) {
+    Loan loan =
+        new Loan(value, origin, new Graph(packed.watch(), new ArrayList<>(1), unknown, false));
+    loan.graph.loans().add(loan);
+    return loan;
+  }
+
+  private static boolean areSame(@Nullable Object[] was, @Nullable Object[] now) {
+    return was.length == now.length
+        && IntStream.range(0, now.length).allMatch(i -> Watch.isSameValue(was[i], now[i]));
+  }
+
+  private ConcurrentModificationException leftOver(Origin origin) {
+    return new ConcurrentModificationException(
+        "This object of the session attribute %s is left from an earlier request or a failed save. Get the attribute again, and change that."
+            .formatted(namesOf(origin.copy)));
   }
 
   /** Returns whether some copy has this object, which must then stay a copy to be one object. */

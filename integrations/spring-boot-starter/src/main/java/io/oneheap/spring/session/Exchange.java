@@ -59,7 +59,7 @@ final class Exchange {
     this.visit = Visit.ofRequest(store);
     this.fence = new Fence(visit::hasEverFailed);
     this.async = new AsyncPhase(visit, fence, response);
-    this.gate = new ResponseGate(visit, fence, async, this::prepareResponse, store.locks().limit());
+    this.gate = new ResponseGate(visit, fence, async, this::prepareResponse, store);
     this.idResolver = idResolver;
     this.request = new FencedRequest(request, fence, gate);
     this.response = new FencedResponse(response, fence);
@@ -162,6 +162,7 @@ final class Exchange {
 
   /** Saves, and notes the session while it still has the requested id. */
   void beforeAsync() {
+    gate.catchUp();
     prepareResponse();
     if (!searched && requested == null) {
       requestedIds().stream().limit(1).forEach(id -> requested = store.table().find(id));
@@ -217,6 +218,7 @@ final class Exchange {
     }
     List<String> ids = requestedIds();
     requestedId = ids.isEmpty() ? null : ids.get(0);
+    boolean recorded = false;
     for (String id : ids) {
       StoredSession stored = store.table().find(id);
       if (stored == null) {
@@ -225,13 +227,16 @@ final class Exchange {
       requested = stored;
       OneHeapSession found = visit.open(stored, id);
       if (found != null) {
-        found.access();
+        recorded = found.access();
         requestedId = id;
         session = new OneHeapHttpSession(found, id, false, context, this::invalidated);
         break;
       }
     }
     searched = true;
+    if (recorded) {
+      visit.saveAccess();
+    }
   }
 
   OneHeapHttpSession createSession() {

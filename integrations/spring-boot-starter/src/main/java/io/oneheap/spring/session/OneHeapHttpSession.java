@@ -175,7 +175,9 @@ final class OneHeapHttpSession implements HttpSession {
 
   @Override
   public void removeAttribute(String name) {
-    setAttribute(name, null);
+    if (name != null) {
+      setAttribute(name, null);
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
@@ -133,7 +134,7 @@ public final class OneHeapSession implements Session {
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // As the interface has it.
   public <T> @Nullable T getAttribute(String name) {
-    if (name.equals(OUSTED) && store.table().isOusted(stored)) {
+    if (OUSTED.equals(name) && store.table().isOusted(stored)) {
       return (T) (Object) true;
     }
     return (T) (visit == null ? attributeIfKnown(name) : lending(() -> attributeIfKnown(name)));
@@ -249,7 +250,8 @@ public final class OneHeapSession implements Session {
   @SuppressWarnings("ReferenceEquality")
   private @Nullable Object replace(String name, @Nullable Object value) {
     StoredCopy was = copies.storedAs(name);
-    StoredCopy same = value == null ? null : copies.update(value);
+    StoredCopy same =
+        value == null ? null : copies.update(value, visit != null && visit.isDispatching());
     if (same != null && same.equals(was)) {
       return value;
     }
@@ -314,16 +316,37 @@ public final class OneHeapSession implements Session {
     return unlisted || copies.haveChanged();
   }
 
-  /** A failure is the request's too, since its objects are dropped. */
+  /** Unlike {@link #hasUnwritten}, this counts a copy that has only been written early. */
+  boolean needsWriting() {
+    return unlisted || copies.needSaving();
+  }
+
   void writeCopies() {
+    writeCopies(copies::needSaving, copies::write);
+  }
+
+  /** Leaves new parts unshared if it can, since the program may be iterating over them. */
+  void writeCopiesAsTheyAre() {
+    writeCopies(
+        copies::haveChanged,
+        () -> {
+          copies.writeEarly();
+          if (copies.haveChanged()) {
+            copies.write();
+          }
+        });
+  }
+
+  /** A failure is the request's too, since its objects are dropped. */
+  private void writeCopies(BooleanSupplier isNeeded, Runnable write) {
     try {
-      if (copies.needSaving()) {
+      if (isNeeded.getAsBoolean()) {
         locked(
             () ->
                 indexing(
                     "",
                     () -> {
-                      copies.write();
+                      write.run();
                       return true;
                     }));
       }
@@ -440,11 +463,14 @@ public final class OneHeapSession implements Session {
     }
   }
 
-  void access() {
-    locked(
+  /** Returns whether it had to record this access. */
+  boolean access() {
+    return locked(
         () -> {
-          stored.access(store.clock().millis());
-          return true;
+          long now = store.clock().millis();
+          boolean isNeeded = stored.needsAccess(now);
+          stored.access(now);
+          return isNeeded;
         });
   }
 

@@ -1,7 +1,9 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.session.ResponseGate.Effect;
 import io.oneheap.spring.session.ResponseGate.Step;
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
@@ -15,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves before each call that may commit or complete the response, and before each flush. Spring
+ * Sends all output through the {@link ResponseGate}, and tells what each call may do. Spring
  * Session's own hook fires once, counts characters as bytes, and misses {@code printf}.
  */
 final class SavingResponse extends HttpServletResponseWrapper {
@@ -38,9 +40,18 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   private void output(long mostBytes, Step step, Supplier<Step> later) throws IOException {
     written += mostBytes;
+    gate.pass(effectOf(mostBytes), mostBytes, step, later);
+  }
+
+  private Effect effectOf(long mostBytes) {
+    if (written >= contentLength) {
+      return Effect.FLUSHES;
+    } else if (super.isCommitted()) {
+      return Effect.ADDS;
+    }
     // Jetty does not buffer a write of over a quarter of its buffer.
-    boolean overflows = written >= getBufferSize() || mostBytes > getBufferSize() / 4;
-    gate.pass(written >= contentLength || (overflows && !isCommitted()), mostBytes, step, later);
+    int size = getBufferSize();
+    return written >= size || mostBytes > size / 4 ? Effect.MAY_COMMIT : Effect.NONE;
   }
 
   private void setLength(long length, Step step) {
@@ -64,7 +75,15 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public boolean isCommitted() {
+    gate.catchUp();
     return gate.isClosed() || super.isCommitted();
+  }
+
+  /** Tomcat ends a forward by finishing the response that it finds under the wrappers. */
+  @Override
+  public ServletResponse getResponse() {
+    gate.catchUp();
+    return super.getResponse();
   }
 
   @Override
@@ -78,7 +97,23 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public void reset() {
-    gate.unlessFailed(super::reset);
+    discard(super::reset);
+  }
+
+  @Override
+  public void resetBuffer() {
+    discard(super::resetBuffer);
+  }
+
+  private void discard(Runnable reset) {
+    gate.catchUp();
+    gate.unlessFailed(
+        () -> {
+          if (gate.isClosed()) {
+            throw new IllegalStateException("The response has been committed.");
+          }
+          reset.run();
+        });
   }
 
   @Override
@@ -251,6 +286,7 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void setWriteListener(WriteListener listener) {
+      gate.beginNonBlocking();
       gate.tell(() -> out.setWriteListener(listener));
     }
   }

@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.FrameworkHooks.Situation;
 import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.stored.StoredSession;
 import java.util.ArrayDeque;
@@ -241,9 +242,37 @@ final class Visit {
   boolean awaitsDispatcher() {
     BooleanSupplier writes = unsaved;
     // In the order in which a change passes through them.
-    return writes != null
-        && !isDispatching()
-        && (sessions.stream().anyMatch(OneHeapSession::hasUnwritten) || writes.getAsBoolean());
+    return writes != null && !isDispatching() && (hasUnwritten() || writes.getAsBoolean());
+  }
+
+  boolean hasUnwritten() {
+    return sessions.stream().anyMatch(OneHeapSession::hasUnwritten);
+  }
+
+  /** Only for the dispatcher. */
+  boolean hasUnsaved() {
+    return sessions.stream().anyMatch(OneHeapSession::needsWriting) || hasUnsavedWrites();
+  }
+
+  private boolean hasUnsavedWrites() {
+    BooleanSupplier writes = unsaved;
+    return writes != null && writes.getAsBoolean();
+  }
+
+  /** Saves an access that has just been recorded, so that no output has to wait for it. */
+  void saveAccess() {
+    if (holdsLock() && !hasFailed()) {
+      Situation now = store.hooks().situation();
+      // Under any lock but the session's and the spare, the program has work of its own in hand.
+      if (now.canSave() && !now.isInMoment() && now.locks() == 2) {
+        save();
+      }
+    }
+  }
+
+  /** Saves copies in the midst of the program's work. Not for the dispatcher. */
+  void saveCopiesAsTheyAre() {
+    saving(() -> sessions.forEach(OneHeapSession::writeCopiesAsTheyAre));
   }
 
   /** Returns once all that the request has changed is saved. */
@@ -251,7 +280,8 @@ final class Visit {
     saving(
         () -> {
           write();
-          if (holdsLock()) {
+          // Taking a lock would end the moment of a call that is writing the page.
+          if (holdsLock() && (!store.hooks().situation().isInMoment() || hasUnsavedWrites())) {
             try {
               releasing(this::leaveSpare);
             } finally {

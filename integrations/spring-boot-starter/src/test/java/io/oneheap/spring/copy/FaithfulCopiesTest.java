@@ -17,9 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.Vector;
 import org.junit.jupiter.api.Test;
 
 /** A rebuilt copy behaves as its original does, or is refused. */
@@ -142,6 +144,17 @@ class FaithfulCopiesTest {
     vouchers.put("SPRING", 5);
     assertThat(copy(Collections.unmodifiableMap(vouchers)).get("spring")).isEqualTo(5);
     assertRefused(Collections.unmodifiableSet(new HashMap<>().keySet()), "KeySet");
+  }
+
+  @Test
+  @SuppressWarnings("JdkObsolete")
+  void aViewOfAWholeCollectionThatCannotBeCopiedKeepsItsContents() {
+    Properties settings = new Properties();
+    settings.put("seat", "aisle");
+    assertThat(copy(Collections.unmodifiableMap(settings))).isEqualTo(Map.of("seat", "aisle"));
+    List<String> seats = Collections.nCopies(2, "aisle");
+    assertThat(copy(Collections.unmodifiableList(seats))).isEqualTo(seats);
+    assertThat(copy(Collections.unmodifiableList(new Vector<>(seats)))).isEqualTo(seats);
   }
 
   @Test

@@ -1,0 +1,57 @@
+package com.example.trips;
+
+import com.example.trips.Trip.Train;
+import io.oneheap.Heap;
+import jakarta.servlet.http.HttpSession;
+import java.util.ArrayList;
+import java.util.List;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+/** Pages whose copies are packed in the midst of their work, or set again unchanged. */
+@RestController
+class LoopPages {
+  private final Trip cached = new Trip();
+
+  /** It cannot be copied, so packing shares it. */
+  static final class Party {
+    final List<String> seats = new ArrayList<>(List.of("1A", "1B", "1C"));
+  }
+
+  @GetMapping("/loop/book")
+  void book(HttpSession session, String how) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    Party party = new Party();
+    trip.extra = how.equals("party") ? party : party.seats;
+    for (String seat : party.seats) {
+      if (how.equals("atomically")) {
+        Heap.connect().atomically(List.of(train), () -> trip.take(train, seat));
+      } else {
+        synchronized (train) {
+          trip.take(train, seat);
+        }
+        session.setAttribute("trip", trip);
+      }
+    }
+  }
+
+  @GetMapping("/loop/choose")
+  void choose(HttpSession session, String seat) {
+    cached.seats.append(seat == null ? "" : seat);
+    session.setAttribute("chosen", cached);
+  }
+
+  /** Two attributes then have an object in common. */
+  @GetMapping("/loop/addChosen")
+  void addChosen(HttpSession session) {
+    Trip.of(session).extra = session.getAttribute("chosen");
+    Trip.of(session).seats.append("+");
+  }
+
+  @GetMapping("/loop/unnamed")
+  String unnamed(HttpSession session) {
+    session.removeAttribute(null);
+    return String.valueOf(session.getAttribute(null));
+  }
+}
