@@ -152,6 +152,8 @@ public final class ServerMain implements Callable<Integer> {
               settings.stripe(),
               settings.topology().count());
       security = security(given, settings);
+      OwnAddress.requireNoOthers(
+          listen(given, settings), dial(given).get(place(given, settings)), dial(given));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
@@ -198,6 +200,11 @@ public final class ServerMain implements Callable<Integer> {
     return given.find(Setting.LISTEN).orElse(settings.servers().get(settings.self()));
   }
 
+  /** Returns this server's place among those of all stripes. */
+  private static int place(Configuration given, ServerSettings settings) {
+    return given.servers().indexOf(settings.servers().get(settings.self()));
+  }
+
   private static List<Address> dial(Configuration given) {
     return given.find(Setting.DIAL).orElse(given.servers());
   }
@@ -205,8 +212,7 @@ public final class ServerMain implements Callable<Integer> {
   private static Security security(Configuration given, ServerSettings settings) {
     Security security = Security.of(given, Party.SERVER);
     List<Address> used = new ArrayList<>(dial(given));
-    used.set(
-        given.servers().indexOf(settings.servers().get(settings.self())), listen(given, settings));
+    used.set(place(given, settings), listen(given, settings));
     given.find(Setting.HTTP).ifPresent(used::add);
     used.forEach(security::requireAllowed);
     return security;

@@ -37,6 +37,8 @@ class ServerMainTest {
           --servers=127.0.0.1:1/127.0.0.1:2 --index=0                   | Give --stripe
           --servers=127.0.0.1:1/127.0.0.1:2 --stripe=2 --index=0        | from 0 to 1
           --servers=127.0.0.1:1/127.0.0.1:1 --stripe=1 --index=0        | its own address
+          --servers=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 --index=0 --listen=127.0.0.1:3 | listen at 127.0.0.1:3
+          --servers=127.0.0.1:1/127.0.0.1:2 --stripe=0 --index=0 --listen=127.0.0.1:2  | those of 127.0.0.1:1
           --servers=127.0.0.1 --index=0                                 | host:port
           --servers=127.0.0.1:1 --index=0 --dial=127.0.0.1:1,127.0.0.1:2 | one address for each
           --servers=127.0.0.1:1 --index=0 --capacity=lots               | not a size
