@@ -18,10 +18,14 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
+import java.security.spec.MGF1ParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.spec.PSSParameterSpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
@@ -39,6 +43,11 @@ import org.jspecify.annotations.Nullable;
 public record Credentials(
     PrivateKey key, List<X509Certificate> chain, List<X509Certificate> authorities) {
   private static final int MAX_BYTES = 1 << 20;
+
+  /** For a key that does not say how it signs. */
+  private static final PSSParameterSpec PSS =
+      new PSSParameterSpec("SHA-256", "MGF1", MGF1ParameterSpec.SHA256, 32, 1);
+
   private static final Pattern BLOCK =
       Pattern.compile("-----BEGIN ([A-Z ]+)-----([^-]*)-----END \\1-----");
 
@@ -119,9 +128,14 @@ public record Credentials(
               case "RSA" -> "SHA256withRSA";
               default -> algorithm;
             });
+    if (algorithm.equals("RSASSA-PSS") && key instanceof RSAKey rsa) {
+      proof.setParameter(Objects.requireNonNullElse(rsa.getParams(), PSS));
+    }
     proof.initSign(key);
+    proof.update((byte) 0); // Java 17's EdDSA cannot verify an empty message.
     byte[] signed = proof.sign();
     proof.initVerify(certificate.getPublicKey());
+    proof.update((byte) 0);
     if (!proof.verify(signed)) {
       throw new GeneralSecurityException();
     }
