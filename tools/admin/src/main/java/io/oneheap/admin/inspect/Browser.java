@@ -46,15 +46,18 @@ public final class Browser {
   private static final Shape SEQUENCE = new Shape(0, 1, false);
   private static final int MAX_ENTRY_SLOTS = 5;
   private static final Map<String, Shape> SHAPES =
-      Map.of(
-          "java.util.HashMap", new Shape(1, 3, true),
-          "java.util.HashSet", new Shape(1, 3, false),
-          "java.util.LinkedHashMap", new Shape(5, 5, true),
-          "java.util.LinkedHashSet", new Shape(5, 5, false),
-          "java.util.TreeMap", new Shape(1, 2, true),
-          "java.util.TreeSet", new Shape(1, 2, false),
-          "java.util.EnumMap", new Shape(1, 2, true),
-          "java.util.PriorityQueue", new Shape(1, 1, false));
+      Map.ofEntries(
+          Map.entry("java.util.HashMap", new Shape(1, 3, true)),
+          Map.entry("java.util.HashSet", new Shape(1, 3, false)),
+          Map.entry("java.util.LinkedHashMap", new Shape(5, 5, true)),
+          Map.entry("java.util.LinkedHashSet", new Shape(5, 5, false)),
+          Map.entry("java.util.TreeMap", new Shape(1, 2, true)),
+          Map.entry("java.util.TreeSet", new Shape(1, 2, false)),
+          Map.entry("java.util.concurrent.ConcurrentSkipListMap", new Shape(1, 2, true)),
+          Map.entry("java.util.concurrent.ConcurrentSkipListSet", new Shape(1, 2, false)),
+          Map.entry("java.util.EnumMap", new Shape(1, 2, true)),
+          Map.entry("java.util.EnumSet", new Shape(1, 2, false)),
+          Map.entry("java.util.PriorityQueue", new Shape(1, 1, false)));
 
   private static final String CONCURRENT_MAP = "java.util.concurrent.ConcurrentHashMap";
   private static final String CONCURRENT_SET = "io.oneheap.runtime.collections.ConcurrentKeySet";

@@ -6,6 +6,7 @@ import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 
@@ -62,12 +65,15 @@ final class Depot {
     all.add(new LinkedHashMap<>(pair));
     all.add(new TreeMap<>(pair));
     all.add(new ConcurrentHashMap<>(pair));
+    all.add(new ConcurrentSkipListMap<>(pair));
     all.add(new HashSet<>(pair.keySet()));
     all.add(new LinkedHashSet<>(pair.keySet()));
     all.add(new TreeSet<>(pair.keySet()));
     all.add(new PriorityQueue<>(pair.keySet()));
+    all.add(new ConcurrentSkipListSet<>(pair.keySet()));
     all.add(keys);
     all.add(byDay);
+    all.add(EnumSet.of(DayOfWeek.MONDAY));
     heap.root("collections", () -> all);
   }
 

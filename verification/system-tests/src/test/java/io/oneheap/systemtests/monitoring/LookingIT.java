@@ -190,10 +190,11 @@ class LookingIT {
         contents.add(entriesOf(browser, collection));
       }
     }
-    assertThat(contents.subList(0, 4)).containsOnly(List.of(new Entry("k", "v")));
-    assertThat(contents.subList(4, 9)).containsOnly(List.of(new Entry(0, "k")));
-    assertThat(contents.get(9))
-        .containsExactly(new Entry(new Value("java.time.DayOfWeek", List.of("MONDAY")), "v"));
+    assertThat(contents.subList(0, 5)).containsOnly(List.of(new Entry("k", "v")));
+    assertThat(contents.subList(5, 11)).containsOnly(List.of(new Entry(0, "k")));
+    Value monday = new Value("java.time.DayOfWeek", List.of("MONDAY"));
+    assertThat(contents.get(11)).containsExactly(new Entry(monday, "v"));
+    assertThat(contents.get(12)).containsExactly(new Entry(0, monday));
   }
 
   private static List<LockSurvey.User> firstWaitersOf(String root) throws IOException {
