@@ -71,12 +71,13 @@ final class EvictCommand extends Subcommand {
 
   /** Returns the node's incarnation on each stripe that has an active and knows it. */
   private Map<Integer, String> idsByStripe(RunningHeap heap) {
-    List<Nodes.Member> named;
+    List<Nodes.Member> members;
     try (Actives actives = heap.links(OperatorLink.ORDER_LIMIT)) {
-      named = Nodes.members(actives).stream().filter(member -> member.isCalled(node)).toList();
+      members = Nodes.members(actives);
     } catch (IOException e) {
       throw new ClusterException(String.valueOf(e.getMessage()));
     }
+    List<Nodes.Member> named = members.stream().filter(member -> member.isCalled(node)).toList();
     if (named.size() > 1) {
       throw new ClusterException(
           "Several nodes have that name. Give one's id: "
@@ -84,12 +85,15 @@ final class EvictCommand extends Subcommand {
     }
     Map<Integer, String> ids = new TreeMap<>();
     if (named.isEmpty()) { // The first stripe knows whether it has expired already.
-      ids.put(0, heap.order(heap.active(0), link -> link.order(Request.evict(node))).id());
-    } else {
-      named
-          .get(0)
+      String former = heap.order(heap.active(0), link -> link.order(Request.evict(node))).id();
+      ids.put(0, former);
+      // An earlier call may have been cut short, and left the node its locks on the other stripes.
+      named = members.stream().filter(member -> member.mayHaveHad(former)).toList();
+    }
+    for (Nodes.Member member : named) {
+      member
           .byStripe()
-          .forEach((stripe, one) -> ids.put(stripe, Long.toHexString(one.incarnation())));
+          .forEach((stripe, one) -> ids.putIfAbsent(stripe, Long.toHexString(one.incarnation())));
     }
     return ids;
   }

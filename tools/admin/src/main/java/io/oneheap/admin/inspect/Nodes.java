@@ -53,6 +53,12 @@ public record Nodes(List<Node> all, long spreadNanos) {
           || each().anyMatch(one -> Long.toHexString(one.incarnation()).equals(text));
     }
 
+    /** Returns whether an id is of this node's kind, as those from before an expiry are. */
+    public boolean mayHaveHad(String id) {
+      return Incarnations.node(Long.parseUnsignedLong(id, 16))
+          == Incarnations.node(first().incarnation());
+    }
+
     private Reply.Node first() {
       return byStripe.values().iterator().next();
     }

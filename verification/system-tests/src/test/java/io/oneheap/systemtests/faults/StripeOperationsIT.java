@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.gson.JsonArray;
 import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.admin.client.StripeServers;
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
+import io.oneheap.protocol.operator.Request;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,6 +104,32 @@ class StripeOperationsIT {
       String name = holder.name();
       assertThat(other.<Long>call(heap -> Tally.of(heap, name).add(1))).isOne();
       assertThatThrownBy(holder::leave).isInstanceOf(LeaseExpiredException.class);
+    }
+  }
+
+  @Test
+  void anEvictionThatReachedOnlyTheFirstStripeCanBeFinished() {
+    TestNode stuck = CLUSTER.node("-Doneheap.node.name=half");
+    List<Holder> holders =
+        IntStream.range(0, 8).mapToObj(i -> Holder.enter(stuck, "kept" + i)).toList();
+    String row = order("nodes").out().lines().filter(one -> one.endsWith("half")).findAny().get();
+    String id = row.substring(0, row.indexOf(' '));
+    assertThat(Await.within(Duration.ofMinutes(1), () -> isEvictedFromFirstStripe(id))).isTrue();
+
+    order("evict", id).succeeded();
+
+    for (Holder holder : holders) {
+      assertThatThrownBy(holder::leave).isInstanceOf(LeaseExpiredException.class);
+    }
+  }
+
+  private static boolean isEvictedFromFirstStripe(String id) {
+    LocalCluster servers = CLUSTER.servers();
+    try (OperatorLink first =
+        OperatorLink.open(servers.active(0).address(), servers.security(), Duration.ofMinutes(1))) {
+      return first.order(Request.evict(id)).expired();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
