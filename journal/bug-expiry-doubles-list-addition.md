@@ -6,5 +6,6 @@
   The stripe had dropped the batch's stamp with the incarnation, and the node took the expiry's. The holder's moment lay between the two.
 - **Fix:** the stripe keeps those stamps for as long as it remembers the incarnation, and retells them ahead of an expiry too. A forgotten incarnation's batches fail their dependents.
 - **Test:** `LostResultScenariosTest`. The simulator's census of leaks now lets those stamps stay, as it does an expired incarnation's refusals.
+- **A test replaced:** a sabotage test reached the stripe's wait in a past read only through this wrong stamp. `PartsTest.aPastReadWaitsForAPartThatMayLieBeforeItsMoment` now asks for that read itself, and fails with the wait cut.
 - **Cost:** about 250 bytes of a server's Java heap, by estimate, for each of the latest 100,000 expired incarnations. The formats are the same.
 - **Not chosen:** failing the moment, which throws where a right answer can be had.

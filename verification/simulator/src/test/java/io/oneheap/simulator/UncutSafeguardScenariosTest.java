@@ -22,7 +22,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Two safeguards that no other test misses. These tests pass, and show that both are needed. */
+/** Reads that must wait for another stripe, in orders that random runs seldom reach. */
 class UncutSafeguardScenariosTest extends StripesStory {
   private static final long HOT = Transfers.ACCOUNTS.get(0);
 
@@ -31,12 +31,9 @@ class UncutSafeguardScenariosTest extends StripesStory {
 
   private final List<@Nullable Object> pricesSeen = new ArrayList<>();
 
-  /**
-   * A node that expires before it has a creation's result dates the object by that news. So it asks
-   * for an old version of an object that has not changed since, but for an undecided part.
-   */
+  /** The node has expired before it had the result of the object's creation. */
   @Test
-  void aPastReadWaitsForAPart() {
+  void aMomentWaitsForAPartThatChangesItsNodesNewObject() {
     SimulatedNode c = join("c");
     LockedCell made = a.newObject(null, 1);
     SimulatedThread maker = ran(a.thread().lock(two.lock()).link(two.link(), made));
@@ -80,12 +77,6 @@ class UncutSafeguardScenariosTest extends StripesStory {
 
     assertThat(a.core.statistics().sectionsShipped()).isOne();
     assertThat(pricesSeen).last().isEqualTo(2);
-  }
-
-  @Test
-  void theWaitForAPartIsMissedWhenItIsCut() throws ClassNotFoundException {
-    isMissed(
-        new Cut("stripe.moments.PastReader", "answer", "isSettled", 1), "aPastReadWaitsForAPart");
   }
 
   @Test

@@ -62,6 +62,16 @@ class PartsTest {
   }
 
   @Test
+  void aPastReadWaitsForAPartThatMayLieBeforeItsMoment() {
+    TestAttempt attempt = attempt(a).prepare(0, edits().set(id(1), "new"));
+    c.say(s -> s.fetchAt(1, STAMP, new long[] {id(1), id(2)}));
+    c.hears("at 1:", "copy #2 [old]");
+
+    attempt.decide(STAMP);
+    c.hears("at 1:", "copy #1 [new]");
+  }
+
+  @Test
   void nothingIsToldOrShownBeforeItIsSaved() {
     stripe.holdDisks();
     TestAttempt attempt = attempt(a);
