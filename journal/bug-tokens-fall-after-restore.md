@@ -10,3 +10,5 @@
 - **What is left, and why no fix is possible:** restore one file with the clock ahead, and then again with it right. The file and the clock are all that a restore is given, and its result must rise with the clock, or two restores at right times would give the same tokens.
 - **Tried first:** a margin of three days. It covered a wrong time zone, but not a wrong year. It had no names either, so `rolled-back-under-node` came back for three days after each restore.
 - **Wrong guess:** always adding the margin to the saved era. Margins then pile up, and restoring an older backup after a newer one lowers the tokens.
+- **The backup's clock counts too.** A model acting as a tester of the operator's tools took one backup on a clock an hour ahead, restored it, and then restored an older one. A restore goes by the later of its own date and the file's,
+  which guards against a restoring clock that is behind. It cannot tell those two mistakes apart. The release, which used no file's date, passes this one.

@@ -4,6 +4,7 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.BatchRefusedException;
+import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
@@ -12,6 +13,7 @@ import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.world.FakeProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The promise {@code spared}, with the default time limit: while stripe 1 is down, a call that
@@ -155,6 +157,24 @@ class SparedStripeScenariosTest extends StripesStory {
 
     assertThat(fails(blocked, BatchRefusedException.class))
         .hasMessageContaining("gave up on each attempt");
+  }
+
+  @Test
+  @ExpectedToFail("reader-keeps-healthy-lock: the lock keeps what its last holder depended on")
+  void aLockPassesOnOnceAThreadThatOnlyReadTheAbsentStripeUnderItHasFailed() {
+    try {
+      succeeds(a.thread().increment(one.field()).increment(two.field()));
+      stripeOneLosesPower();
+      waits(a.thread().increment(two.field()));
+      SimulatedThread reader = a.thread().lock(one.lock()).readLocked(two.field());
+      waits(reader.unlock(one.lock()));
+      sim.world.runFor(31 * SECOND);
+      fails(reader, HeapException.class);
+
+      isServed(b.thread().increment(one.field()));
+    } finally {
+      beginPlainly(); // A story that stops halfway cannot be audited.
+    }
   }
 
   private void expireOnStripeZero(SimulatedNode node) {
