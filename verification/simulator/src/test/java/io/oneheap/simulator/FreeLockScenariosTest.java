@@ -3,6 +3,7 @@ package io.oneheap.simulator;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Caller;
 import io.oneheap.simulator.cluster.Setup;
@@ -12,7 +13,6 @@ import io.oneheap.simulator.world.FakeProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A thread of {@code a} is behind an unsaved batch through lock {@code two}. It takes lock {@code
@@ -65,20 +65,36 @@ class FreeLockScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail("trylock-gives-up-on-free-lock: 10 s with no answer count as a use")
   void andALongOne() {
-    try {
-      isTakenByATryAfterACutOf(12 * SECOND);
-    } finally {
-      beginPlainly(); // A broken promise stops a story halfway, and that cannot be audited.
-    }
+    isTakenByATryAfterACutOf(12 * SECOND);
+  }
+
+  @Test
+  void pastTheTimeLimitItThrowsAndSaysWhy() {
+    begin(TWO_STRIPES.withTimeLimit(11 * SECOND));
+    SimulatedThread outer = behindAnUnsavedBatch();
+    Faults.Fault cut = leaveAndBeCutOff(outer);
+
+    SimulatedThread trier = b.thread();
+    trier.tryLock(one.lock(), Mode.WRITE, Caller.Patience.FOR_MESSAGES, () -> {});
+    sim.world.runFor(12 * SECOND);
+    assertThat(fails(trier, HeapUnavailableException.class)).hasMessageContaining("cut off");
+
+    cut.heal();
+    sim.finish(outer.unlock(two.lock()));
+    succeeds(trier.increment(one.field()));
+  }
+
+  private Faults.Fault leaveAndBeCutOff(SimulatedThread outer) {
+    succeeds(outer.readLocked(one.field()));
+    Faults.Fault cut = sim.faults.cutOff(a, 1);
+    save.run();
+    return cut;
   }
 
   private void isTakenByATryAfterACutOf(long nanos) {
     SimulatedThread outer = behindAnUnsavedBatch();
-    succeeds(outer.readLocked(one.field()));
-    Faults.Fault cut = sim.faults.cutOff(a, 1);
-    save.run();
+    Faults.Fault cut = leaveAndBeCutOff(outer);
 
     boolean[] taken = {false};
     SimulatedThread trier = b.thread();

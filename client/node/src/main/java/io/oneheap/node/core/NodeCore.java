@@ -11,6 +11,7 @@ import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.LastCalls;
 import io.oneheap.node.locks.Occupants;
+import io.oneheap.node.locks.Probes;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.sections.ObjectAccess;
@@ -21,6 +22,7 @@ import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.Patience;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.tasks.ParentWaits;
@@ -185,13 +187,22 @@ public final class NodeCore {
 
   /**
    * Takes a lock unless a thread, on any node, is using it. It waits only for messages: an idle
-   * grant elsewhere is recalled. The result is whether the lock was taken.
+   * grant elsewhere is recalled. The result is whether the lock was taken. If no answer comes, only
+   * a timed call can truly say that it was not, so any other throws.
    */
   public @Nullable Boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
     if (!strand.holds(handle) && !strand.isInSnapshot() && strand.shipped == null) {
-      if (node.locks.isUsedAgainst(strand, handle, mode)) {
+      Patience patience = strand.stall.patience;
+      boolean isTimed = patience != null && patience.isTimed();
+      boolean isUsed = node.locks.isUsedAgainst(strand, handle, mode);
+      if (isUsed
+          || (Probes.isUnanswered(strand.waiter, isTimed ? 0 : checks.timeLimitNanos())
+              && !node.locks.isFreeFor(strand, handle, mode))) {
         cancel(strand, handle);
-        return false;
+        if (isUsed || isTimed) {
+          return false;
+        }
+        throw checks.fail(strand, Failures.unansweredTry());
       }
       strand.waiter.probes = true;
     }

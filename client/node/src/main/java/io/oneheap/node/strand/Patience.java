@@ -44,6 +44,11 @@ public final class Patience {
     return interrupted;
   }
 
+  /** Returns whether the program has named a time after which the call is to give up. */
+  public boolean isTimed() {
+    return limitNanos > 0;
+  }
+
   boolean hasWritten() {
     return writes.count() != writesBefore;
   }
