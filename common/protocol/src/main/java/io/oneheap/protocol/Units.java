@@ -2,6 +2,7 @@ package io.oneheap.protocol;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
@@ -27,9 +28,11 @@ public final class Units {
         "a size with a unit, such as 256m or 2g");
   }
 
+  /** Anything longer than a century counts as one, so that it still fits in nanoseconds. */
   public static Duration parseDuration(String text) {
-    return Duration.ofMillis(
-        parse(text, unit -> MILLIS.get(abbreviate(unit)), "a duration, such as 500ms or 30s"));
+    long millis =
+        parse(text, unit -> MILLIS.get(abbreviate(unit)), "a duration, such as 500ms or 30s");
+    return Duration.ofMillis(Math.min(millis, ChronoUnit.CENTURIES.getDuration().toMillis()));
   }
 
   private static String abbreviate(String unit) {

@@ -51,6 +51,12 @@ class ConfigurationTest {
   }
 
   @Test
+  void aDurationThatMeansForeverFitsInNanoseconds() throws IOException {
+    assertThat(load("timeout = 999999 days").find(Setting.TIMEOUT).orElseThrow().toNanos())
+        .isGreaterThan(Duration.ofDays(99 * 365).toNanos());
+  }
+
+  @Test
   void aCommentIsNoValue() {
     assertThatThrownBy(() -> load("data.dir =   # set this on each machine"))
         .isInstanceOf(SettingsException.class)
