@@ -5,6 +5,7 @@ import io.oneheap.HeapException;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpSession;
 import java.util.concurrent.locks.Lock;
+import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 
@@ -24,6 +25,13 @@ class SideJobPages {
     } catch (HeapException e) {
       return "taken";
     }
+  }
+
+  /** Nothing commits its response until the servlet has returned. */
+  @GetMapping("/takeQuietly")
+  ResponseEntity<Void> takeQuietly(HttpServletRequest request, boolean skipsUnlock) {
+    take(request, skipsUnlock);
+    return ResponseEntity.noContent().build();
   }
 
   private static void takeAndCount(HttpServletRequest request, boolean skipsUnlock) {

@@ -64,6 +64,12 @@ class RequestsIT extends OnTripSite {
   }
 
   @Test
+  void andSoDoesOneWithNoBody() {
+    user = new Client();
+    assertThat(send(a, "/takeQuietly?skipsUnlock=true").join().statusCode()).isEqualTo(500);
+  }
+
+  @Test
   void aPollThatBeganBeforeALoginSetsNoCookie() {
     var poll = paused("/idLater");
     String renewed = user.get(b, "/rotate");
