@@ -23,7 +23,8 @@ public final class Failures {
   private static final String PARTLY_SAVED =
       " An inner release, a wait, a write to something atomic or concurrent, or a delegated call"
           + " had already saved some or all of the thread's changes"
-          + " under its outermost lock. Those stay saved, and any later ones are dropped."
+          + " under its outermost lock, or a task may have. Those stay saved, and any later ones are"
+          + " dropped."
           + LOOK;
 
   private static final String TASK_GOES_ON =

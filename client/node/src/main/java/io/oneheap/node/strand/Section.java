@@ -22,7 +22,7 @@ public final class Section {
   /** Whether that release published a batch of the strand's own. */
   public boolean published;
 
-  /** Whether any of the section's work is saved. See {@link Failures#in}. */
+  /** Whether any of the section's work is saved, or a task's may be. See {@link Failures#in}. */
   public boolean hasSaved;
 
   /** Set while the section has tasks. */

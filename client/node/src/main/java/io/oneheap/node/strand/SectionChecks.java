@@ -1,6 +1,7 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.HeapException;
+import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
@@ -122,7 +123,11 @@ public final class SectionChecks {
       // Only a task has dependencies with no lock. It is told once.
       strand.dependencies = Dependencies.NONE;
     }
-    return Failures.in(strand.section, failure.get());
+    HeapException thrown = failure.get();
+    if (thrown instanceof OutcomeUnknownException) {
+      strand.warnParents();
+    }
+    return Failures.in(strand.section, thrown);
   }
 
   /** Another thread's batch failed. This thread's own outcome is known: nothing is saved. */

@@ -128,6 +128,11 @@ public final class Strand {
   /** Notes a save. Repeating a section that has handed this work over would repeat it too. */
   public void noteSaved() {
     section.hasSaved |= holds.count() > 0;
+    warnParents();
+  }
+
+  /** Tells the sections whose task this is that its work is saved, or may be. */
+  public void warnParents() {
     parents.strands().forEach(parent -> parent.section.hasSaved |= parent.holds.count() > 0);
   }
 

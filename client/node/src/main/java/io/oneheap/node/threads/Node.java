@@ -437,6 +437,9 @@ public final class Node implements AutoCloseable {
       // After a breakdown, the core is not asked.
       throw guests.releaseFailed(strand, Failures.in(strand.section, e));
     } catch (HeapException e) {
+      if (runner.breakdown().hasHappened()) {
+        strand.warnParents();
+      }
       throw guests.releaseFailed(strand, e);
     } catch (Error e) {
       throw breakDown(e);
