@@ -3,9 +3,13 @@ package com.example.plain;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletInputStream;
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletRequest;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
@@ -33,7 +37,7 @@ final class LatePages extends HttpServlet {
 
   @Override
   protected void service(HttpServletRequest request, HttpServletResponse response)
-      throws IOException {
+      throws IOException, ServletException {
     switch (request.getPathInfo()) {
       case "/alice" -> alice(request, response, request.getParameter("how"));
       case "/bob" -> bob(request, response);
@@ -43,13 +47,10 @@ final class LatePages extends HttpServlet {
       case "/error" -> errorPage(request, response);
       case "/page" -> response.getWriter().print("sorry");
       case "/again" -> again(request, response);
-      case "/query" -> {
-        if (request.getDispatcherType() == DispatcherType.REQUEST) {
-          request.startAsync().dispatch();
-        } else {
-          response.getWriter().print(List.of(request.getParameterValues("seat")));
-        }
-      }
+      case "/query" -> query(request, response);
+      case "/forwardToQuery" ->
+          request.getRequestDispatcher("/late/query").forward(request, response);
+      case "/timeOut" -> timeOut(request);
       case "/tags" -> {
         request.setAttribute("tags", Collections.enumeration(List.of("red")));
         response.getWriter().print(request.getAttribute("tags") != null);
@@ -156,6 +157,46 @@ final class LatePages extends HttpServlet {
     } else {
       response.getWriter().print(count);
     }
+  }
+
+  private static void query(HttpServletRequest request, HttpServletResponse response)
+      throws IOException {
+    int count = request.getAttribute("count") instanceof Integer known ? known + 1 : 1;
+    request.setAttribute("count", count);
+    if (count < 3) {
+      request.getSession().setAttribute("count", count);
+      request.startAsync().dispatch();
+    } else {
+      response.getWriter().print(List.of(request.getParameterValues("seat")));
+      response.getWriter().print(request.getSession().getAttribute("count"));
+    }
+  }
+
+  /** Tells whether the context and a listener's event lead to the request's own session. */
+  private static void timeOut(HttpServletRequest request) {
+    String id = request.getSession().getId();
+    AsyncContext async = request.startAsync();
+    async.setTimeout(1);
+    async.addListener(
+        new AsyncListener() {
+          @Override
+          public void onTimeout(AsyncEvent event) throws IOException {
+            for (ServletRequest each : List.of(async.getRequest(), event.getSuppliedRequest())) {
+              boolean isOwn = ((HttpServletRequest) each).getSession().getId().equals(id);
+              event.getSuppliedResponse().getWriter().print(isOwn + " ");
+            }
+            async.complete();
+          }
+
+          @Override
+          public void onComplete(AsyncEvent event) {}
+
+          @Override
+          public void onError(AsyncEvent event) {}
+
+          @Override
+          public void onStartAsync(AsyncEvent event) {}
+        });
   }
 
   private static void confirm(Object[] copy, HttpServletResponse response) throws IOException {

@@ -120,8 +120,9 @@ final class LongPages extends HttpServlet {
     return how.equals("rendering") ? train.toString() : Integer.toString(train.total());
   }
 
+  /** Each case has its own, so that only one lock ever guards it. */
   private static Train train(HttpServletRequest request) {
-    return Heap.connect().root("train " + request.getLocalPort(), Train::new);
+    return Heap.connect().root(request.getParameter("how") + request.getLocalPort(), Train::new);
   }
 
   private static void change(HttpServletRequest request) {
@@ -137,7 +138,9 @@ final class LongPages extends HttpServlet {
   }
 
   private static String get(HttpServletRequest request, String path) {
-    URI page = URI.create(request.getRequestURL().toString()).resolve(path);
+    URI page =
+        URI.create(request.getRequestURL().toString())
+            .resolve(path + "?" + request.getQueryString());
     try (InputStream answer = page.toURL().openStream()) {
       return new String(answer.readAllBytes(), US_ASCII);
     } catch (IOException e) {

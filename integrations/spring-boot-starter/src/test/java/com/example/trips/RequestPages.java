@@ -3,11 +3,13 @@ package com.example.trips;
 import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
+import io.oneheap.Heap;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import io.oneheap.spring.session.SessionBusyException;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpSession;
 import java.security.Principal;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -38,6 +40,22 @@ class RequestPages {
   @GetMapping("/rotate")
   String rotate(HttpServletRequest request) {
     return request.changeSessionId();
+  }
+
+  @GetMapping("/rotateInVain")
+  String rotateInVain(HttpServletRequest request) {
+    try {
+      Heap.connect()
+          .atomically(
+              List.of(Trip.train(request.getSession())),
+              () -> {
+                request.changeSessionId();
+                throw new IllegalStateException("Sold out");
+              });
+    } catch (IllegalStateException e) {
+      note(e.getMessage());
+    }
+    return id(request);
   }
 
   @GetMapping("/invalidate")

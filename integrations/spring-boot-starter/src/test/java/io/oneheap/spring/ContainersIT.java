@@ -199,14 +199,19 @@ class ContainersIT {
     assertThat(List.of(tomcat, jetty)).map(node -> node.get("/late/again")).containsOnly("600");
   }
 
+  @CartesianTest
+  void aDispatchLeavesTheParametersAsTheyWere(
+      @Values(strings = {"tomcat", "jetty"}) String container,
+      @Values(strings = {"/late/query", "/late/forwardToQuery"}) String path) {
+    SiteNode node = container.equals("jetty") ? jetty : tomcat;
+    assertThat(user.get(node, path + "?seat=1A")).isEqualTo("[1A]2");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "dispatch-doubles-parameters: the container adds the wrapper's query once more",
-      withExceptions = AssertionError.class)
-  void aDispatchLeavesTheParametersAsTheyWere() {
+  void anAsynchronousContextAndItsEventsShowTheSharedSession() {
     assertThat(List.of(tomcat, jetty))
-        .map(node -> node.get("/late/query?seat=1A"))
-        .containsOnly("[1A]");
+        .map(node -> user.get(node, "/late/timeOut"))
+        .containsOnly("true true ");
   }
 
   @Test

@@ -80,6 +80,12 @@ class RequestsIT extends OnTripSite {
   }
 
   @Test
+  void aChangeOfIdThatIsUndoneLeavesTheClientItsSession() {
+    assertThat(user.get(a, "/rotateInVain")).isEqualTo(id);
+    assertThat(user.get(b, "/id")).isEqualTo(id);
+  }
+
+  @Test
   void aLimitOnSessionsHoldsAcrossNodes() {
     user.logIn(a, "pat");
     assertThat(location(new Client().logIn(b, "pat"))).endsWith("/login?error");

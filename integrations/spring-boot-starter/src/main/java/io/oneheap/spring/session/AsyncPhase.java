@@ -113,6 +113,17 @@ final class AsyncPhase {
     }
   }
 
+  @Nullable AsyncEvent started() {
+    return started;
+  }
+
+  /** Returns a wrapper of the latest {@code startAsync}, unless the container refuses its own. */
+  <T> T supplied(Supplier<T> container, Function<AsyncEvent, T> wrapper) {
+    T own = ask(container, wrapper);
+    AsyncEvent known = started;
+    return known == null ? own : wrapper.apply(known);
+  }
+
   boolean isCompleted() {
     return isCompleted.get();
   }

@@ -38,6 +38,7 @@ final class Exchange {
   private final HttpServletResponse response;
   private final ServletContext context;
   private final SessionCookie cookie;
+  private final SavingResponse.Size size = new SavingResponse.Size();
 
   private volatile boolean searched;
   private volatile @Nullable List<String> requestedIds;
@@ -81,6 +82,10 @@ final class Exchange {
 
   ResponseGate gate() {
     return gate;
+  }
+
+  SavingResponse.Size size() {
+    return size;
   }
 
   /** Returns why the client should ask again, if it should. */
@@ -267,8 +272,14 @@ final class Exchange {
     if (current == null) {
       throw new IllegalStateException("This request has no session whose id could change.");
     }
+    String old = current.getId();
     current.changeId();
     announce(current.getId());
+    visit.ifUndone(
+        () -> {
+          current.goBackTo(old);
+          announce(old);
+        });
     return current.getId();
   }
 

@@ -55,6 +55,13 @@ final class OneHeapHttpSession implements HttpSession {
     session.store().events().idChanged(this, old);
   }
 
+  /** The heap has undone {@link #changeId}. */
+  void goBackTo(String old) {
+    String undone = id;
+    id = old;
+    session.store().events().idChanged(this, undone);
+  }
+
   /** Closes the WebSockets of this id on this node, once the session has ended on any. */
   void closeAtEnd(Runnable close) {
     session.store().sockets().tie("session " + id, session.stored(), close);

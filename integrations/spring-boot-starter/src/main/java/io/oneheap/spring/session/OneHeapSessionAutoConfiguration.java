@@ -12,7 +12,6 @@ import jakarta.servlet.http.HttpSessionListener;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.springframework.beans.factory.ObjectProvider;
@@ -162,7 +161,10 @@ public final class OneHeapSessionAutoConfiguration {
     settings
         .bind(
             "spring.session.servlet.filter-dispatcher-types", Bindable.setOf(DispatcherType.class))
-        .ifBound(types -> filter.setDispatcherTypes(EnumSet.copyOf(types)));
+        .ifBound( // An asynchronous dispatch would otherwise find the container's session.
+            types ->
+                filter.setDispatcherTypes(
+                    DispatcherType.ASYNC, types.toArray(DispatcherType[]::new)));
     filter.setOrder(SessionRepositoryFilter.DEFAULT_ORDER);
     settings.bind("spring.session.servlet.filter-order", Integer.class).ifBound(filter::setOrder);
     return filter;

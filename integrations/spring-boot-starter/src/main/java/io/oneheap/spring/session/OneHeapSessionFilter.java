@@ -77,7 +77,8 @@ record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) imple
             || (response instanceof ServletResponseWrapper wrapper
                 && wrapper.isWrapperFor(SavingResponse.class))
         ? response
-        : new SavingResponse(new FencedResponse(response, exchange.fence()), exchange.gate());
+        : new SavingResponse(
+            new FencedResponse(response, exchange.fence()), exchange.gate(), exchange.size());
   }
 
   private static HttpServletRequest fenced(Exchange exchange, HttpServletRequest request) {

@@ -8,6 +8,7 @@ import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Saves before it completes a request, while the response can still be made an error. */
 record SavingAsyncContext(AsyncContext container, Exchange exchange) implements AsyncContext {
@@ -23,13 +24,13 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
 
   @Override
   public void addListener(AsyncListener listener) {
-    container.addListener(new Told(listener, exchange));
+    container.addListener(new Told(listener, exchange, exchange.async().started()));
   }
 
   @Override
   public void addListener(
       AsyncListener listener, ServletRequest request, ServletResponse response) {
-    container.addListener(new Told(listener, exchange), request, response);
+    container.addListener(new Told(listener, exchange, null), request, response);
   }
 
   @Override
@@ -39,12 +40,12 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
 
   @Override
   public ServletRequest getRequest() {
-    return exchange.async().ask(container::getRequest, AsyncEvent::getSuppliedRequest);
+    return exchange.async().supplied(container::getRequest, AsyncEvent::getSuppliedRequest);
   }
 
   @Override
   public ServletResponse getResponse() {
-    return exchange.async().ask(container::getResponse, AsyncEvent::getSuppliedResponse);
+    return exchange.async().supplied(container::getResponse, AsyncEvent::getSuppliedResponse);
   }
 
   @Override
@@ -77,8 +78,13 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
     return container.getTimeout();
   }
 
-  /** A listener may complete the request through its event, as at a time-out. */
-  private record Told(AsyncListener listener, Exchange exchange) implements AsyncListener {
+  /**
+   * A listener may complete the request through its event, as at a time-out.
+   *
+   * @param started has the wrappers that its events show, unless it came with its own
+   */
+  private record Told(AsyncListener listener, Exchange exchange, @Nullable AsyncEvent started)
+      implements AsyncListener {
     @Override
     public void onComplete(AsyncEvent event) throws IOException {
       listener.onComplete(wrap(event));
@@ -100,10 +106,11 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
     }
 
     private AsyncEvent wrap(AsyncEvent event) {
+      AsyncEvent supplied = started == null || event.getSuppliedRequest() == null ? event : started;
       return new AsyncEvent(
           exchange.wrap(event.getAsyncContext()),
-          event.getSuppliedRequest(),
-          event.getSuppliedResponse(),
+          supplied.getSuppliedRequest(),
+          supplied.getSuppliedResponse(),
           event.getThrowable());
     }
   }

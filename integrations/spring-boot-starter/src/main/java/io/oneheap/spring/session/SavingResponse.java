@@ -24,14 +24,20 @@ final class SavingResponse extends HttpServletResponseWrapper {
   private static final String CONTENT_LENGTH = "Content-Length";
 
   private final ResponseGate gate;
-  private long contentLength = Long.MAX_VALUE;
+  private final Size size;
 
-  /** No less than the bytes written so far. */
-  private long written;
+  /** How long one response is, through all its dispatches. */
+  static final class Size {
+    private long declared = Long.MAX_VALUE;
 
-  SavingResponse(HttpServletResponse response, ResponseGate gate) {
+    /** No less than the bytes written so far. */
+    private long written;
+  }
+
+  SavingResponse(HttpServletResponse response, ResponseGate gate, Size size) {
     super(response);
     this.gate = gate;
+    this.size = size;
   }
 
   private void output(long mostBytes, Step step) throws IOException {
@@ -39,23 +45,23 @@ final class SavingResponse extends HttpServletResponseWrapper {
   }
 
   private void output(long mostBytes, Step step, Supplier<Step> later) throws IOException {
-    written += mostBytes;
+    size.written += mostBytes;
     gate.pass(effectOf(mostBytes), mostBytes, step, later);
   }
 
   private Effect effectOf(long mostBytes) {
-    if (written >= contentLength) {
+    if (size.written >= size.declared) {
       return Effect.FLUSHES;
     } else if (super.isCommitted()) {
       return Effect.ADDS;
     }
     // Jetty does not buffer a write of over a quarter of its buffer.
-    int size = getBufferSize();
-    return written >= size || mostBytes > size / 4 ? Effect.MAY_COMMIT : Effect.NONE;
+    int room = getBufferSize();
+    return size.written >= room || mostBytes > room / 4 ? Effect.MAY_COMMIT : Effect.NONE;
   }
 
   private void setLength(long length, Step step) {
-    contentLength = length < 0 ? Long.MAX_VALUE : length;
+    size.declared = length < 0 ? Long.MAX_VALUE : length;
     try {
       output(0, step);
     } catch (IOException e) {

@@ -12,6 +12,7 @@ import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpSession;
 import jakarta.servlet.http.HttpUpgradeHandler;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,16 +76,24 @@ final class SessionRequest extends HttpServletRequestWrapper implements AsyncLis
     return super.upgrade(handler);
   }
 
-  /** The container's own request would show the container's own session. */
+  /**
+   * Only the program gets the wrappers. A container would take them for another request, and add
+   * their query to the parameters at a dispatch.
+   */
   @Override
   public AsyncContext startAsync() {
-    return startAsync(this, response);
+    return started(super::startAsync, this, response);
   }
 
   @Override
   public AsyncContext startAsync(ServletRequest request, ServletResponse response) {
+    return started(() -> super.startAsync(request, response), request, response);
+  }
+
+  private AsyncContext started(
+      Supplier<AsyncContext> start, ServletRequest request, ServletResponse response) {
     exchange.beforeAsync();
-    AsyncContext context = super.startAsync(request, response);
+    AsyncContext context = start.get();
     if (!(context instanceof SavingAsyncContext)) { // Or else an earlier dispatch's wrapper has.
       context.addListener(this);
     }

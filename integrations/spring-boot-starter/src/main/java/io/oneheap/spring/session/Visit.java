@@ -55,6 +55,8 @@ final class Visit {
 
   private final Deque<Lock> others = new ArrayDeque<>(0);
 
+  private final Deque<Runnable> undoings = new ArrayDeque<>(0);
+
   /** Taken with the first session's lock. Leaving it saves what has been written since. */
   private @Nullable Lock spare;
 
@@ -321,6 +323,26 @@ final class Visit {
     if (caller != null && sessions.stream().anyMatch(it -> caller.copiesOf(it.stored()) != null)) {
       caller.fail(cause);
     }
+  }
+
+  /** Runs {@code undoing} if a body of {@code atomically} that the dispatcher is now in throws. */
+  void ifUndone(Runnable undoing) {
+    if (isDispatching()) {
+      undoings.push(undoing);
+    }
+  }
+
+  /** Returns what runs all that this thread gives to {@link #ifUndone} from now on. */
+  Runnable markUndoings() {
+    if (!isDispatching()) {
+      return () -> {};
+    }
+    int earlier = undoings.size();
+    return () -> {
+      while (undoings.size() > earlier) {
+        undoings.pop().run();
+      }
+    };
   }
 
   /** Call it before dropping changes to copies, so that no other dispatch saves half of its own. */
