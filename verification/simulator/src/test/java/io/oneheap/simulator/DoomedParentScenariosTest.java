@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Parent;
-import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedThread;
@@ -33,7 +31,7 @@ class DoomedParentScenariosTest extends Story {
     Handle lock = a.handle(one.lock());
     reader.steps.add(() -> a.core.acquire(reader.strand, lock, Mode.WRITE));
     reader.readAs(reader.strand, one.field());
-    Strand task = reader.handOver();
+    Strand task = handOver(a, reader.strand, reader.steps::wake);
     save.run();
     fails(author, BatchRefusedException.class);
 
@@ -57,16 +55,6 @@ class DoomedParentScenariosTest extends Story {
     void readAs(Strand who, LockedCell cell) {
       read(who, cell.object, version -> markers.add(version.get(cell.slot)));
       sim.await("a read", steps::isEmpty);
-    }
-
-    /** Does what the node does when a section submits a task and a pool's thread begins it. */
-    Strand handOver() {
-      Parent parent = new Parent(strand, () -> {});
-      strand.asParent = parent;
-      Strand task = core.newStrand(steps::wake);
-      task.parents.links(List.of(new Parents.Link(parent)));
-      core.taskMoments().begin(task, null);
-      return task;
     }
 
     @Override

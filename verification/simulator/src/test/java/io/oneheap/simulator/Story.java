@@ -4,6 +4,9 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.strand.Parent;
+import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedStripe;
@@ -125,6 +128,16 @@ abstract class Story {
   SimulatedThread ran(SimulatedThread thread) {
     succeeds(thread);
     return thread;
+  }
+
+  /** Does what the node does when a section submits a task and a pool's thread begins it. */
+  static Strand handOver(SimulatedNode node, Strand section, Runnable wakeTask) {
+    Parent parent = new Parent(section, () -> {});
+    section.asParent = parent;
+    Strand task = node.core.newStrand(wakeTask::run);
+    task.parents.links(List.of(new Parents.Link(parent)));
+    node.core.taskMoments().begin(task, null);
+    return task;
   }
 
   void aWhile() {

@@ -36,6 +36,8 @@ public final class TaskMoments {
   public boolean begin(Strand task, @Nullable Moment shared) {
     dependents.addTask(task);
     Viewpoint view = task.viewpoint();
+    // Its parents' unsaved batches will lie over its moments, which must have the saved ones.
+    task.parents.strands().forEach(parent -> view.raiseFloor(parent.dependencies.stamp()));
     if (!view.isInMoment()) {
       task.restartMoment();
     }
