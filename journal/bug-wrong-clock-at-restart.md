@@ -22,9 +22,13 @@ The median of the nodes alone came first, and could not outvote the starting nod
 readings in the heap and on every clock. A refusal has no remedy, since the wrong clock is gone, and one at the earlier time would stop
 nodes that serve rightly. The server is believed. `aServerThatWasBehind…` shows the other history.
 
-That proves no fix only for a stripe of one server. In a stripe of three, the mirrors' clocks could have told the two histories apart at the time, and nothing asks them.
+That proves no fix only for a stripe of one server. In a stripe of three, the mirrors' clocks tell the two histories apart at the time.
 
 **Built and undone,** as 8ff484d9. The pings carried dates, and the welcome had the mirrors' if both disagreed with the active. But with a mirror down, one welcome had their date and the next the active's own.
 A model acting as a tester showed that a machine which is steadily an hour ahead then ended every session at a restart, which it had not done before.
 
-**Left to try:** giving both dates in the welcome, so that a node compares like with like.
+**Both dates.** The welcome now has the active's own date, as ever, and beside it the mirrors' if both are up and agree. The keeper notes both.
+They count only in the history above: the node is believed if the mirrors' date then and their date now give its answer. So a steady error cancels out, and a missing date leaves the answer as it was.
+`DatesTest` and `ExpiryTest.mirrorsSettle…` show it. It costs 8 bytes in a ping between servers, and two fields in a welcome, both in wire version 4.
+
+What remains is a stripe of one server, or one whose active had not heard both mirrors at either welcome.

@@ -3,6 +3,7 @@ package io.oneheap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -40,8 +41,10 @@ public interface FrameworkHooks {
    *
    * @param process differs for each start of each server
    * @param uptimeMillis by a monotonic clock
+   * @param mirrorsLeadMillis how far its two mirrors' date is ahead of its own, if both agree
    */
-  record ServerClock(long process, long uptimeMillis, long wallMillis) {}
+  record ServerClock(
+      long process, long uptimeMillis, long wallMillis, OptionalLong mirrorsLeadMillis) {}
 
   /**
    * What a thread is in the midst of.

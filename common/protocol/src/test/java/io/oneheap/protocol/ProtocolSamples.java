@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** One of every value, step and message, with the means to record them. */
 final class ProtocolSamples {
@@ -173,7 +174,8 @@ final class ProtocolSamples {
     to.pong();
     to.rejected("no");
     to.era(1_800_000_000);
-    to.welcome(3, 3_000_000_000L, 18, new ActiveClock(1_800_000_000_000L, 7, -1));
+    to.welcome(
+        3, 3_000_000_000L, 18, new ActiveClock(1_800_000_000_000L, 7, -1, OptionalLong.of(-5)));
     to.through(18);
     to.expired(ToNode.FORGOTTEN, 19);
     to.renewed(-4);

@@ -25,6 +25,7 @@ import io.oneheap.replication.storage.Holds;
 import io.oneheap.replication.storage.ReplicaStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -55,6 +56,7 @@ public final class Replica {
    * Reads the directory, blocking. The state machine is loaded later, by {@link #flush}.
    *
    * @param servers one address or three, in the same order on every server
+   * @param calendar is only shown to the peers
    * @throws IOException if the directory cannot be used; the message says why
    */
   public Replica(
@@ -63,6 +65,7 @@ public final class Replica {
       Disk disk,
       Network network,
       LongSupplier clockNanos,
+      InstantSource calendar,
       RandomGenerator random,
       ReplicaSettings settings,
       StateMachine machine)
@@ -79,6 +82,7 @@ public final class Replica {
             self,
             disk,
             network,
+            calendar,
             random,
             settings,
             machine,
@@ -162,6 +166,11 @@ public final class Replica {
       link.close();
     }
     return link;
+  }
+
+  /** Returns the dates that the connected peers have lately shown. */
+  public long[] peersWallMillis() {
+    return roles.peersWallMillis();
   }
 
   /** Returns a frame that any thread may send to a peer, to stand in for a late heartbeat. */

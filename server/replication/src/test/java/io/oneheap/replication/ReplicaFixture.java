@@ -12,6 +12,7 @@ import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,7 @@ final class ReplicaFixture implements Disk, StateMachine, AutoCloseable {
               this,
               none,
               () -> nowNanos,
+              () -> Instant.EPOCH,
               new SplittableRandom(1),
               settings,
               this);

@@ -4,6 +4,7 @@ import io.oneheap.protocol.Incarnations;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToStripe;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -30,7 +31,7 @@ public final class Membership {
   private boolean joined;
   private long connections;
   private boolean welcomed;
-  private ActiveClock atWelcome = new ActiveClock(0, 0, 0);
+  private ActiveClock atWelcome = new ActiveClock(0, 0, 0, OptionalLong.empty());
   private long welcomedAtNanos;
   private long highestStamp;
   private long lastChange;
@@ -116,7 +117,8 @@ public final class Membership {
     return new ActiveClock(
         atWelcome.startedMillis(),
         atWelcome.uptimeMillis() + since,
-        atWelcome.wallMillis() + since);
+        atWelcome.wallMillis() + since,
+        atWelcome.mirrorsLeadMillis());
   }
 
   public void onWelcome(long leaseNanos, ActiveClock clock) {

@@ -160,7 +160,8 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   @Override
   public ServerClock serverClock(Object shared) {
     ActiveClock clock = node.activeClock(requireNonNull(Shared.handleOf(shared)));
-    return new ServerClock(clock.startedMillis(), clock.uptimeMillis(), clock.wallMillis());
+    return new ServerClock(
+        clock.startedMillis(), clock.uptimeMillis(), clock.wallMillis(), clock.mirrorsLeadMillis());
   }
 
   @Override

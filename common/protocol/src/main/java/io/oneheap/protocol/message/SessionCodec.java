@@ -3,6 +3,7 @@ package io.oneheap.protocol.message;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Topology;
+import java.util.OptionalLong;
 
 /** Writes and reads {@link SessionMessages}. */
 public final class SessionCodec {
@@ -125,7 +126,9 @@ public final class SessionCodec {
           .writeVar(through)
           .writeSigned(clock.startedMillis())
           .writeSigned(clock.uptimeMillis())
-          .writeSigned(clock.wallMillis());
+          .writeSigned(clock.wallMillis())
+          .writeSigned(clock.mirrorsLeadMillis().orElse(0))
+          .writeBoolean(clock.mirrorsLeadMillis().isPresent());
     }
 
     @Override
@@ -150,12 +153,7 @@ public final class SessionCodec {
       case PONG -> to.pong();
       case REJECTED -> to.rejected(in.readText());
       case ERA -> to.era(in.readVar());
-      case WELCOME ->
-          to.welcome(
-              in.readVar(),
-              in.readVar(),
-              in.readVar(),
-              new ActiveClock(in.readSigned(), in.readSigned(), in.readSigned()));
+      case WELCOME -> to.welcome(in.readVar(), in.readVar(), in.readVar(), readClock(in));
       case EXPIRED -> to.expired(in.readSigned(), in.readVar());
       case RENEWED -> to.renewed(in.readFixed());
       case INSPECT -> to.inspect(in.readVar(), in.readBoolean());
@@ -171,5 +169,14 @@ public final class SessionCodec {
     int stripe = in.readInt(topology.count() - 1);
     int self = in.readInt(topology.servers(stripe).size() - 1);
     return new Role(heap, view, active, stripe, self, topology, in.readVar());
+  }
+
+  private static ActiveClock readClock(Input in) {
+    long started = in.readSigned();
+    long uptime = in.readSigned();
+    long wall = in.readSigned();
+    long lead = in.readSigned();
+    return new ActiveClock(
+        started, uptime, wall, in.readBoolean() ? OptionalLong.of(lead) : OptionalLong.empty());
   }
 }

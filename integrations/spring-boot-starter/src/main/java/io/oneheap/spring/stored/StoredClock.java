@@ -4,6 +4,7 @@ import io.oneheap.FrameworkHooks.ServerClock;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class StoredClock {
   /** How far a server's two clocks were ahead of this one. */
   private record Server(long process, long uptimeLeadMillis, long wallLeadMillis) {}
 
+  /** How far the date of that active's mirrors was ahead of this clock, if they showed one. */
+  private @Nullable Long mirrorsLeadMillis;
+
   /** Needs no lock. */
   public long millis() {
     return millis;
@@ -61,6 +65,8 @@ public final class StoredClock {
     server =
         new Server(
             clock.process(), clock.uptimeMillis() - nowMillis, clock.wallMillis() - nowMillis);
+    OptionalLong mirrors = mirrorsDateBy(clock);
+    mirrorsLeadMillis = mirrors.isPresent() ? mirrors.getAsLong() - nowMillis : null;
   }
 
   /**
@@ -85,16 +91,29 @@ public final class StoredClock {
     } else if (wallsAgree) {
       return byWall;
     } else if (agree(ownLead, 0)) {
-      // So the wrong clock was an earlier one. Against a single node, the server's wins.
-      return byNodes.length == 1 && byWall >= 0
-          ? byWall
-          : middleOf(LongStream.concat(Arrays.stream(byNodes), LongStream.of(byWall)).toArray());
+      // So the wrong clock was an earlier one. A single node needs the mirrors to beat the server.
+      if (byNodes.length == 1 && byWall >= 0) {
+        return mirrorsConfirm(byNodes[0], now) ? byNodes[0] : byWall;
+      }
+      return middleOf(LongStream.concat(Arrays.stream(byNodes), LongStream.of(byWall)).toArray());
     }
     throw new IllegalStateException(
         ("This node cannot tell how long web sessions have been idle while no node ran: its clock"
                 + " is %d s %s the active server's. Correct the wrong one and restart that"
                 + " process, or start a node whose clock is right.")
             .formatted(Math.abs(ownLead) / 1000, ownLead > 0 ? "ahead of" : "behind"));
+  }
+
+  /** Their date is compared only with their own earlier one, so a steady error cancels out. */
+  private boolean mirrorsConfirm(long downtime, ServerClock now) {
+    OptionalLong date = mirrorsDateBy(now);
+    return date.isPresent()
+        && mirrorsLeadMillis != null
+        && agree(downtime, date.getAsLong() - millis - mirrorsLeadMillis);
+  }
+
+  private static OptionalLong mirrorsDateBy(ServerClock clock) {
+    return clock.mirrorsLeadMillis().stream().map(lead -> clock.wallMillis() + lead).findAny();
   }
 
   private static boolean agree(long one, long other) {

@@ -14,10 +14,12 @@ import io.oneheap.spring.stored.StoredSession;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,6 +91,26 @@ class ExpiryTest {
     assertDowntime(stored, server(stayedUp ? 1 : 2, stayedUp ? 300 : 0, now), 300);
   }
 
+  /** As above, with one node and a new active. A blank stands for a mirror that is down. */
+  @ParameterizedTest
+  @CsvSource({
+    // The node, the active then, its mirrors then, and its mirrors now.
+    "0,   -60, 0,   0",
+    "0,   60,  0,   0",
+    "60,  0,   0,   0",
+    "-60, 0,   -60, -60",
+    "-60, 0,   -60,",
+    "0,   0,   -60,",
+    "0,   0,   ,    -60"
+  })
+  void mirrorsSettleWhetherTheOnlyNodeOrTheActiveWasWrong(
+      String node, long then, @Nullable Long mirrorsThen, @Nullable Long mirrorsNow) {
+    StoredClock stored = stopped(node, 300);
+    Long leadThen = mirrorsThen == null ? null : mirrorsThen - then;
+    stored.noteServer(server(1, 0, then - 300, leadThen), stored.millis());
+    assertDowntime(stored, server(2, 0, 0, mirrorsNow), 300);
+  }
+
   @Test
   @ExpectedToFail("Two clocks that disagreed, and are both gone, cannot tell which was right")
   void aServerThatWasBehindDoesNotOutvoteTheOnlyNode() {
@@ -112,8 +134,16 @@ class ExpiryTest {
   }
 
   private static ServerClock server(long process, long minutesUp, long minutesAhead) {
+    return server(process, minutesUp, minutesAhead, null);
+  }
+
+  private static ServerClock server(
+      long process, long minutesUp, long minutesAhead, @Nullable Long mirrorsLead) {
     return new ServerClock(
-        process, minutesUp * MINUTE, System.currentTimeMillis() + minutesAhead * MINUTE);
+        process,
+        minutesUp * MINUTE,
+        System.currentTimeMillis() + minutesAhead * MINUTE,
+        mirrorsLead == null ? OptionalLong.empty() : OptionalLong.of(mirrorsLead * MINUTE));
   }
 
   private static void assertDowntime(StoredClock stored, ServerClock server, long minutes) {

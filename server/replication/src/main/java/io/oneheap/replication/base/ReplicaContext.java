@@ -3,6 +3,7 @@ package io.oneheap.replication.base;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.disk.Disk;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -12,6 +13,7 @@ public record ReplicaContext(
     int self,
     Disk disk,
     Network network,
+    InstantSource calendar,
     RandomGenerator random,
     ReplicaSettings settings,
     StateMachine machine,

@@ -60,8 +60,11 @@ public sealed interface Message {
   /**
    * Asks for a {@link Pong}, and gives the {@link AverageDelay}s that the sender sees: of its own
    * disk, of the receiver, and of the third server.
+   *
+   * @param wallMillis the sender's date, which replication itself never uses
    */
-  record Ping(long diskNanos, long receiverNanos, long otherNanos) implements Message {}
+  record Ping(long diskNanos, long receiverNanos, long otherNanos, long wallMillis)
+      implements Message {}
 
   /** Answers a {@link Ping} at once. */
   record Pong() implements Message {}

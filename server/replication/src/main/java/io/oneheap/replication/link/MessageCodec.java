@@ -75,7 +75,7 @@ public final class MessageCodec {
       out.writeByte(INVITE).writeVar(m.view()).writeBoolean(m.slow());
     } else if (message instanceof Ping m) {
       out.writeByte(PING).writeVar(m.diskNanos());
-      out.writeVar(m.receiverNanos()).writeVar(m.otherNanos());
+      out.writeVar(m.receiverNanos()).writeVar(m.otherNanos()).writeFixed(m.wallMillis());
     } else if (message instanceof Pong) {
       out.writeByte(PONG);
     } else if (message instanceof Busy) {
@@ -98,7 +98,7 @@ public final class MessageCodec {
           case START -> new Start(number(in), point(in), number(in));
           case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
           case INVITE -> new Invite(number(in), in.readBoolean());
-          case PING -> new Ping(number(in), number(in), number(in));
+          case PING -> new Ping(number(in), number(in), number(in), in.readFixed());
           case PONG -> new Pong();
           case BUSY -> new Busy();
           default -> throw new MalformedException("unknown kind of message");

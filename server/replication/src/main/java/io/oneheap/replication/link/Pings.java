@@ -9,7 +9,8 @@ public final class Pings {
 
   private final Timing timing;
   private final AverageDelay delay;
-  private Ping heard = new Ping(0, 0, 0);
+  private Ping heard = new Ping(0, 0, 0, 0);
+  private boolean hasHeard;
   private boolean awaited;
   private long sinceNanos;
 
@@ -40,6 +41,11 @@ public final class Pings {
 
   void received(Ping ping) {
     heard = ping;
+    hasHeard = true;
+  }
+
+  public boolean hasHeard() {
+    return hasHeard;
   }
 
   /** Returns the peer's latest ping. */

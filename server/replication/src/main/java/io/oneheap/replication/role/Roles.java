@@ -90,6 +90,14 @@ public final class Roles implements Link.Handler {
     return active != null && active.isServing() ? active : null;
   }
 
+  /** Returns the dates in the latest pings of the peers that are up. */
+  public long[] peersWallMillis() {
+    return peers.up().stream()
+        .filter(link -> link.pings().hasHeard())
+        .mapToLong(link -> link.pings().heard().wallMillis())
+        .toArray();
+  }
+
   public Link accept(Connection connection) {
     return peers.accept(connection);
   }
@@ -167,7 +175,7 @@ public final class Roles implements Link.Handler {
   private void handOverIfSlow(Workload workload) {
     List<Link> links = peers.up();
     links.removeIf(link -> !link.isTold());
-    slowActive.measure(storage.log(), links);
+    slowActive.measure(storage.log(), links, context.calendar().millis());
     workload.advance(context.timing().clockNanos());
     String reason = serving() == null ? null : slowActive.judge(links, workload);
     if (reason != null && handOver(any -> true, true).isPresent()) {

@@ -1,14 +1,11 @@
 package io.oneheap.stripe.core;
 
-import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.disk.Disk;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -29,16 +26,4 @@ public record Host(
     RandomGenerator random,
     IntFunction<ByteBuffer> memory,
     long pid,
-    LongSupplier cpuNanos) {
-
-  /** Returns what reads the clocks of a server that starts now. */
-  Supplier<ActiveClock> clocksFromNow() {
-    long startedMillis = calendar.millis();
-    long startedNanos = clockNanos.getAsLong();
-    return () ->
-        new ActiveClock(
-            startedMillis,
-            TimeUnit.NANOSECONDS.toMillis(clockNanos.getAsLong() - startedNanos),
-            calendar.millis());
-  }
-}
+    LongSupplier cpuNanos) {}

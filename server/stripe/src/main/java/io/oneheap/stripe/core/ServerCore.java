@@ -2,7 +2,6 @@ package io.oneheap.stripe.core;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
-import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Hello;
 import io.oneheap.protocol.message.Role;
@@ -81,7 +80,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
   private final ServerSettings settings;
   private final Host host;
-  private final Supplier<ActiveClock> time;
+  private final ServerClocks clocks;
   private final Counters counters = new Counters();
   private final ThrottledLog notices = new ThrottledLog();
   private final Outboxes outboxes;
@@ -109,7 +108,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     this.settings = settings;
     this.host = host;
     this.outboxes = new Outboxes(counters, Capacity.workingBytes(settings) / 8);
-    this.time = host.clocksFromNow();
+    this.clocks = new ServerClocks(host);
     this.saved =
         new SavedState(
             new ObjectStore(host.memory(), settings.pastBytes()),
@@ -124,6 +123,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             host.disk(),
             PeerLink.counting(host.network(), counters),
             host.clockNanos(),
+            host.calendar(),
             host.random(),
             settings.replica(),
             new Machine());
@@ -478,7 +478,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
           new ActiveView(
               view,
               host.calendar(),
-              time,
+              () -> clocks.read(replica.peersWallMillis()),
               saved,
               new Appender(replica),
               others,

@@ -10,7 +10,7 @@ import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +34,7 @@ public final class MemoryServer implements Disk {
       MemoryDirectory directory,
       Network network,
       LongSupplier clock,
+      InstantSource calendar,
       RandomGenerator random,
       IntFunction<ByteBuffer> memory) {
     this.settings = settings;
@@ -42,8 +43,7 @@ public final class MemoryServer implements Disk {
     try {
       core =
           new ServerCore(
-              settings,
-              new Host(this, dialler, clock, () -> Instant.EPOCH, random, memory, 1, clock));
+              settings, new Host(this, dialler, clock, calendar, random, memory, 1, clock));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

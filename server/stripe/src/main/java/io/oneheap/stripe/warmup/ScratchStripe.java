@@ -14,6 +14,7 @@ import io.oneheap.stripe.settings.GarbageSettings;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +146,7 @@ public final class ScratchStripe {
         directory,
         this::dial,
         () -> nowNanos,
+        () -> Instant.EPOCH,
         random,
         ByteBuffer::allocateDirect); // Code compiled for another kind would be thrown away.
   }

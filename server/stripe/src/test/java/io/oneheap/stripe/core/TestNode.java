@@ -31,6 +31,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Says what a story tells it to, and notes what it hears in words. */
@@ -58,6 +59,7 @@ final class TestNode implements Connection.Listener, ToNode {
   long era;
   long through;
   long lockStamp;
+  ActiveClock welcomeClock = new ActiveClock(0, 0, 0, OptionalLong.empty());
   long lastBatch;
   long lastTicket;
   int frames;
@@ -221,6 +223,7 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void welcome(long last, long leaseNanos, long stamp, ActiveClock activeClock) {
     joined = true;
+    welcomeClock = activeClock;
     through = stamp;
     heard.add("welcome " + last);
   }

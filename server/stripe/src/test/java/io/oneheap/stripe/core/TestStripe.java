@@ -13,6 +13,7 @@ import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +24,9 @@ final class TestStripe {
 
   final List<MemoryServer> servers = new ArrayList<>();
   final List<TestNode> nodes = new ArrayList<>();
+
+  /** Each server's date, which stands still. */
+  final long[] wallMillis = new long[3];
 
   private final TestHeap heap;
   private boolean disksHeld;
@@ -91,6 +95,7 @@ final class TestStripe {
         directory,
         (address, listener) -> heap.dial(settings.stripe(), address, listener),
         () -> heap.nowNanos,
+        () -> Instant.ofEpochMilli(wallMillis[settings.self()]),
         heap.random,
         ByteBuffer::allocate);
   }

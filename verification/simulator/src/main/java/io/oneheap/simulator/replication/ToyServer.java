@@ -13,6 +13,7 @@ import io.oneheap.simulator.world.FakeProcess.Death;
 import io.oneheap.simulator.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -128,6 +129,7 @@ final class ToyServer {
           disk.mount(process),
           stripe.network.of(process),
           process::clockNanos,
+          () -> Instant.EPOCH,
           world.random().split(),
           stripe.settings,
           machine);
