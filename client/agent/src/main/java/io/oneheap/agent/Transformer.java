@@ -87,6 +87,9 @@ final class Transformer implements ClassFileTransformer {
       if (loader != null && installation.packages().contain(name)) {
         installation.addLoader(loader);
         openToRuntime(module, name);
+        if (isDynamicProxy(name, classFile)) {
+          return null; // Serialization makes one again from its interfaces, so it must gain none.
+        }
       }
       if (TaskWeaver.LIBRARY_CLASSES.contains(name)) {
         byte[] hooked = TaskWeaver.weave(classFile);
@@ -101,6 +104,11 @@ final class Transformer implements ClassFileTransformer {
           String.valueOf(name).replace('/', '.'), e);
       return REFUSAL;
     }
+  }
+
+  private static boolean isDynamicProxy(String name, byte[] classFile) {
+    return name.contains("$Proxy")
+        && "java/lang/reflect/Proxy".equals(new ClassReader(classFile).getSuperName());
   }
 
   /** The first test keeps this from loading a class while that very class loads. */
