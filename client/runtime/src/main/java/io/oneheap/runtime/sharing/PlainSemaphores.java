@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * it counts only within a method that both acquires and releases.
  */
 final class PlainSemaphores {
+  /** Each call looks at all that its thread holds, and one is enough to count as locked. */
+  private static final int MAX_HELD = 64;
+
   private static final WeakIdentityMap<Use> USES = new WeakIdentityMap<>(gone -> {});
 
   private static final class Use {
@@ -45,7 +48,10 @@ final class PlainSemaphores {
       return;
     }
     use.takerId = JdkInternals.currentThreadId();
-    ThreadLocks.current().took(new Held(semaphore, use, method));
+    UnsharedLocks locks = ThreadLocks.current();
+    if (locks.countOthers() < MAX_HELD) {
+      locks.took(new Held(semaphore, use, method));
+    }
   }
 
   static void releases(Semaphore semaphore) {
