@@ -31,6 +31,7 @@ public class Proxies {
   }
 
   public static void main(String[] args) {
-    Kit.main(() -> Kit.expect("it is read back", isReadBack(Marked.class.getAnnotation(Limit.class))));
+    Kit.main(
+        () -> Kit.expect("it is read back", isReadBack(Marked.class.getAnnotation(Limit.class))));
   }
 }
