@@ -4,5 +4,5 @@
 - **Shows:** each session changes its own copy of the object. That is so for any `Serializable` object that cannot be shared, but transient data is a new reason.
 - **Why it is not refused:** nothing tells whether the program has the object elsewhere too. Most are a session's own, such as a user with a transient password, and their copies are right.
 - **Why it is not shared:** a request holds its session's lock, so each later write to the field would be refused.
-- **Left to try:** refusing only those with synchronized methods. That would miss the ones that are locked by a block, and stop some right programs.
+- **Tried:** refusing those with a transient field and a method that reflection shows as synchronized. With the agent that refused nothing, not even the case's show. A check that worked would miss the objects that are locked by a block, and refuse a session's own cart with a synchronized method, which is right today.
 - **Test:** the case `open/session-copies-common-object`.

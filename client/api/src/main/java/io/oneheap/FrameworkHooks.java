@@ -107,12 +107,6 @@ public interface FrameworkHooks {
   /** Describes the calling thread. */
   Situation situation();
 
-  /**
-   * Runs {@code work} once, on this thread, when it can save again. This replaces any work that has
-   * yet to run.
-   */
-  void whenAbleToSave(Runnable work);
-
   /** Returns the number of the stripe that has a shared lock. */
   int stripeOf(Lock lock);
 

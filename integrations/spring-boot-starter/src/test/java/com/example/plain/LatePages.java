@@ -57,7 +57,6 @@ final class LatePages extends HttpServlet {
         response.getWriter().print(Collections.list((Enumeration<?>) request.getAttribute("tags")));
       }
       case "/confirm" -> confirm(copy(request), response);
-      case "/confirmLater" -> confirmLater(request, response);
       case "/echo" -> echo(request);
       default -> response.sendError(HttpServletResponse.SC_NOT_FOUND);
     }
@@ -205,17 +204,6 @@ final class LatePages extends HttpServlet {
     spoil(copy);
     response.getWriter().print("booked;");
     response.flushBuffer();
-  }
-
-  private static void confirmLater(HttpServletRequest request, HttpServletResponse response) {
-    Object[] copy = copy(request);
-    request
-        .startAsync()
-        .start(
-            () -> {
-              request.getSession().getAttribute("copy"); // Waits for the end of the dispatch.
-              outcome(() -> confirm(copy, response));
-            });
   }
 
   private static void echo(HttpServletRequest request) {

@@ -3,7 +3,6 @@ package com.example.plain;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.oneheap.Heap;
-import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServlet;
@@ -49,7 +48,7 @@ final class LongPages extends HttpServlet {
 
   @Override
   protected void doGet(HttpServletRequest request, HttpServletResponse response)
-      throws IOException, ServletException {
+      throws IOException {
     response.setCharacterEncoding("UTF-8");
     PrintWriter out = response.getWriter();
     String how = request.getParameter("how");
@@ -65,17 +64,6 @@ final class LongPages extends HttpServlet {
         for (String line : lines) {
           out.print(line);
         }
-        out.print("end");
-      }
-      case "/forward" -> {
-        change(request);
-        out.print("dropped".repeat(450));
-        request.getRequestDispatcher("/long/loop").forward(request, response);
-      }
-      case "/reset" -> {
-        change(request);
-        out.print("dropped".repeat(450));
-        response.resetBuffer();
         out.print("end");
       }
       default -> response.sendError(HttpServletResponse.SC_NOT_FOUND);
@@ -115,7 +103,7 @@ final class LongPages extends HttpServlet {
     BETWEEN.set(
         () -> {
           get(request, "/long/sell");
-          Collections.nCopies(how.equals("huge") ? 17_000 : 100, LINE).forEach(out::print);
+          Collections.nCopies(100, LINE).forEach(out::print);
         });
     return how.equals("rendering") ? train.toString() : Integer.toString(train.total());
   }

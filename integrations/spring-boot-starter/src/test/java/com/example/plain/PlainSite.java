@@ -57,7 +57,6 @@ public final class PlainSite implements ServletContainerInitializer {
       tomcat.getConnector().addUpgradeProtocol(new Http2Protocol());
       Context context = tomcat.addContext("", null);
       context.addServletContainerInitializer(new PlainSite(), null);
-      context.setSuspendWrappedResponseAfterForward(true);
       ErrorPage errors = new ErrorPage();
       errors.setErrorCode(500);
       errors.setLocation(LatePages.ERROR_PAGE);

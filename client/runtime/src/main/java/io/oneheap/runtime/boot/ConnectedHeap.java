@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The heap as a program sees it. */
 final class ConnectedHeap implements Heap, FrameworkHooks {
-  private static final ThreadLocal<@Nullable Runnable> AFTER_BLOCK = new ThreadLocal<>();
-
   private final Node node;
   private final Roots roots;
   private final Participants participants = new Participants();
@@ -49,7 +47,7 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
 
   @Override
   public <T extends @Nullable Object> T snapshot(Supplier<T> body) {
-    return runBlock(() -> node.blocks.snapshot(node.strand(), body));
+    return DroppedFrames.watch(() -> node.blocks.snapshot(node.strand(), body));
   }
 
   @Override
@@ -57,19 +55,7 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
     if (locks.isEmpty()) {
       throw new IllegalArgumentException("atomically needs at least one shared object to lock.");
     }
-    return runBlock(() -> participants.atomically(locks, body));
-  }
-
-  private <T extends @Nullable Object> T runBlock(Supplier<T> block) {
-    try {
-      return DroppedFrames.watch(block::get);
-    } finally {
-      Runnable work = AFTER_BLOCK.get();
-      if (work != null && situation().canSave()) {
-        AFTER_BLOCK.remove();
-        work.run();
-      }
-    }
+    return DroppedFrames.watch(() -> participants.atomically(locks, body));
   }
 
   @Override
@@ -140,11 +126,6 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
         !strand.isInSnapshot() && !strand.isAtomic(),
         strand.viewpoint().isInMoment(),
         strand.holds.count());
-  }
-
-  @Override
-  public void whenAbleToSave(Runnable work) {
-    AFTER_BLOCK.set(work);
   }
 
   @Override

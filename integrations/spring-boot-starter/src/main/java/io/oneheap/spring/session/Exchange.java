@@ -60,7 +60,7 @@ final class Exchange {
     this.visit = Visit.ofRequest(store);
     this.fence = new Fence(visit::hasEverFailed);
     this.async = new AsyncPhase(visit, fence, response);
-    this.gate = new ResponseGate(visit, fence, async, this::prepareResponse, store);
+    this.gate = new ResponseGate(visit, fence, async, this::prepareResponse, store.locks().limit());
     this.idResolver = idResolver;
     this.request = new FencedRequest(request, fence, gate);
     this.response = new FencedResponse(response, fence);
@@ -167,7 +167,6 @@ final class Exchange {
 
   /** Saves, and notes the session while it still has the requested id. */
   void beforeAsync() {
-    gate.catchUp();
     prepareResponse();
     if (!searched && requested == null) {
       requestedIds().stream().limit(1).forEach(id -> requested = store.table().find(id));

@@ -316,11 +316,6 @@ public final class OneHeapSession implements Session {
     return unlisted || copies.haveChanged();
   }
 
-  /** Unlike {@link #hasUnwritten}, this counts a copy that has only been written early. */
-  boolean needsWriting() {
-    return unlisted || copies.needSaving();
-  }
-
   void writeCopies() {
     writeCopies(copies::needSaving, copies::write);
   }

@@ -1,9 +1,7 @@
 package io.oneheap.spring.session;
 
-import io.oneheap.spring.session.ResponseGate.Effect;
 import io.oneheap.spring.session.ResponseGate.Step;
 import jakarta.servlet.ServletOutputStream;
-import jakarta.servlet.ServletResponse;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
@@ -17,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends all output through the {@link ResponseGate}, and tells what each call may do. Spring
+ * Saves before each call that may commit or complete the response, and before each flush. Spring
  * Session's own hook fires once, counts characters as bytes, and misses {@code printf}.
  */
 final class SavingResponse extends HttpServletResponseWrapper {
@@ -46,18 +44,10 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   private void output(long mostBytes, Step step, Supplier<Step> later) throws IOException {
     size.written += mostBytes;
-    gate.pass(effectOf(mostBytes), mostBytes, step, later);
-  }
-
-  private Effect effectOf(long mostBytes) {
-    if (size.written >= size.declared) {
-      return Effect.FLUSHES;
-    } else if (super.isCommitted()) {
-      return Effect.ADDS;
-    }
     // Jetty does not buffer a write of over a quarter of its buffer.
-    int room = getBufferSize();
-    return size.written >= room || mostBytes > room / 4 ? Effect.MAY_COMMIT : Effect.NONE;
+    boolean overflows = size.written >= getBufferSize() || mostBytes > getBufferSize() / 4;
+    gate.pass(
+        size.written >= size.declared || (overflows && !isCommitted()), mostBytes, step, later);
   }
 
   private void setLength(long length, Step step) {
@@ -81,15 +71,7 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public boolean isCommitted() {
-    gate.catchUp();
     return gate.isClosed() || super.isCommitted();
-  }
-
-  /** Tomcat ends a forward by finishing the response that it finds under the wrappers. */
-  @Override
-  public ServletResponse getResponse() {
-    gate.catchUp();
-    return super.getResponse();
   }
 
   @Override
@@ -103,23 +85,7 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public void reset() {
-    discard(super::reset);
-  }
-
-  @Override
-  public void resetBuffer() {
-    discard(super::resetBuffer);
-  }
-
-  private void discard(Runnable reset) {
-    gate.catchUp();
-    gate.unlessFailed(
-        () -> {
-          if (gate.isClosed()) {
-            throw new IllegalStateException("The response has been committed.");
-          }
-          reset.run();
-        });
+    gate.unlessFailed(super::reset);
   }
 
   @Override
@@ -292,7 +258,6 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void setWriteListener(WriteListener listener) {
-      gate.beginNonBlocking();
       gate.tell(() -> out.setWriteListener(listener));
     }
   }

@@ -56,15 +56,6 @@ final class SessionRequest extends HttpServletRequestWrapper implements AsyncLis
     return session != null && session.getId().equals(exchange.requestedId());
   }
 
-  /** Jetty begins a forward by finding its channel, and empties the buffer there. */
-  @Override
-  public @Nullable Object getAttribute(String name) {
-    if (name != null && name.endsWith(".servlet.ServletChannel")) {
-      exchange.gate().catchUp();
-    }
-    return super.getAttribute(name);
-  }
-
   @Override
   public <T extends HttpUpgradeHandler> T upgrade(Class<T> handler)
       throws IOException, ServletException {

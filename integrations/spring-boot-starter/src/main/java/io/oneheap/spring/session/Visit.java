@@ -244,16 +244,9 @@ final class Visit {
   boolean awaitsDispatcher() {
     BooleanSupplier writes = unsaved;
     // In the order in which a change passes through them.
-    return writes != null && !isDispatching() && (hasUnwritten() || writes.getAsBoolean());
-  }
-
-  boolean hasUnwritten() {
-    return sessions.stream().anyMatch(OneHeapSession::hasUnwritten);
-  }
-
-  /** Only for the dispatcher. */
-  boolean hasUnsaved() {
-    return sessions.stream().anyMatch(OneHeapSession::needsWriting) || hasUnsavedWrites();
+    return writes != null
+        && !isDispatching()
+        && (sessions.stream().anyMatch(OneHeapSession::hasUnwritten) || writes.getAsBoolean());
   }
 
   private boolean hasUnsavedWrites() {
@@ -261,7 +254,9 @@ final class Visit {
     return writes != null && writes.getAsBoolean();
   }
 
-  /** Saves an access that has just been recorded, so that no output has to wait for it. */
+  /**
+   * Saves an access that has just been recorded, so that no save of it ends the moment of a page.
+   */
   void saveAccess() {
     if (holdsLock() && !hasFailed()) {
       Situation now = store.hooks().situation();
@@ -270,11 +265,6 @@ final class Visit {
         save();
       }
     }
-  }
-
-  /** Saves copies in the midst of the program's work. Not for the dispatcher. */
-  void saveCopiesAsTheyAre() {
-    saving(() -> sessions.forEach(OneHeapSession::writeCopiesAsTheyAre));
   }
 
   /** Returns once all that the request has changed is saved. */
