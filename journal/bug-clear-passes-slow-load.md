@@ -7,6 +7,7 @@
   It stops waiting after 1 s if its thread or its parent holds a shared lock, and otherwise after 20 s.
 - **Test:** `ReadsBesideWritersIT.soDoesClear`, which was expected to fail, and the tests after it. Three nodes that loaded and cleared one cache for 12 s saw no stale entry in four runs, on one stripe or three. Without the fix each saw 10 to 35.
 - **Cost:** a cached read lock for each such function, and two round trips a stripe for each `clear`. In that run, on an overloaded machine, there were half as many calls of `clear`, and the slowest took 3.6 s for 1.6 s.
+  A node that has cleared keeps both grants until the next function asks. A model acting as a tester killed or paused it there, and a load of a new key took 2.9 to 3.1 s, which is the lease, for 29 ms.
 - **Still open:** a function that outlasts the wait, or that runs in an atomic body. `aClearUnderALockWaitsForALongFunction` is expected to fail.
 
 **Built and undone,** as f5b894e1: a wait with no limit. A request holds its session's lock, which one JVM does not have. A model acting as a tester showed a request that cleared a cache while another's loader wanted that session.
