@@ -19,14 +19,14 @@ final class Courier {
   private static final int KEPT_PARCELS = 100;
   private static final int WAIT_MILLIS = 50;
 
-  /** A step that takes this long has probably waited out an outage. */
-  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** A short run never keeps enough parcels, so the oldest is opened at least this often. */
+  private static final long OPENING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Annex annex;
   private final Recorder recorder;
   private final Random random;
   private final ArrayDeque<Parcel> kept = new ArrayDeque<>();
-  private boolean hasOpened;
+  private long openedAtNanos = System.nanoTime();
 
   Courier(Heap heap, Recorder recorder, Random random) {
     this.annex = Bank.of(heap).annex;
@@ -34,13 +34,10 @@ final class Courier {
     this.random = random;
   }
 
-  /** A short, slow run never keeps enough parcels, so the first is also opened after an outage. */
   void work() {
-    Parcel first = kept.peek();
-    long startNanos = System.nanoTime();
     step();
-    if (!hasOpened && first != null && System.nanoTime() - startNanos > OUTAGE_NANOS) {
-      open(first);
+    if (!kept.isEmpty() && System.nanoTime() - openedAtNanos > OPENING_NANOS) {
+      open(kept.remove());
     }
   }
 
@@ -86,7 +83,7 @@ final class Courier {
   }
 
   private void open(Parcel parcel) {
-    hasOpened = true;
+    openedAtNanos = System.nanoTime();
     recorder.call(
         Kind.OPEN, List.of(), call -> call.saw(0, parcel.isIntact() ? parcel.id : Call.NOBODY));
   }
