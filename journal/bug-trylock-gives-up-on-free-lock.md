@@ -4,7 +4,8 @@
 - **Showed:** a thread has left a lock, but its node keeps the grant until a batch on another stripe is saved. That node alone is cut off from that stripe.
   Another node, which reaches every stripe, got false from `tryLock` after 10 s, though no thread held or awaited the lock. `isLocked` said true in the same way.
 - **Cause:** `Probes` counted a lock that was neither used nor granted for 10 s as used.
-- **Fix:** the try waits for `oneheap.timeout`, and at least 10 s. Then it throws a `HeapUnavailableException` that names the cause and the remedy.
-  A try with a time limit still returns false, which in Java says only that its time has passed.
-- **Tests:** `FreeLockScenariosTest.andALongOne` and `pastTheTimeLimitItThrowsAndSaysWhy`. The simulator allows that exception only after the time limit, and if another node has lacked a lease.
-- **Cost:** such a try waits 30 s by default in place of 10, and its exception fails the thread's section.
+- **Fix:** the try waits until the lock is granted or known to be used. A try with a time limit, even of 0, still returns false, which in Java says only that its time has passed.
+- **Not chosen:** throwing `HeapUnavailableException` after `oneheap.timeout`, built in "Have an unanswered tryLock wait, and then throw". A model acting as a tester showed that it broke `quiet`:
+  a healthy node got the exception, also at another node's death if the lease was longer than the timeout. And `tryLock(0, SECONDS)` threw too.
+- **Tests:** `FreeLockScenariosTest.andALongOne`, `evenOnePastTheTimeLimit` and `butATimedTryGivesUp`.
+- **Cost:** `tryLock()` and `isLocked()` wait for as long as that cut lasts, as `lock` does.

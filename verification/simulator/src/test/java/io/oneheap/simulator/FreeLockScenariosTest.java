@@ -3,7 +3,9 @@ package io.oneheap.simulator;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.HeapUnavailableException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Patience;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Caller;
 import io.oneheap.simulator.cluster.Setup;
@@ -70,19 +72,26 @@ class FreeLockScenariosTest extends StripesStory {
   }
 
   @Test
-  void pastTheTimeLimitItThrowsAndSaysWhy() {
+  void evenOnePastTheTimeLimit() {
     begin(TWO_STRIPES.withTimeLimit(11 * SECOND));
+    isTakenByATryAfterACutOf(14 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void butATimedTryGivesUp(long limitNanos) {
     SimulatedThread outer = behindAnUnsavedBatch();
     Faults.Fault cut = leaveAndBeCutOff(outer);
+    Strand trier = b.core.newStrand(() -> {});
+    trier.stall.patience = new Patience(trier, 0, 0, limitNanos, true);
+    Handle lock = b.handle(one.lock());
 
-    SimulatedThread trier = b.thread();
-    trier.tryLock(one.lock(), Mode.WRITE, Caller.Patience.FOR_MESSAGES, () -> {});
+    assertThat(b.core.acquireUnlessUsed(trier, lock, Mode.WRITE)).isNull();
     sim.world.runFor(12 * SECOND);
-    assertThat(fails(trier, HeapUnavailableException.class)).hasMessageContaining("cut off");
+    assertThat(b.core.acquireUnlessUsed(trier, lock, Mode.WRITE)).isFalse();
 
     cut.heal();
     sim.finish(outer.unlock(two.lock()));
-    succeeds(trier.increment(one.field()));
   }
 
   private Faults.Fault leaveAndBeCutOff(SimulatedThread outer) {

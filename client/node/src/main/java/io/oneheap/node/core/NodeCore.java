@@ -188,21 +188,18 @@ public final class NodeCore {
   /**
    * Takes a lock unless a thread, on any node, is using it. It waits only for messages: an idle
    * grant elsewhere is recalled. The result is whether the lock was taken. If no answer comes, only
-   * a timed call can truly say that it was not, so any other throws.
+   * a timed call can truly say that it was not, so any other waits on.
    */
   public @Nullable Boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
     if (!strand.holds(handle) && !strand.isInSnapshot() && strand.shipped == null) {
       Patience patience = strand.stall.patience;
       boolean isTimed = patience != null && patience.isTimed();
-      boolean isUsed = node.locks.isUsedAgainst(strand, handle, mode);
-      if (isUsed
-          || (Probes.isUnanswered(strand.waiter, isTimed ? 0 : checks.timeLimitNanos())
+      if (node.locks.isUsedAgainst(strand, handle, mode)
+          || (isTimed
+              && Probes.isUnanswered(strand.waiter)
               && !node.locks.isFreeFor(strand, handle, mode))) {
         cancel(strand, handle);
-        if (isUsed || isTimed) {
-          return false;
-        }
-        throw checks.fail(strand, Failures.unansweredTry());
+        return false;
       }
       strand.waiter.probes = true;
     }

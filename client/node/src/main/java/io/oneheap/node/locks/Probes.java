@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Asks whether a thread on another node is using a lock that this node has requested. */
 public final class Probes {
-  /** A try waits at least this long for a lock that is neither used nor granted. */
+  /** A timed try waits this much longer for a lock that is neither used nor granted. */
   private static final long UNANSWERED_TICKS = 10_000_000_000L / Ticks.NANOS;
 
   private final Memberships memberships;
@@ -51,11 +51,8 @@ public final class Probes {
     }
   }
 
-  /**
-   * Returns whether a try has had no answer for the least time that it waits, and for this long.
-   */
-  public static boolean isUnanswered(Waiter waiter, long nanos) {
-    return waiter.probeTicks >= UNANSWERED_TICKS && waiter.probeTicks > nanos / Ticks.NANOS;
+  public static boolean isUnanswered(Waiter waiter) {
+    return waiter.probeTicks >= UNANSWERED_TICKS;
   }
 
   private int send(Lock lock) {

@@ -180,13 +180,6 @@ public final class Failures {
     return () -> new HeapUnavailableException(cause + DROPPED);
   }
 
-  public static Supplier<HeapException> unansweredTry() {
-    return unavailable(
-        "No thread is known to use this lock, but the node that last had it has not given it back"
-            + " within oneheap.timeout. That node may be cut off from a stripe, and unable to finish"
-            + " a save. Restore its connection or stop it, and try again.");
-  }
-
   public static Supplier<HeapException> outcomeUnknown(String cause) {
     return () ->
         new OutcomeUnknownException(

@@ -46,7 +46,8 @@ public final class Patience {
 
   /** Returns whether the program has named a time after which the call is to give up. */
   public boolean isTimed() {
-    return limitNanos > 0;
+    return limitNanos > 0
+        || interruptible; // Of those with no time, only tryLock() ignores an interrupt.
   }
 
   boolean hasWritten() {

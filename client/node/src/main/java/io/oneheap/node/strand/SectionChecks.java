@@ -136,10 +136,6 @@ public final class SectionChecks {
     return leaseLost ? Failures.EXPIRED : Failures.refused(Refusal.DEPENDS_ON_REFUSED);
   }
 
-  public long timeLimitNanos() {
-    return timeLimit.toNanos();
-  }
-
   /** Says why a call cannot be served. */
   public String why() {
     return memberships.isLeaving()

@@ -137,8 +137,6 @@ public final class Excuses {
     if (String.valueOf(failure.getMessage()).contains("gave up on each attempt")) {
       justified =
           isPartStranded && cluster.world.nowNanos() - sinceNanos >= cluster.setup.timeLimitNanos();
-    } else if (String.valueOf(failure.getMessage()).contains("has not given it back")) {
-      justified = wasAnotherOut(node, sinceNanos);
     } else if (failure instanceof BatchRefusedException) {
       // These threads keep to each cell's lock, so none of them overwrites an unseen change.
       justified =
@@ -159,18 +157,6 @@ public final class Excuses {
               && (timedOut || node.isLeaving() || wasKeptFromAStripe(failure, node, openedNanos));
     }
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(justified, "a thread of %s got %s", node, failure);
-  }
-
-  /** A try throws only after the time limit, and only if the lock's last node may be stuck. */
-  private boolean wasAnotherOut(SimulatedNode node, long sinceNanos) {
-    double limitNanos = cluster.setup.timeLimitNanos() * (1 - cluster.setup.drift());
-    return cluster.world.nowNanos() - sinceNanos >= limitNanos
-        && cluster.nodes.stream()
-            .filter(other -> other != node)
-            .anyMatch(
-                other ->
-                    cluster.stripes.stream()
-                        .anyMatch(stripe -> other.hasLackedLease(stripe.index, sinceNanos)));
   }
 
   /** A moment that opens with no lease on a stripe may turn out to be too old for it. */
