@@ -34,7 +34,10 @@ final class Inspector {
   /** A link must carry a report well within a lease. */
   private static final int REPORT_BYTES = 1 << 20;
 
-  private static final List<String> OWN_CODE = List.of("io.oneheap.node.", "io.oneheap.runtime.");
+  private static final List<String> OWN_CODE =
+      Stream.of("node", "runtime", "agent", "protocol", "transport", "shaded")
+          .map(part -> "io.oneheap." + part + ".")
+          .toList();
 
   /** Only holders can be the cause of a wait, so they come first, and then the oldest. */
   private static final Comparator<Sighting> BY_INTEREST =
@@ -124,12 +127,11 @@ final class Inspector {
         name.substring(0, Math.min(name.length(), MAX_NAME_CHARS)),
         thread.getState().name(),
         sighting.uses(),
-        withStack ? stackOf(thread) : List.of());
+        withStack ? stackOf(thread.getStackTrace()) : List.of());
   }
 
   /** Leaves out how the heap makes a thread wait, so that the stack starts in the program. */
-  private static List<String> stackOf(Thread thread) {
-    StackTraceElement[] frames = thread.getStackTrace();
+  static List<String> stackOf(StackTraceElement... frames) {
     int first = 0;
     for (int i = 0; i < frames.length && (isOwn(frames[i]) || isJdk(frames[i])); i++) {
       first = isOwn(frames[i]) ? i + 1 : first;
@@ -145,7 +147,8 @@ final class Inspector {
   }
 
   private static boolean isJdk(StackTraceElement frame) {
-    return "java.base".equals(frame.getModuleName());
+    return "java.base".equals(frame.getModuleName())
+        || "java.instrument".equals(frame.getModuleName());
   }
 
   private static Advice advice(String hotLock) {
