@@ -16,7 +16,7 @@ Found by a model, in that search.
 
 | Test | Cause | Fix |
 |---|---|---|
-| `ChaosIT.aShortRun…`, which failed once in seven runs | It needs a case of each promise. A courier opened a parcel only once it kept 100, or after a step of 3 s. Short runs had 0 to 38 cases of `intact` | A courier opens its oldest parcel at least every 3 s. Three runs had 51 to 85 cases |
+| `ChaosIT.aShortRun…`, which failed once in five runs | It needs a case of each promise. A courier opened a parcel only once it kept 100, or after a step of 3 s. Short runs had 0 to 38 cases of `intact` | A courier opens its oldest parcel at least every 3 s. Three runs had 51 to 85 cases |
 | `TrafficIT.callsThatChangeNothing…` | A garbage cycle has the node give up an absent key, which takes 37 bytes. That came 31 to 1,026 ms after the set-up, and the test allows no byte | Five tries on new maps, whose median must be 0. **Wrong guess:** a fresh node, which sent the same |
 | Each test that read a server's status | `status()` is empty if the answer takes a second. `TlsIT` took that for its certificate's expiry | `awaitStatus()`. `TlsIT` waits until asking throws |
 | Each test that chooses ports twice before it binds them | `Ports.free` kept other JVMs from a port, but not its own | It prefers ports that it has not chosen. `PortsTest` fails without that |
