@@ -23,6 +23,9 @@ Found by a model, in that search.
 
 Only the first was seen to fail as it stood. The second failed once a pause was put after its set-up.
 
+`LookingIT.aThreadWhoseCall…` also failed once in that search. It caught a waiter that was still sending, and `Inspector` began that stack in the socket's code.
+The commit "Start a waiter's stack in the program while it is still sending" fixes the product.
+
 ## What still rests on time
 
 | Test | It fails if |
