@@ -36,6 +36,7 @@ The commit "Start a waiter's stack in the program while it is still sending" fix
 | `ReadBesideWriterInOutageIT` | Its read, which waits up to 3 s for the lost stripe, takes 5 |
 | `DiskIT.aNewMirrorCatchesUp…`, `FaultCases.textbookPrograms…` | The test's own JVM sleeps through the work that it wants to catch half done. That took about 2 s on the busy machine |
 | `MalformedFramesIT`, `OperationsIT.aRollingRestart…` | The active is slow for seconds, and rightly hands over. The random stops did that once. In three runs of CI, only `SickServerIT` logged such a handover |
+| `BenchIT.hotMovesOneLock…` | A node begins over 500 ms late. The run usually has one hand-off, which could then come before `Run` restarts its meter |
 | `ArraysIT.changingOneElement…` | A garbage cycle's messages fall within its one save |
 
 `TrafficIT.oneConstantAmongAll…` has one byte to spare, but measured 47 in all six runs.
