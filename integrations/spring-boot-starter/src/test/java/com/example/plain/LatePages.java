@@ -175,7 +175,7 @@ final class LatePages extends HttpServlet {
   private static void timeOut(HttpServletRequest request) {
     String id = request.getSession().getId();
     AsyncContext async = request.startAsync();
-    async.setTimeout(1);
+    async.setTimeout(2000); // Jetty loses a time-out that fires before it has noted its timer.
     async.addListener(
         new AsyncListener() {
           @Override
