@@ -9,3 +9,6 @@
   Fifty downloads of 15 MB exhausted a node's 512 MB. Looking for changes at each write made a page of 6,000 copied rows take 28 s, and not 1.6 s. A forward inside a snapshot sent 8,100 bytes of 60,000, as a whole 200.
 - **Left to try:** holding output back only inside a moment, within a budget for the whole node.
 - **Test:** `ContainersIT.aLongPageShowsOneMoment_ifItsRequestOnlyReads`. `aLongPageShowsOneMoment_thoughItsRequestHasChanges` is expected to fail.
+
+**A slowness at the same place.** A model acting as a tester printed a copied list of 6,000 rows in small writes, on Tomcat, on a busy machine. That took 11.5 to 14 s, against 0.14 s in one write.
+From when the buffer may be full until the container commits, each write is a save, and compares every row. It was so before the holding back too. It is not fixed, and has no test.

@@ -109,8 +109,7 @@ public final class UnsharedLocks {
     return inClass[0] || count > 0 || (others != null && countOthers() > 0);
   }
 
-  /** Counts the locks that the thread {@link #took}, and still has. */
-  public int countOthers() {
+  private int countOthers() {
     int held = 0;
     for (Chain each = others; each != null; each = each.outer) {
       held += each.held.isLeft() ? 0 : 1;

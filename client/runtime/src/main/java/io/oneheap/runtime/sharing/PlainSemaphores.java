@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * it counts only within a method that both acquires and releases.
  */
 final class PlainSemaphores {
-  /** Each call looks at all that its thread holds, and one is enough to count as locked. */
-  private static final int MAX_HELD = 64;
-
   private static final WeakIdentityMap<Use> USES = new WeakIdentityMap<>(gone -> {});
 
   private static final class Use {
@@ -48,10 +45,7 @@ final class PlainSemaphores {
       return;
     }
     use.takerId = JdkInternals.currentThreadId();
-    UnsharedLocks locks = ThreadLocks.current();
-    if (locks.countOthers() < MAX_HELD) {
-      locks.took(new Held(semaphore, use, method));
-    }
+    ThreadLocks.current().took(new Held(semaphore, use, method));
   }
 
   static void releases(Semaphore semaphore) {
