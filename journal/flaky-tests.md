@@ -18,6 +18,7 @@ Found by a model, in that search.
 |---|---|---|
 | `ChaosIT.aShortRun…`, which failed once in five runs | It needs a case of each promise. A courier opened a parcel only once it kept 100, or after a step of 3 s. Short runs had 0 to 38 cases of `intact` | A courier opens its oldest parcel at least every 3 s. Three runs had 51 to 85 cases |
 | `TrafficIT.callsThatChangeNothing…` | A garbage cycle has the node give up an absent key, which takes 37 bytes. That came 31 to 1,026 ms after the set-up, and the test allows no byte | Five tries on new maps, whose median must be 0. **Wrong guess:** a fresh node, which sent the same |
+| `BenchIT.hotMovesOneLock…` | The run usually has one hand-off. A node that began 500 ms late could have it before `Run` restarted its meter | The meter restarts before the clients start |
 | Each test that read a server's status | `status()` is empty if the answer takes a second. `TlsIT` took that for its certificate's expiry | `awaitStatus()`. `TlsIT` waits until asking throws |
 | Each test that chooses ports twice before it binds them | `Ports.free` kept other JVMs from a port, but not its own | It prefers ports that it has not chosen. `PortsTest` fails without that |
 
@@ -36,7 +37,6 @@ The commit "Start a waiter's stack in the program while it is still sending" fix
 | `ReadBesideWriterInOutageIT` | Its read, which waits up to 3 s for the lost stripe, takes 5 |
 | `DiskIT.aNewMirrorCatchesUp…`, `FaultCases.textbookPrograms…` | The test's own JVM sleeps through the work that it wants to catch half done. That took about 2 s on the busy machine |
 | `MalformedFramesIT`, `OperationsIT.aRollingRestart…` | The active is slow for seconds, and rightly hands over. The random stops did that once. In three runs of CI, only `SickServerIT` logged such a handover |
-| `BenchIT.hotMovesOneLock…` | A node begins over 500 ms late. The run usually has one hand-off, which could then come before `Run` restarts its meter |
 | `ArraysIT.changingOneElement…` | A garbage cycle's messages fall within its one save |
 
 `TrafficIT.oneConstantAmongAll…` has one byte to spare, but measured 47 in all six runs.

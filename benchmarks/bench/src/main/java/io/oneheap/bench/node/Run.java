@@ -63,13 +63,13 @@ final class Run {
   void execute(
       List<Client> clients, double ratePerSecond, List<Chore> chores, Consumer<Second> reports)
       throws InterruptedException {
+    meter.restart(); // On a node that is late, the clients begin at once.
     OpenLoop requests = new OpenLoop(ratePerSecond, GRACE_NANOS);
     start("client", clients, ratePerSecond == 0 ? this::closedLoop : requests::serve);
     for (Chore chore : chores) {
       long graceNanos = chore.mustFinish() ? STUCK_NANOS : GRACE_NANOS;
       start("chore", chore.clients(), new OpenLoop(chore.perSecond(), graceNanos)::serve);
     }
-    meter.restart();
     for (int second = 0; second < seconds; second++) {
       parkUntil(startNanos + SECONDS.toNanos(second + 1L) + COLLECT_DELAY_NANOS);
       reports.accept(meter.collect(second, 0));
