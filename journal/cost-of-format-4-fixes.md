@@ -54,6 +54,16 @@ The fifth:
 
 By its medians, `booking` has lost 24%, 41% on three stripes, and `hot` 11%. Its runs took 27% more processor time. The further loss on three stripes was not traced.
 
-The last, at 0867371f, is [in the manual](../docs/benchmarks.md#this-release). By its medians the losses are 22%, 41% and 19%, with 25% more processor time. The new commit's `hot` is where it was, and the old one's ran faster.
+The sixth:
+
+| Workload | 0867371f | 61f5d626 |
+|---|---|---|
+| `booking` | 44.1 / 49.8 / 49.7 | 56.3 / 69.2 / 64.0 |
+| `booking --stripes 3` | 23.3 / 30.4 / 25.6 | 28.9 / 43.3 / 45.0 |
+| `hot` | 51.0 / 50.0 / 49.3 | 49.0 / 61.7 / 62.8 |
+
+By its medians the losses are 22%, 41% and 19%, with 25% more processor time. The new commit's `hot` is where it was, and the old one's ran faster.
+
+The last, at 306ff557, is [in the manual](../docs/benchmarks.md#this-release). By its medians the losses are 25%, 27% and 14%, with 24% more processor time.
 
 No fix was timed alone. Not timed at all: a node's start, renderings, a concurrent map's `size`, queues, web sessions, and the stall of a failover.
