@@ -13,7 +13,7 @@ public final class Records {
   /**
    * The data format. Raise it in any release that adds a kind or a field, here or in a snapshot.
    */
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,

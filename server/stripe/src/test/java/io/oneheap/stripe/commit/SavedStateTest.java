@@ -195,17 +195,17 @@ class SavedStateTest {
 
   @Test
   void aRecordOfAnotherVersionStopsTheServer() {
-    assertThatThrownBy(() -> state.apply(new Input(new byte[] {5, 0}), null))
-        .hasMessageContaining("format version 5");
+    assertThatThrownBy(() -> state.apply(new Input(new byte[] {6, 0}), null))
+        .hasMessageContaining("format version 6");
   }
 
   @Test
-  void everyChunkOfASnapshotNamesFormat4SoThatAnOlderServerRefusesIt() {
+  void everyChunkOfASnapshotNamesFormat5SoThatAnOlderServerRefusesIt() {
     var snapshot = state.snapshot();
     List<Byte> formats = new ArrayList<>();
     for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
       formats.add(chunk[0]);
     }
-    assertThat(formats).containsOnly((byte) 4);
+    assertThat(formats).containsOnly((byte) 5);
   }
 }
