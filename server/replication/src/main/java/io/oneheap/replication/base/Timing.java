@@ -5,12 +5,14 @@ import java.util.function.LongSupplier;
 /**
  * A replica's sense of time. Its clock leaves out the replica's own pauses, so that it never blames
  * a peer for them. Its patience doubles when timeouts keep firing, so that a loaded machine settles
- * on a view, and shrinks again once they stop.
+ * on a view, and shrinks again once they stop. It also learns how long a living peer can be silent.
  */
 public final class Timing {
   private static final int FREE_STRIKES = 2;
   private static final int MAX_DOUBLINGS = 3;
   private static final int CALM_TIMEOUTS = 5;
+  private static final int MAX_LEARNT_DOUBLINGS = 2;
+  private static final long LEARNT_FOR_NANOS = 300_000_000_000L;
 
   private final LongSupplier clockNanos;
   private final long silenceNanos;
@@ -19,6 +21,8 @@ public final class Timing {
   private long tickedNanos;
   private int strikes;
   private long calmSinceNanos;
+  private int learntDoublings;
+  private long learntAtNanos;
 
   public Timing(LongSupplier clockNanos, long silenceNanos) {
     this.clockNanos = clockNanos;
@@ -43,6 +47,10 @@ public final class Timing {
       strikes--;
       calmSinceNanos = nowNanos;
     }
+    if (learntDoublings > 0 && since(learntAtNanos) > LEARNT_FOR_NANOS) {
+      learntDoublings--;
+      learntAtNanos = nowNanos;
+    }
   }
 
   public long nowNanos() {
@@ -65,6 +73,27 @@ public final class Timing {
 
   public long patienceNanos() {
     return silenceNanos << Math.max(0, strikes - FREE_STRIKES);
+  }
+
+  /** Returns the silence after which a peer counts as gone. */
+  public long silenceLimitNanos() {
+    return Math.max(patienceNanos(), silenceNanos << learntDoublings);
+  }
+
+  /**
+   * Notes that a peer that counted as gone came back after this much silence. The limit grows to
+   * cover that, unless it was so long that a failover is better than waiting.
+   */
+  public void falseAlarm(long silentNanos) {
+    for (int doublings = 1; doublings <= MAX_LEARNT_DOUBLINGS; doublings++) {
+      if (silentNanos < silenceNanos << doublings) {
+        if (doublings >= learntDoublings) {
+          learntDoublings = doublings;
+          learntAtNanos = nowNanos;
+        }
+        return;
+      }
+    }
   }
 
   /** Notes that a timeout fired. */

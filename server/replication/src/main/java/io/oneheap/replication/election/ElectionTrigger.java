@@ -15,9 +15,15 @@ import java.util.Optional;
  * Decides when to stand for a view; safety does not rest on it. A server stands only if enough
  * peers say that they too have no active, so one that is cut off disturbs nobody. The best placed
  * stands at once, and the others after a random wait, in case it cannot.
+ *
+ * <p>After a pause of the network or of both mirrors, the mirrors may meet before either meets a
+ * healthy active. So a server that has lately heard nobody gives the missing one time to connect.
  */
 public final class ElectionTrigger {
   private static final long NEVER = Long.MAX_VALUE;
+
+  /** Long enough for a dial that was lost to be given up and made again. */
+  private static final int RECONNECT_BEATS = 15;
 
   private static final Comparator<State> PREFERENCE =
       Comparator.<State, Boolean>comparing(state -> state.report().good())
@@ -27,12 +33,14 @@ public final class ElectionTrigger {
 
   private final ReplicaContext context;
   private long standNanos = NEVER;
+  private long electableSinceNanos;
 
   public ElectionTrigger(ReplicaContext context) {
     this.context = context;
   }
 
-  public boolean shouldStand(State own, List<Link> links) {
+  /** {@code inTouchNanos} is the time since this server was last paused or cut off. */
+  public boolean shouldStand(State own, List<Link> links, long inTouchNanos) {
     SelfReport report = own.report();
     if (!report.leaderless()) {
       standNanos = NEVER;
@@ -55,6 +63,12 @@ public final class ElectionTrigger {
     if (standNanos == NEVER) {
       long waitNanos = timing.patienceNanos() / 4;
       standNanos = timing.nowNanos() + waitNanos + context.random().nextLong(waitNanos + 1);
+      electableSinceNanos = timing.nowNanos();
+    }
+    // Further pauses do not prolong the wait, or a starved server would never stand.
+    long waitedNanos = Math.max(inTouchNanos, timing.since(electableSinceNanos));
+    if (links.size() + 1 < servers && waitedNanos < RECONNECT_BEATS * timing.beatNanos()) {
+      return false;
     }
     boolean best =
         willing.size() == links.size() && willing.stream().noneMatch(link -> outranks(link, own));

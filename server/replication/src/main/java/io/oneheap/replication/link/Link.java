@@ -43,6 +43,7 @@ public final class Link implements Connection.Listener {
   private boolean met;
 
   private boolean closed;
+  private boolean fellSilent;
   private @Nullable State state;
   private long heardNanos;
   private @Nullable SelfReport told;
@@ -89,6 +90,15 @@ public final class Link implements Connection.Listener {
     return closed;
   }
 
+  /** Returns whether this side closed the link because the peer said nothing. */
+  public boolean fellSilent() {
+    return fellSilent;
+  }
+
+  public long silentNanos() {
+    return context.timing().since(heardNanos);
+  }
+
   public boolean isUp() {
     return state != null && !closed;
   }
@@ -133,8 +143,10 @@ public final class Link implements Connection.Listener {
 
   void tick() {
     Timing timing = context.timing();
-    if (timing.since(heardNanos) > (isUp() ? 1 : 2) * timing.patienceNanos()) {
+    if (silentNanos() > (isUp() ? timing.silenceLimitNanos() : 2 * timing.patienceNanos())) {
       if (isUp()) {
+        fellSilent = true;
+        peers.fellSilent(this);
         timing.strike();
       }
       close();
@@ -172,6 +184,7 @@ public final class Link implements Connection.Listener {
       return;
     }
     heardNanos = context.timing().nowNanos();
+    peers.heard();
     try {
       if (isUp() && frame.length > 0 && Block.isKind(frame[0])) {
         handler.receivedBlock(this, frame);

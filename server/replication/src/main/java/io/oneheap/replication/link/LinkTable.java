@@ -7,7 +7,9 @@ import io.oneheap.replication.link.Message.Replaced;
 import io.oneheap.replication.storage.IdentityWriter;
 import io.oneheap.replication.storage.PeerProcesses;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -21,12 +23,23 @@ import java.util.stream.IntStream;
  */
 public final class LinkTable {
   private static final int MAX_LINKS = 16;
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  /** To hear nobody for this many beats is to have been paused or cut off. */
+  private static final int ISOLATED_BEATS = 3;
 
   private final ReplicaContext context;
   private final IdentityWriter identity;
   private final long process;
   private final Link.Handler handler;
   private final List<Link> links = new ArrayList<>();
+
+  /** By peer, the link that was closed for its silence, until that peer is met again. */
+  private final Map<Integer, Link> silent = new HashMap<>();
+
+  private long heardClockNanos;
+  private long isolatedUntilNanos = LONG_AGO;
+  private boolean hasMet;
   private long nextDialNanos;
   private boolean replaced;
 
@@ -61,6 +74,23 @@ public final class LinkTable {
     return up;
   }
 
+  /** Returns the time since this server last ended a spell of hearing nobody. */
+  public long inTouchNanos() {
+    return context.timing().since(isolatedUntilNanos);
+  }
+
+  void heard() {
+    Timing timing = context.timing();
+    if (hasMet && timing.clockNanos() - heardClockNanos > ISOLATED_BEATS * timing.beatNanos()) {
+      isolatedUntilNanos = timing.nowNanos();
+    }
+    heardClockNanos = timing.clockNanos();
+  }
+
+  void fellSilent(Link link) {
+    silent.put(link.peer(), link);
+  }
+
   public Link accept(Connection connection) {
     Link link = new Link(context, this, handler);
     link.accept(connection);
@@ -89,6 +119,11 @@ public final class LinkTable {
 
   /** Notes that a link's process has its place now, and tells both peers which ones have not. */
   void meet(Link link) {
+    hasMet = true;
+    Link earlier = silent.remove(link.peer());
+    if (earlier != null && earlier.process() == link.process()) {
+      context.timing().falseAlarm(earlier.silentNanos());
+    }
     identity.setPeers(identity.peers().with(link.peer(), link.process()));
     List<Long> known = identity.peers().replaced();
     if (!known.isEmpty()) {

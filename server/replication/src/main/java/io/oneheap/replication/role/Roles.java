@@ -27,6 +27,7 @@ import io.oneheap.replication.storage.ReplicaStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ public final class Roles implements Link.Handler {
 
   private long votedView;
   private boolean invited;
+
+  /** What ended this server's last role, for the log. */
+  private String whyAdrift = "it has met no active since it started";
 
   public Roles(ReplicaContext context, ReplicaStorage storage, BooleanSupplier hasNodes) {
     this.context = context;
@@ -165,10 +169,10 @@ public final class Roles implements Link.Handler {
     if (reason != null) {
       LOG.warn("{} yields view {}: {}", context.address(), identity.view(), reason);
       timing.strike();
-      resign();
+      resign("it yielded, since " + reason);
     } else if (candidacy != null && timing.since(candidacy.startNanos()) > timing.patienceNanos()) {
       timing.strike();
-      resign();
+      resign("its last bid got no answer in time");
     }
   }
 
@@ -217,7 +221,7 @@ public final class Roles implements Link.Handler {
     }
     State state = state(links);
     if (storage.isLoaded()
-        && (invited || trigger.shouldStand(state, links))
+        && (invited || trigger.shouldStand(state, links, peers.inTouchNanos()))
         && storage.mayLead(state.end())) {
       stand(links);
     } else {
@@ -252,7 +256,7 @@ public final class Roles implements Link.Handler {
   }
 
   public void close() {
-    resign();
+    resign("it is stopping");
     peers.close();
     storage.close();
   }
@@ -329,13 +333,23 @@ public final class Roles implements Link.Handler {
       owedVote.send(vote());
       owedVote = null;
     }
-    if (peers.isReplaced() || (mirror != null && !leads(mirror.link()))) {
-      resign();
+    if (peers.isReplaced()) {
+      resign("another process has its place");
+    } else if (mirror != null && !leads(mirror.link())) {
+      resign(howLost(mirror.link()));
     } else if (candidacy != null && candidacy.isWon()) {
       becomeActive(candidacy.isUnanimous());
     } else if (candidacy != null && candidacy.isHopeless()) {
-      resign();
+      resign("its last bid could not get the votes");
     }
+  }
+
+  private static String howLost(Link leader) {
+    String who = "the active " + leader.address();
+    if (leader.fellSilent()) {
+      return who + " was silent for " + TimeUnit.NANOSECONDS.toMillis(leader.silentNanos()) + " ms";
+    }
+    return leader.isClosed() ? "the connection to " + who + " closed" : who + " gave up the role";
   }
 
   // A winner's log holds all that is saved, so once that is on its disk it has caught up.
@@ -354,8 +368,11 @@ public final class Roles implements Link.Handler {
   }
 
   private void stand(List<Link> links) {
-    long view = identity.view() + 1;
-    promise(view + Math.floorMod(context.self() - view, context.servers().size()));
+    long next = identity.view() + 1;
+    long view = next + Math.floorMod(context.self() - next, context.servers().size());
+    String why = invited ? "the active is handing over" : whyAdrift;
+    LOG.info("{} stands for view {}: {}", context.address(), view, why);
+    promise(view);
     Candidacy bid = new Candidacy(context, vote(), storage.log().history().end(), links);
     candidacy = bid;
     peers.tell(state(links)); // First, so that no peer takes the new view for one with no leader.
@@ -368,7 +385,7 @@ public final class Roles implements Link.Handler {
       if (offer.unanimous() && votedView == offer.view()) {
         votingRight.votedWithAll();
       }
-      resign();
+      resign("it had a new offer");
       slowActive.forget();
       handBack.forget();
       mirror = new MirrorRole(storage, votingRight, link, offer);
@@ -391,13 +408,14 @@ public final class Roles implements Link.Handler {
 
   private void promise(long view) {
     if (view > identity.view()) {
-      resign();
+      resign("another server's bid for view " + view + " brought it no active");
       owedVote = null;
       identity.setView(view);
     }
   }
 
-  private void resign() {
+  private void resign(String why) {
+    whyAdrift = why;
     boolean served = serving() != null;
     if (active != null) {
       active.close();

@@ -130,6 +130,75 @@ class ViewChangeTest extends Story {
   }
 
   @Test
+  void pausesThatComeSecondsApartChangeTheActiveOnce() {
+    int changes = 0;
+    for (int round = 0; round < 8; round++) {
+      long view = active().replica().view();
+      pause(700 * MILLISECOND, active());
+      world.runFor(3300 * MILLISECOND);
+      changes += active().replica().view() == view ? 0 : 1;
+    }
+
+    assertThat(changes).isEqualTo(1);
+  }
+
+  @Test
+  void aFalseAlarmIsForgottenInFiveMinutes() {
+    pause(700 * MILLISECOND, a);
+    int load = stripe.maxAppendsPerTick;
+    stripe.maxAppendsPerTick = 0;
+    world.runFor(302 * SECOND);
+    stripe.maxAppendsPerTick = load;
+
+    assertThat(silentFailoverNanos()).isLessThan(600 * MILLISECOND);
+  }
+
+  @Test
+  void anAbsenceTooLongToWaitOutSlowsNoLaterFailover() {
+    pause(5 * SECOND, a);
+    world.runFor(3 * SECOND);
+
+    assertThat(silentFailoverNanos()).isLessThan(600 * MILLISECOND);
+  }
+
+  @Test
+  void mirrorsThatMeetFirstAfterTheNetworkPausedWaitForTheActive() {
+    long view = a.replica().view();
+    stripe.servers.forEach(server -> network.isolate(server.host()));
+    world.runFor(600 * MILLISECOND);
+    network.heal(b.host(), c.host());
+    world.runFor(400 * MILLISECOND);
+    network.healAll();
+    world.runFor(3 * SECOND);
+
+    assertThat(active().replica().view()).isEqualTo(view);
+  }
+
+  @Test
+  void mirrorsThatKeepPausingStillReplaceADeadActive() {
+    pause(400 * MILLISECOND, b, c);
+    a.stop(Death.KILL);
+    for (int round = 0; round < 5; round++) {
+      world.runFor(400 * MILLISECOND);
+      pause(400 * MILLISECOND, b, c);
+    }
+
+    assertThat(stripe.active()).isPresent();
+  }
+
+  private void pause(long nanos, ToyServer... servers) {
+    List.of(servers).forEach(server -> server.process().pause());
+    world.runFor(nanos);
+    List.of(servers).forEach(server -> server.process().resume());
+  }
+
+  private long silentFailoverNanos() {
+    ToyServer old = active();
+    old.stop(Death.POWER_LOSS);
+    return awaitSuccessorOf(old);
+  }
+
+  @Test
   void aViewStartsOnDisksSlowerThanTheTimeout() {
     stripe.servers.forEach(server -> server.disk.setLatency(600 * MILLISECOND, 900 * MILLISECOND));
     a.stop(Death.KILL);
