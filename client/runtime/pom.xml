@@ -34,13 +34,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- What the agent would open. -->
-          <argLine>
-            --add-opens java.base/java.lang=ALL-UNNAMED
-            --add-opens java.base/java.util=ALL-UNNAMED
-            --add-exports java.base/jdk.internal.access=ALL-UNNAMED
-            --add-exports java.base/jdk.internal.misc=ALL-UNNAMED
-          </argLine>
+          <argLine>"@${project.basedir}/src/test/jvm.options"</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -147,8 +147,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The copier's tests run without the agent. -->
-          <argLine>--add-opens java.base/java.util=ALL-UNNAMED</argLine>
+          <argLine>"@${project.basedir}/src/test/jvm.options"</argLine>
         </configuration>
       </plugin>
       <plugin>

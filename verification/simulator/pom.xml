@@ -38,8 +38,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The tests load the product many times over, and are too short to repay optimizing. -->
-          <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=400m</argLine>
+          <argLine>"@${project.basedir}/src/test/jvm.options"</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -13,8 +13,6 @@
 
   <properties>
     <jcstress.version>0.16</jcstress.version>
-    <!-- How long each race runs. -->
-    <stress.millis>1000</stress.millis>
   </properties>
 
   <dependencies>
@@ -55,15 +53,6 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <skipIfEmpty>true</skipIfEmpty>
-        </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <systemPropertyVariables>
-            <stress.millis>${stress.millis}</stress.millis>
-          </systemPropertyVariables>
-          <workingDirectory>${project.build.directory}</workingDirectory>
         </configuration>
       </plugin>
     </plugins>

@@ -1,0 +1,96 @@
+"""Lists every check of the project as a job that can run by itself."""
+
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+SYSTEM_TESTS = ROOT / "verification/system-tests"
+SIMULATOR = ROOT / "verification/simulator"
+
+# What a thread sees differs most on several stripes.
+ON_THREE_STRIPES = {"atomicity", "atomics", "calls", "coordination", "delegation", "shipping", "tasks"}
+# These rest on hooks inside the JDK.
+WHOLE_ON_JAVA_25 = {"atomicity", "coordination", "tasks"}
+
+
+@dataclass(frozen=True)
+class Job:
+    name: str
+    command: list[str]
+    directory: Path = ROOT
+    alone: bool = False
+    """Whether it starves whatever runs beside it."""
+
+
+def all_jobs() -> Iterator[Job]:
+    for class_path in sorted(ROOT.glob("*/*/target/test.classpath")):
+        yield from module_jobs(class_path.parents[1])
+    yield Job("model", ["verification/model/check"])
+    for case in sorted(ROOT.glob("verification/cases/*/*/run")):
+        name = f"{case.parts[-3]}/{case.parts[-2]}"
+        yield Job(f"cases/{name}", ["verification/cases/judge", name])
+
+
+def module_jobs(module: Path) -> Iterator[Job]:
+    unit_tests = sorted(module.glob("src/test/java/**/*Test.java"))
+    if module == SIMULATOR:
+        for test in unit_tests:
+            yield junit(module, test.stem, unit_options(module), select(module, test))
+    elif unit_tests:
+        chosen = [argument for test in unit_tests for argument in select(module, test)]
+        yield junit(module, "unit", unit_options(module), chosen)
+    for test in sorted(module.glob("src/test/java/**/*IT.java")):
+        yield junit(module, test.stem, [], [*select(module, test), "--exclude-tag=alone"])
+        if module == SYSTEM_TESTS:
+            yield from variants(test)
+
+
+def variants(test: Path) -> Iterator[Job]:
+    """The further runs of a system test: on several stripes, on newer JDKs, and alone."""
+    package, source = test.parent.name, test.read_text()
+    chosen = select(SYSTEM_TESTS, test)
+    whole = [*chosen, "--exclude-tag=alone"]
+    if package in ON_THREE_STRIPES:
+        yield junit(SYSTEM_TESTS, f"{test.stem}@3-stripes", ["-Dstripes=3"], whole)
+    for version in (21, 25):
+        name = f"{test.stem}@java-{version}"
+        options = [f"-Dchild.java.home={os.environ[f'JAVA_{version}_HOME']}"]
+        if version == 25 and package in WHOLE_ON_JAVA_25:
+            yield junit(SYSTEM_TESTS, name, options, whole)
+        elif "newer-java" in source:
+            yield junit(SYSTEM_TESTS, name, options, [*chosen, "--include-tag=newer-java"])
+    if '@Tag("alone")' in source:
+        yield junit(SYSTEM_TESTS, f"{test.stem}@alone", [], [*chosen, "--include-tag=alone"], alone=True)
+
+
+def select(module: Path, test: Path) -> list[str]:
+    return ["--select-class", ".".join(test.relative_to(module / "src/test/java").with_suffix("").parts)]
+
+
+def unit_options(module: Path) -> list[str]:
+    return [f"@{file}" for file in module.glob("src/test/jvm.options")]
+
+
+def junit(module: Path, name: str, options: list[str], selection: list[str], alone: bool = False) -> Job:
+    """Runs tests as Surefire and Failsafe would, without the seconds that Maven takes to start."""
+    java_home = os.environ["JAVA_HOME"]
+    libraries = (module / "target/test.classpath").read_text().split(os.pathsep)
+    class_path = [f"{module}/target/test-classes", f"{module}/target/classes"]
+    # The starter has Spring Boot 3's actuator only to compile against.
+    class_path += [jar for jar in libraries if "/spring-boot-actuator/3." not in jar]
+    command = [
+        f"{java_home}/bin/java",
+        "-ea",
+        f"-Dchild.java.home={java_home}",
+        f"-Dproject.root={ROOT}",
+        f"-Doneheap.agent.jar={ROOT}/client/agent/target/oneheap-agent.jar",
+        *(f"-Dboot.jar={jar}" for jar in module.glob("target/*-boot.jar")),
+        *options,
+        *("-cp", os.pathsep.join(class_path)),
+        *("org.junit.platform.console.ConsoleLauncher", "execute"),
+        *("--disable-banner", "--disable-ansi-colors", "--details=testfeed", "--fail-if-no-tests"),
+        *selection,
+    ]
+    return Job(f"{module.name}/{name}", command, module, alone)

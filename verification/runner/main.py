@@ -1,0 +1,93 @@
+"""Builds once, with the style checks, and then runs every test and case, longest first."""
+
+import argparse
+import json
+import math
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from jobs import ROOT, Job, all_jobs
+from workers import Result, log_of, run, share_machine
+
+SECONDS = Path(__file__).with_name("seconds.json")
+# A test runs up to a dozen JVMs, and most fail if one stalls for 3 s. See journal/one-test-queue.md.
+CORES_PER_JOB = 4
+LINES_OF_A_FAILURE = 150
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="verification/run", description=__doc__)
+    parser.add_argument("patterns", nargs="*", metavar="PATTERN", help="run only jobs whose names match")
+    parser.add_argument("--no-build", action="store_true", help="use what the last run built")
+    parser.add_argument("--quick", action="store_true", help="build without the style checks")
+    parser.add_argument("--list", action="store_true", help="print the jobs' names, and run none")
+    parser.add_argument("--record", action="store_true", help=f"keep the times in {SECONDS.name}")
+    parser.add_argument("--jobs", type=int, help=f"how many at a time (one for each {CORES_PER_JOB} cores)")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+    if not options.no_build and not build(options.quick):
+        return 1
+    wanted = re.compile("|".join(options.patterns))
+    jobs = [job for job in all_jobs() if wanted.search(job.name)]
+    if not jobs:
+        parser.error("no job matches; --list shows their names")
+    if options.list:
+        print(*(job.name for job in jobs), sep="\n")
+        return 0
+
+    seconds: dict[str, int] = json.loads(SECONDS.read_text())
+    jobs.sort(key=lambda job: -seconds.get(job.name, math.inf))
+    began = time.monotonic()
+    results = run_all(jobs, options.jobs or max(1, len(os.sched_getaffinity(0)) // CORES_PER_JOB))
+    if options.record:
+        kept = seconds if options.patterns else {}
+        kept |= {result.job.name: round(result.seconds) for result in results}
+        SECONDS.write_text(json.dumps(kept, indent=0, sort_keys=True) + "\n")
+
+    failed = [result.job for result in results if not result.passed]
+    for job in failed:
+        print(f"\n==== {job.name}: the end of {log_of(job).relative_to(ROOT)}")
+        for line in log_of(job).read_text(errors="replace").splitlines()[-LINES_OF_A_FAILURE:]:
+            print(line[:400])
+    print(f"\n{len(results) - len(failed)} of {len(results)} jobs passed in {time.monotonic() - began:.0f} s.")
+    for job in failed:
+        print("FAILED", job.name)
+    return 1 if failed else 0
+
+
+def build(quick: bool) -> bool:
+    """Goes through all of Maven's phases with no test chosen, and notes each module's class path."""
+    began = time.monotonic()
+    command = [
+        *("mvn", "--batch-mode", "--quiet", "--threads", "0.5C", "--activate-profiles", "peers"),
+        *(["-Dquick"] if quick else []),
+        *("-Dtest=none", "-Dsurefire.failIfNoSpecifiedTests=false"),
+        *("-Dit.test=none", "-Dfailsafe.failIfNoSpecifiedTests=false"),
+        *("verify", "dependency:build-classpath", "-Dmdep.outputFile=target/test.classpath"),
+    ]
+    built = subprocess.run(command, cwd=ROOT, check=False).returncode == 0
+    report("build", built, time.monotonic() - began)
+    return built
+
+
+def run_all(jobs: list[Job], at_a_time: int) -> list[Result]:
+    results = []
+    for alone, workers in ((False, at_a_time), (True, 1)):
+        for result in run([job for job in jobs if job.alone == alone], share_machine(workers)):
+            report(result.job.name, result.passed, result.seconds)
+            results.append(result)
+    return results
+
+
+def report(name: str, passed: bool, seconds: float) -> None:
+    print(f"{'passed' if passed else 'FAILED'} {seconds:5.0f} s  {name}", flush=True)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
