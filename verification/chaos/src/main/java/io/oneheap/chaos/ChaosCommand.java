@@ -60,6 +60,14 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Puts mutual TLS on every link.")
   boolean tls;
 
+  // Shows races that only optimized code has. Off, since a dozen JVMs that compile at once starve a
+  // small machine. Turn it on after a change to code that threads share. See
+  // journal/one-test-queue.md.
+  @Option(
+      names = "--optimized",
+      description = "Runs the JVMs as in production: with the optimizing compiler, and G1.")
+  boolean optimized;
+
   @Override
   public Integer call() throws IOException {
     if (stripes < 1 || stripes > MOST_STRIPES) {
@@ -84,7 +92,7 @@ public final class ChaosCommand implements Callable<Integer> {
       int length = Math.min(left, ROUND_SECONDS);
       // The killed nodes hold up collection for half a minute, so that is awaited once at most.
       boolean awaitsFreeing = left == length && seconds >= ROUND_SECONDS;
-      new Round(seed + left, new Placement(stripes), tls, verdicts, out)
+      new Round(seed + left, new Placement(stripes), jvm(), tls, verdicts, out)
           .run(nemesis, Duration.ofSeconds(length), awaitsFreeing);
     }
     verdicts.lines().forEach(out::println);
@@ -92,5 +100,12 @@ public final class ChaosCommand implements Callable<Integer> {
     out.println(
         kept ? "No promise was broken." : "Broken with seed " + seed + ": " + verdicts.broken());
     return kept ? 0 : 1;
+  }
+
+  private Jvm jvm() {
+    Jvm small = Jvm.current().plusOptions("-Xmx512m");
+    return optimized
+        ? small.plusOptions("-XX:+UseG1GC")
+        : small.plusOptions("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   }
 }

@@ -36,10 +36,10 @@ final class Round {
   private final PrintWriter out;
   private final List<Fault> faults = new ArrayList<>();
 
-  Round(long seed, Placement placement, boolean tls, Verdicts verdicts, PrintWriter out)
+  Round(long seed, Placement placement, Jvm jvm, boolean tls, Verdicts verdicts, PrintWriter out)
       throws IOException {
     this.directory = Files.createTempDirectory("oneheap-chaos-");
-    this.stage = new Stage(directory, seed, placement, Jvm.current(), tls);
+    this.stage = new Stage(directory, seed, placement, jvm, tls);
     this.placement = placement;
     this.verdicts = verdicts;
     this.out = out;

@@ -82,7 +82,7 @@ public final class Stage implements AutoCloseable {
     this.tls = tls;
     this.directory = directory;
     this.seed = seed;
-    this.jvm = jvm.plusOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+    this.jvm = jvm;
   }
 
   /** Starts everything, and returns once every thread of the load has been served. */

@@ -10,15 +10,19 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChaosIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int SERVERS = 3;
 
-  @Test
-  void aShortRunKeepsEveryPromiseAndLeavesNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShortRunKeepsEveryPromiseAndLeavesNothing(boolean optimized) {
     String out =
-        Program.oneheap(Program.ROOT, "chaos", "--seconds=20", "--seed=1")
+        Program.oneheap(
+                Program.ROOT, "chaos", "--seconds=20", "--seed=1", "--optimized=" + optimized)
             .finish()
             .succeeded()
             .out();
