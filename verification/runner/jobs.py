@@ -86,7 +86,7 @@ def junit(module: Path, name: str, options: list[str], selection: list[str], alo
         f"-Dchild.java.home={java_home}",
         f"-Dproject.root={ROOT}",
         f"-Doneheap.agent.jar={ROOT}/client/agent/target/oneheap-agent.jar",
-        *(f"-Dboot.jar={jar}" for jar in module.glob("target/*-boot.jar")),
+        *(f"-Dboot.jar={jar}" for jar in sorted(module.glob("target/*-boot.jar"))),
         *options,
         *("-cp", os.pathsep.join(class_path)),
         *("org.junit.platform.console.ConsoleLauncher", "execute"),

@@ -52,9 +52,7 @@ def main() -> int:
 
     failed = [result.job for result in results if not result.passed]
     for job in failed:
-        print(f"\n==== {job.name}: the end of {log_of(job).relative_to(ROOT)}")
-        for line in log_of(job).read_text(errors="replace").splitlines()[-LINES_OF_A_FAILURE:]:
-            print(line[:400])
+        print(f"\n==== {job.name}, from {log_of(job).relative_to(ROOT)}", *failure_of(job), sep="\n")
     print(f"\n{len(results) - len(failed)} of {len(results)} jobs passed in {time.monotonic() - began:.0f} s.")
     for job in failed:
         print("FAILED", job.name)
@@ -83,6 +81,14 @@ def run_all(jobs: list[Job], at_a_time: int) -> list[Result]:
             report(result.job.name, result.passed, result.seconds)
             results.append(result)
     return results
+
+
+def failure_of(job: Job) -> list[str]:
+    """Returns what JUnit said of the failed tests, or else the end of the log."""
+    log = log_of(job).read_text(errors="replace")
+    tests = "".join(re.findall(r"^.* :: FAILED\n(?:\t.*\n)*", log, re.MULTILINE))
+    lines = tests.splitlines()[:LINES_OF_A_FAILURE] or log.splitlines()[-LINES_OF_A_FAILURE:]
+    return [line[:400] for line in lines]
 
 
 def report(name: str, passed: bool, seconds: float) -> None:

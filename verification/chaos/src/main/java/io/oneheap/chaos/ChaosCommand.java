@@ -4,6 +4,7 @@ import io.oneheap.chaos.check.Verdicts;
 import io.oneheap.chaos.faults.Nemesis;
 import io.oneheap.chaos.faults.Scenario;
 import io.oneheap.chaos.load.Placement;
+import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.NodeSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
