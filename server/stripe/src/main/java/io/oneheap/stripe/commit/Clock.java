@@ -1,6 +1,7 @@
 package io.oneheap.stripe.commit;
 
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.settings.ServerSettings;
@@ -28,7 +29,11 @@ public final class Clock {
   /** A later date is wrong, and counts as this one. Its stamp is well within the first limit. */
   private static final Instant LAST_DATE = Instant.parse("2150-01-01T00:00:00Z");
 
-  private static final long STAMPS_PER_MICRO = 8;
+  /**
+   * A stripe gives one stamp in this many, whatever the heap's size, so a change of that repeats
+   * none. It can stamp a million batches a second before it outruns the date.
+   */
+  private static final int STAMPS_PER_MICRO = Topology.MAX_STRIPES;
 
   /**
    * How far ahead a ceiling is put: one second. The next is logged half way, so that readers seldom
@@ -41,12 +46,12 @@ public final class Clock {
    * faulty node put one stripe at its edge, whose next stamps the others would then refuse from
    * every node.
    */
-  private static final long LIMIT_PER_MILLI = 1 << 16;
+  private static final long LIMIT_PER_MILLI = 1 << 19;
 
-  /** A wrong date counts as one of these, in 2004 and 3084. No heap comes near the first limit. */
+  /** A wrong date counts as one of these, in 2004 and 2248. No heap comes near the first limit. */
   private static final long FIRST_MILLI = 1L << 40;
 
-  private static final long LAST_MILLI = 1L << 45;
+  private static final long LAST_MILLI = 1L << 43;
 
   /** No record has a stamp above {@code after} and up to {@code upTo}. */
   private record Gap(long after, long upTo) {}
@@ -85,7 +90,7 @@ public final class Clock {
     }
     given++;
     // Each stripe has its own remainder, so no two batches in the heap share a stamp.
-    lastGiven += 1 + (stripes == 1 ? 0 : Math.floorMod(stripe - lastGiven - 1, stripes));
+    lastGiven += 1 + (stripes == 1 ? 0 : Math.floorMod(stripe - lastGiven - 1, STAMPS_PER_MICRO));
     return lastGiven;
   }
 

@@ -78,7 +78,7 @@ class PartsTest {
     attempt.send(0, edits().set(id(1), "new"));
     a.hearsNothing();
     stripe.releaseDisks();
-    a.hears("prepared 2 vote 4");
+    a.hears("prepared 2 vote 128");
 
     a.fetch(id(1), NO_COPY);
     stripe.holdDisks();
@@ -136,7 +136,7 @@ class PartsTest {
     attempt(a).send(0, edits().set(id(1), "first"));
     attempt(b).send(0, edits().set(id(2), "second").set(id(1), "second"));
     stripe.releaseDisks();
-    a.hears("prepared 2 vote 4");
+    a.hears("prepared 2 vote 128");
     b.hears("refused 1 ABORTED");
     attempt(b).prepare(0, edits().set(id(2), "second"));
   }

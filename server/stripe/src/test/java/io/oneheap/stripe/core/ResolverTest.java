@@ -43,10 +43,10 @@ class ResolverTest {
   void allCommitAtTheHighestVote() {
     writer[1].say(s -> s.seen(500));
     TestAttempt attempt = prepareOn(0, 1, 2);
-    assertThat(attempt.stamp).isEqualTo(502);
-    assertThat(next(writer[0])).containsExactly("decided 2 at 502");
-    assertThat(next(writer[1])).containsExactly("decided 1 at 502");
-    assertThat(next(writer[2])).containsExactly("decided 1 at 502");
+    assertThat(attempt.stamp).isEqualTo(513);
+    assertThat(next(writer[0])).containsExactly("decided 2 at 513");
+    assertThat(next(writer[1])).containsExactly("decided 1 at 513");
+    assertThat(next(writer[2])).containsExactly("decided 1 at 513");
     assertThat(partsOnFirst()).isEqualTo(new Vitals.Parts(1, 0, 1, 0, 1));
   }
 
