@@ -105,7 +105,23 @@ class RoundTripTest {
   @ParameterizedTest
   @EnumSource
   void everyGreeting(Greeting greeting) {
-    assertThat(Greeting.read(greeting.frame())).isEqualTo(greeting);
+    assertThat(Greeting.read(greeting.frame()))
+        .isEqualTo(new Greeting.Caller(greeting, ThisRelease.RELEASE));
+    assertThat(greeting.frame(new Release("9.0.0", 1, 9))).startsWith(greeting.prefix());
+  }
+
+  @Test
+  void greetingWithNoLevelInCommonNamesBothReleases() {
+    assertThatThrownBy(() -> Greeting.read(Greeting.NODE.frame(new Release("9.0.0", 8, 9))))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("9.0.0 (levels 8 to 9) and this server " + ThisRelease.RELEASE);
+  }
+
+  @Test
+  void greetingWhoseVersionIsNoPlainTextIsRefused() {
+    assertThatThrownBy(() -> Greeting.read(Greeting.NODE.frame(new Release("1\nforged", 1, 1))))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageNotContaining("forged");
   }
 
   @Test

@@ -59,7 +59,7 @@ final class CertificateCheck implements Connection.Listener {
   private boolean admits(Connection connection, Party party, byte[] frame) {
     String refusal;
     try {
-      Greeting claim = Greeting.read(frame);
+      Greeting claim = Greeting.read(frame).kind();
       if (claim.isOpenTo(party)) {
         return true;
       }

@@ -28,8 +28,8 @@ final class CoreLoop implements Executor, AutoCloseable {
    */
   private static final long TIMED_POLL_NANOS = 50_000_000;
 
-  private static final byte[] PEER_GREETING = Greeting.SERVER.frame();
-  private static final byte[] NODE_GREETING = Greeting.NODE.frame();
+  private static final byte[] PEER_GREETING = Greeting.SERVER.prefix();
+  private static final byte[] NODE_GREETING = Greeting.NODE.prefix();
 
   private final PolledNetwork network;
   private final Security security;
@@ -149,9 +149,9 @@ final class CoreLoop implements Executor, AutoCloseable {
 
     @Override
     public void received(Connection connection, byte[] frame) {
-      if (Arrays.equals(frame, PEER_GREETING)) {
+      if (startsWith(frame, PEER_GREETING)) {
         heartbeat.add(connection);
-      } else if (Arrays.equals(frame, NODE_GREETING)) {
+      } else if (startsWith(frame, NODE_GREETING)) {
         heartbeat.addNode(connection);
       }
       deliver(() -> listener.received(connection, frame));
@@ -176,5 +176,9 @@ final class CoreLoop implements Executor, AutoCloseable {
       }
       deliver(() -> listener.closed(connection));
     }
+  }
+
+  private static boolean startsWith(byte[] frame, byte[] prefix) {
+    return Arrays.mismatch(frame, prefix) == prefix.length;
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.ServerStatus;
 import java.io.ByteArrayOutputStream;
@@ -61,6 +62,8 @@ class WarmUpTest {
   private ServerStatus status() {
     return new ServerStatus(
         role,
+        ThisRelease.RELEASE,
+        1,
         1,
         0,
         1,

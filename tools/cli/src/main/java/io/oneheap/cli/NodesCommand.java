@@ -3,6 +3,7 @@ package io.oneheap.cli;
 import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Nodes;
 import io.oneheap.protocol.NodeReport;
+import io.oneheap.protocol.Release;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +18,13 @@ import picocli.CommandLine.Command;
       "One that does not answer in 2 seconds is listed as silent."
     })
 final class NodesCommand extends LookCommand {
-  private static final String ROW = "%-16s  %-12s %9s %7s %11s %11s %9s  %s";
+  private static final String ROW = "%-16s  %-12s %9s %7s %11s %11s %9s  %-15s %s";
 
   private record Row(
       String id,
       String name,
       String state,
+      @Nullable Release release,
       long grants,
       long awaited,
       NodeReport.@Nullable Counters counters) {}
@@ -35,7 +37,8 @@ final class NodesCommand extends LookCommand {
     } else if (rows.isEmpty()) {
       show("No node is connected.");
     } else {
-      show(ROW, "ID", "STATE", "GRANTS", "AWAITED", "BATCHES", "FAULTS", "CACHE", "NAME");
+      show(
+          ROW, "ID", "STATE", "GRANTS", "AWAITED", "BATCHES", "FAULTS", "CACHE", "VERSION", "NAME");
       rows.forEach(this::describe);
     }
     return true;
@@ -45,7 +48,8 @@ final class NodesCommand extends LookCommand {
     NodeReport report = node.report();
     String state = report != null ? "live" : node.connected() ? "silent" : "disconnected";
     NodeReport.Counters counters = report == null ? null : report.counters();
-    return new Row(node.id(), node.name(), state, node.grants(), node.awaited(), counters);
+    return new Row(
+        node.id(), node.name(), state, node.release(), node.grants(), node.awaited(), counters);
   }
 
   private void describe(Row row) {
@@ -59,6 +63,7 @@ final class NodesCommand extends LookCommand {
         counters == null ? "-" : counters.batches(),
         counters == null ? "-" : counters.faults(),
         counters == null ? "-" : (counters.cachedBytes() >> 20) + " MiB",
+        row.release() == null ? "-" : row.release().version(),
         row.name());
   }
 }

@@ -2,6 +2,7 @@ package io.oneheap.cli;
 
 import io.oneheap.chaos.ChaosCommand;
 import io.oneheap.cluster.ClusterException;
+import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.server.ServerMain;
 import java.io.PrintWriter;
@@ -35,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RotateCommand.class,
       ServerMain.class,
       SwitchoverCommand.class,
+      UpgradeCommand.class,
       EvictCommand.class,
       BackupCommand.class,
       VerifyCommand.class,
@@ -54,12 +56,20 @@ public final class OneHeapCommand {
       description = "Shows this help.")
   boolean help;
 
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Shows the release and its levels.")
+  boolean version;
+
   public static void main(String[] args) {
     System.exit(commandLine().execute(args));
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new OneHeapCommand())
+    CommandLine command = new CommandLine(new OneHeapCommand());
+    command.getCommandSpec().version("OneHeap " + ThisRelease.RELEASE);
+    return command
         .setExpandAtFiles(false) // A directory's name may start with @.
         .registerConverter(Address.class, Address::parse)
         .setUsageHelpWidth(100)

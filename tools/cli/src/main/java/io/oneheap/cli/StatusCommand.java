@@ -68,7 +68,7 @@ final class StatusCommand extends Subcommand {
     print(
         String.format(
             Locale.ROOT,
-            "%-21s %-10s pid %d, view %d, %,d nodes, %,d objects in %,d of %,d MiB",
+            "%-21s %-10s pid %d, view %d, %,d nodes, %,d objects in %,d of %,d MiB, version %s, level %d",
             answer.address(),
             status.role(),
             status.pid(),
@@ -76,7 +76,9 @@ final class StatusCommand extends Subcommand {
             contents.nodes(),
             contents.objects(),
             contents.storeBytes() >> 20,
-            contents.capacityBytes() >> 20));
+            contents.capacityBytes() >> 20,
+            status.release().version(),
+            status.level()));
     ServerStatus.Counters counters = status.counters();
     if (counters.garbageCycles() > 0 || counters.freedObjects() > 0) {
       print(

@@ -4,11 +4,13 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server's answers to an operator. Each frame is true and a result, or false and a sentence that
@@ -40,15 +42,33 @@ public final class Reply {
     }
   }
 
-  /** A node, and how many locks it has and awaits. Only a connected one is asked for a report. */
-  public record Node(long incarnation, String name, boolean connected, long grants, long awaited) {
+  /**
+   * A node, and how many locks it has and awaits. Only a connected one is asked for a report. Its
+   * release is unknown until it has checked in with this active.
+   */
+  public record Node(
+      long incarnation,
+      String name,
+      @Nullable Release release,
+      boolean connected,
+      long grants,
+      long awaited) {
     public void write(Output out) {
-      out.writeFixed(incarnation).writeText(name).writeBoolean(connected);
-      out.writeVar(grants).writeVar(awaited);
+      out.writeFixed(incarnation).writeText(name).writeBoolean(release != null);
+      if (release != null) {
+        release.write(out);
+      }
+      out.writeBoolean(connected).writeVar(grants).writeVar(awaited);
     }
 
     static Node read(Input in) {
-      return new Node(in.readFixed(), in.readText(), in.readBoolean(), in.readVar(), in.readVar());
+      return new Node(
+          in.readFixed(),
+          in.readText(),
+          in.readBoolean() ? Release.read(in) : null,
+          in.readBoolean(),
+          in.readVar(),
+          in.readVar());
     }
   }
 

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Release;
 import java.util.List;
 import java.util.function.Function;
 
@@ -28,6 +29,7 @@ public final class Request<T> {
   private static final int EVICT = 63;
   private static final int HOLD = 64;
   private static final int RELEASE = 65;
+  private static final int RAISE = 66;
 
   private final Output message;
   private final Function<Input, T> reader;
@@ -99,6 +101,11 @@ public final class Request<T> {
     return new Request<>(begin(EVICT).writeText(nameOrId), Reply.Eviction::read);
   }
 
+  /** The result is the level that is then saved. */
+  public static Request<Integer> raise(int level) {
+    return new Request<>(begin(RAISE).writeVar(level), Release::readLevel);
+  }
+
   /**
    * Passes a request to a server. Throws {@link MalformedException} if it is unknown or garbled.
    */
@@ -118,6 +125,7 @@ public final class Request<T> {
       case EXPORT -> to.export(in.readFixed(), in.readVar());
       case SWITCH_OVER -> to.switchOver(in.readSigned());
       case EVICT -> to.evict(in.readText());
+      case RAISE -> to.raise(Release.readLevel(in));
       default -> throw new MalformedException("an operator's request is unknown");
     }
   }

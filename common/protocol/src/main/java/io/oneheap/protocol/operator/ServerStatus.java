@@ -2,6 +2,7 @@ package io.oneheap.protocol.operator;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Topology;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
  *
  * @param role {@code active}, {@code mirror}, or a word for why it is neither, such as {@code
  *     recovering}
+ * @param level its stripe's, as far as it has applied the log
  * @param heap its {@link io.oneheap.protocol.net.StripeId}, or 0 if the server has none yet
  * @param stripe its stripe's index in {@code topology}
  * @param self its index in {@link #servers}
@@ -20,6 +22,8 @@ import java.util.List;
  */
 public record ServerStatus(
     String role,
+    Release release,
+    int level,
     long pid,
     long cpuNanos,
     long heap,
@@ -81,7 +85,7 @@ public record ServerStatus(
   }
 
   public void write(Output out) {
-    out.writeText(role).writeVar(pid).writeVar(cpuNanos);
+    release.write(out.writeText(role)).writeVar(level).writeVar(pid).writeVar(cpuNanos);
     topology.write(out.writeFixed(heap).writeVar(view).writeVar(stripe).writeVar(self));
     out.writeVar(log.lastPosition).writeVar(log.savedPosition).writeText(log.catchUp);
     out.writeVar(contents.nodes).writeVar(contents.objects).writeVar(contents.storeBytes);
@@ -96,6 +100,8 @@ public record ServerStatus(
   static ServerStatus read(Input in) {
     return new ServerStatus(
         in.readText(),
+        Release.read(in),
+        Release.readLevel(in),
         in.readVar(),
         in.readVar(),
         in.readFixed(),

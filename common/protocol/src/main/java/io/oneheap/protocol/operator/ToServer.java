@@ -55,4 +55,7 @@ public interface ToServer {
 
   /** Has the active let a node's lease run out. Repeating it with the node's id does no harm. */
   void evict(String nameOrId);
+
+  /** Has the active raise its stripe's level, if all its nodes speak that. */
+  void raise(int level);
 }

@@ -5,6 +5,7 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.BackupFile;
@@ -103,6 +104,8 @@ public final class Restriping {
     long lastStamp = sources.stream().mapToLong(SavedState::stampBound).max().orElse(0);
     long savedEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
     long tokenEra = LostNumbers.eraAfter(savedEra, Tokens.eraAt(head.begun()), Tokens.eraAt(now));
+    int level = sources.stream().mapToInt(SavedState::level).max().orElse(Release.FIRST_LEVEL);
+    targets.forEach(target -> target.chunks.accept(SnapshotChunks.levelChunk(level)));
     targets.forEach(
         target -> target.chunks.accept(SnapshotChunks.clocksChunk(lastStamp, tokenEra)));
     BackupFile.read(file, gauge, this::readObjects);

@@ -7,6 +7,8 @@ import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.Release;
+import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeId;
@@ -74,6 +76,7 @@ public final class SavedState implements Records.Visitor {
   private Eras eras = new Eras();
   private long lastStamp;
   private long ceiling;
+  private int level = Release.FIRST_LEVEL;
   private long cycle;
   private long firstMoment;
 
@@ -445,6 +448,20 @@ public final class SavedState implements Records.Visitor {
     ceiling = stamp;
   }
 
+  public int level() {
+    return level;
+  }
+
+  @Override
+  public void level(int raised) {
+    if (raised > ThisRelease.RELEASE.highestLevel()) {
+      throw new IllegalStateException(
+          "The heap is at level %s, and this is OneHeap %s. Run the release that it was upgraded to."
+              .formatted(raised, ThisRelease.RELEASE));
+    }
+    level = raised;
+  }
+
   @Override
   public void inUse(long stripes) {
     stripesInUse = stripes;
@@ -458,6 +475,7 @@ public final class SavedState implements Records.Visitor {
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   public StateMachine.Snapshot snapshot() {
     SnapshotChunks chunks = new SnapshotChunks(store);
+    chunks.begin(SnapshotChunks.LEVEL).writeVar(level);
     Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(eraName);
     clocks.writeVar(grace.leftNanos()).writeVar(leaseNanos).writeVar(ceiling);
     clocks.writeVar(cycle).writeVar(firstMoment).writeBoolean(skipsDoubtedBases);
@@ -482,6 +500,7 @@ public final class SavedState implements Records.Visitor {
     parts = new SavedParts(roster);
     lastStamp = 0;
     ceiling = 0;
+    level = Release.FIRST_LEVEL;
     cycle = 0;
     firstMoment = 0;
     skipsDoubtedBases = false;
@@ -503,6 +522,7 @@ public final class SavedState implements Records.Visitor {
     boolean predatesInUse = Records.predatesInUse(chunk);
     int kind = Records.readKind(chunk);
     switch (kind) {
+      case SnapshotChunks.LEVEL -> level(Release.readLevel(chunk));
       case SnapshotChunks.CLOCKS -> {
         lastStamp = chunk.readVar();
         startPastAfter(lastStamp);

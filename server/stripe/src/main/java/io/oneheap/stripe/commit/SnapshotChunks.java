@@ -16,6 +16,10 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   static final int ROSTER = 1;
   static final int OBJECTS = 2;
   static final int SEEN = 3;
+
+  /** It comes first, so that an older release stops before any chunk that it cannot read. */
+  static final int LEVEL = 19;
+
   static final int ANSWERS = 20;
   static final int TRAILS = 21;
   static final int PARTS = 22;
@@ -33,7 +37,11 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
     this.store = store;
   }
 
-  /** Returns the first chunk of a snapshot that will have nothing else but objects. */
+  public static Input levelChunk(int level) {
+    return Records.begin(new Output(), LEVEL).writeVar(level).toInput();
+  }
+
+  /** Returns what follows the level, in a snapshot that will have nothing else but objects. */
   public static Input clocksChunk(long lastStamp, long tokenEra) {
     return Records.begin(new Output(), CLOCKS).writeVar(lastStamp).writeVar(tokenEra).toInput();
   }

@@ -2,6 +2,7 @@ package io.oneheap.stripe.core;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Hello;
 import io.oneheap.protocol.message.Role;
@@ -243,6 +244,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             : log.catchUpDoneBytes() + " of " + log.catchUpTotalBytes() + " bytes";
     return new ServerStatus(
         log.phase().name().toLowerCase(Locale.ROOT),
+        ThisRelease.RELEASE,
+        saved.level(),
         host.pid(),
         host.cpuNanos().getAsLong(),
         log.heap(),
@@ -318,7 +321,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   private void greet(Connection connection, Caller caller, byte[] frame) {
-    Greeting greeting;
+    Greeting.Caller greeting;
     try {
       greeting = Greeting.read(frame);
     } catch (MalformedException e) {
@@ -328,9 +331,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       dismiss(connection, caller, e.getMessage());
       return;
     }
-    switch (greeting) {
+    switch (greeting.kind()) {
       case NODE -> {
-        caller.node = new NodeSession(connection, outboxes, notices, () -> role, this::forNodes);
+        caller.node =
+            new NodeSession(
+                connection, greeting.release(), outboxes, notices, () -> role, this::forNodes);
         caller.node.roleChanged(role);
       }
       case SERVER -> caller.peer = PeerLink.accept(connection, replica, counters);

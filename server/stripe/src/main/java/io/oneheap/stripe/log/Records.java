@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.Progress;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class Records {
   private static final int IN_USE = 12;
   private static final int RECOVERED = 13;
   private static final int SEEN = 14;
+  private static final int LEVEL = 19;
   private static final int CALLS = 20;
   private static final int BATCH = 21;
   private static final int PART = 22;
@@ -150,6 +152,9 @@ public final class Records {
 
     void ceiling(long stamp);
 
+    /** See {@link Release}. */
+    void level(int level);
+
     /** Has a bit for each other stripe that is known to have had a node. */
     void inUse(long stripes);
 
@@ -245,6 +250,10 @@ public final class Records {
     begin(out, CEILING).writeVar(stamp);
   }
 
+  public static void level(Output out, int level) {
+    begin(out, LEVEL).writeVar(level);
+  }
+
   public static void inUse(Output out, long stripes) {
     begin(out, IN_USE).writeFixed(stripes);
   }
@@ -297,6 +306,7 @@ public final class Records {
       case GRACE -> to.grace(Grace.readRest(in.readVar(), in));
       case LEASE -> to.lease(in.readVar());
       case CEILING -> to.ceiling(in.readVar());
+      case LEVEL -> to.level(Release.readLevel(in));
       case IN_USE -> to.inUse(in.readFixed());
       case SEEN -> to.seen(in.readByte(), Progress.read(in));
       case RECOVERED -> to.recovered(in.readFixed(), in.readVar());

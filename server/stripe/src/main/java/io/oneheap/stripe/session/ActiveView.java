@@ -73,6 +73,7 @@ public final class ActiveView implements SavedState.Observer {
   final FormerIncarnations formers;
   final Admissions admissions;
   final NodeSurvey survey;
+  final StripeLevel level;
 
   private final long view;
   private final SavedState saved;
@@ -143,6 +144,7 @@ public final class ActiveView implements SavedState.Observer {
     this.formers = new FormerIncarnations(saved, calls);
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
+    this.level = new StripeLevel(log, admissions.all(), saved.level());
     this.inUse =
         new StripesInUse(saved, log, others, settings.stripe(), settings.topology().count());
     meters.activated();

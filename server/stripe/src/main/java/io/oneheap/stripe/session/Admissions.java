@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,12 @@ final class Admissions {
   /** Begins a check-in. Returns null, and arranges the session's end, if it cannot go on. */
   @Nullable AdmittedNode checkIn(NodeSession session, CheckIn checkIn) {
     AdmittedNode node = nodes.get(checkIn.incarnation());
+    Optional<String> objection = active.level.objectionTo(session.release);
+    if (objection.isPresent()) {
+      active.notices.warn("Rejected {}. {}", printableName(checkIn), objection.get());
+      session.endWith(to -> to.rejected(objection.get()));
+      return null;
+    }
     if (!saved.includes(checkIn)) {
       rejectAsAhead(session, checkIn);
       return null;
@@ -102,6 +109,7 @@ final class Admissions {
     }
     node.highestConnection = checkIn.connection();
     node.session = session;
+    node.release = session.release;
     if (node.evicted) {
       session.ignore();
       return null;

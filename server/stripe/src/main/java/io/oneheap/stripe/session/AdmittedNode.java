@@ -1,5 +1,6 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.protocol.Release;
 import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.locks.NodeLocks;
 import io.oneheap.stripe.log.SilenceTimer;
@@ -21,6 +22,9 @@ final class AdmittedNode {
 
   /** Whether an operator has had it shut out, so that its lease runs out. */
   boolean evicted;
+
+  /** Null until it has checked in during this view. */
+  @Nullable Release release;
 
   long highestConnection = Long.MIN_VALUE;
 

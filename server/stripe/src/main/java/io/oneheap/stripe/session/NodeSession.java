@@ -3,6 +3,7 @@ package io.oneheap.stripe.session;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
@@ -56,6 +57,8 @@ public final class NodeSession {
   /** The undecided parts of earlier incarnations that its check-in asks about. */
   final List<PartId> formerParts = new ArrayList<>(0);
 
+  final Release release;
+
   private final Connection connection;
   private final Outbox outbox;
   private final ThrottledLog notices;
@@ -78,11 +81,13 @@ public final class NodeSession {
 
   public NodeSession(
       Connection connection,
+      Release release,
       Outboxes outboxes,
       ThrottledLog notices,
       Supplier<Role> role,
       Supplier<@Nullable ActiveView> currentActive) {
     this.connection = connection;
+    this.release = release;
     this.outbox = outboxes.open(connection, () -> disconnect("it does not read what it is sent"));
     this.notices = notices;
     this.role = role;

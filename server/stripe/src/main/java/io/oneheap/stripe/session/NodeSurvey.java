@@ -49,6 +49,7 @@ final class NodeSurvey {
                 new Reply.Node(
                     node.member.incarnation,
                     node.member.name,
+                    node.release,
                     streamTo(node) != null,
                     node.locks.grantCount(),
                     node.locks.requestCount()))

@@ -153,6 +153,17 @@ public final class OperatorSession implements ToServer {
     obeyAsActive(active -> evictFrom(active, nameOrId));
   }
 
+  @Override
+  public void raise(int level) {
+    Runnable answer = () -> connection.send(Reply.ofNumber(saved.level()));
+    obeyAsActive(
+        active ->
+            active
+                .level
+                .raise(level)
+                .ifPresentOrElse(this::refuse, () -> active.log.afterConfirmation(answer)));
+  }
+
   /** Returns whether there was one in force. */
   private boolean endHold() {
     return hold != null && hold.release();

@@ -5,6 +5,7 @@ import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.protocol.Incarnations;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.NodeReport;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.operator.Reply;
 import io.oneheap.protocol.operator.Request;
 import java.io.IOException;
@@ -29,6 +30,7 @@ public record Nodes(List<Node> all, long spreadNanos) {
    * A node whose lease is live.
    *
    * @param id its incarnation on the first stripe, in hexadecimal as the servers log it
+   * @param release null until it has checked in with an active
    * @param grants the locks that are lent to it, idle ones too
    * @param awaited the locks that it is queued for at the stripes
    * @param report null if it did not answer in time
@@ -36,6 +38,7 @@ public record Nodes(List<Node> all, long spreadNanos) {
   public record Node(
       String id,
       String name,
+      @Nullable Release release,
       boolean connected,
       long grants,
       long awaited,
@@ -47,9 +50,17 @@ public record Nodes(List<Node> all, long spreadNanos) {
       return Long.toHexString(first().incarnation());
     }
 
+    public String name() {
+      return first().name();
+    }
+
+    public @Nullable Release release() {
+      return each().flatMap(one -> Stream.ofNullable(one.release())).findAny().orElse(null);
+    }
+
     /** Returns whether this is its name, or its id on any stripe. */
     public boolean isCalled(String text) {
-      return first().name().equals(text)
+      return name().equals(text)
           || each().anyMatch(one -> Long.toHexString(one.incarnation()).equals(text));
     }
 
@@ -70,7 +81,8 @@ public record Nodes(List<Node> all, long spreadNanos) {
     private Node with(Map<Long, NodeReport> reports) {
       return new Node(
           id(),
-          first().name(),
+          name(),
+          release(),
           each().allMatch(Reply.Node::connected),
           each().mapToLong(Reply.Node::grants).sum(),
           each().mapToLong(Reply.Node::awaited).sum(),

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class DeadlocksTest {
   private static final long SPREAD = 10;
-  private static final Nodes.Node NODE = new Nodes.Node("1", "node", true, 0, 0, null);
+  private static final Nodes.Node NODE = new Nodes.Node("1", "node", null, true, 0, 0, null);
 
   private final List<Claim> claims = new ArrayList<>();
 

@@ -160,7 +160,7 @@ final class ToyServer {
       Connection.Listener listener = greeted.get(connection);
       if (listener != null) {
         listener.received(connection, frame);
-      } else if (Greeting.read(frame) == Greeting.SERVER) {
+      } else if (Greeting.read(frame).kind() == Greeting.SERVER) {
         greeted.put(connection, replica.accept(connection));
       }
     }

@@ -1,0 +1,42 @@
+# Levels, so that releases can roll
+
+## The problem
+
+Every link began with one wire version, and a server refused any other. So each upgrade stopped all servers and nodes.
+The wire is about to change for speed, and again for moving partitions. Without a way to mix releases, each would be another stop.
+
+## Options
+
+None was timed: a greeting is sent once for each connection.
+
+| Option | For | Against |
+|---|---|---|
+| Each link settles on the highest version that both ends speak | No saved state | The log is read by servers that come later, and a shipped call by a node that its caller never met. A pair's agreement says nothing of them |
+| A flag for each feature | Features are independent | Each mix of flags is a configuration to test |
+| Raise a saved level by itself once all speak it | No command | The last restart would end the way back, just when the new release first has all the load |
+| **One saved level for each stripe, raised by an operator** | One order to test. Going back is safe until the command | One more step |
+
+## What was built
+
+- A greeting carries the sender's release: its version, and its lowest and highest level. A server refuses a caller with no level in common.
+- A stripe's level is a log record and a snapshot's first chunk. A server that cannot speak it stops there, before anything that it could misread. A restore keeps it.
+- The active refuses a node by the level that it has *logged*, not the one that is saved. Otherwise an old node could join while the record was on its way.
+- It refuses to raise the level while a node of an earlier view has neither checked in nor expired, since releases are not logged.
+- `oneheap upgrade --finish` checks every server, and then raises stripe by stripe. A server that goes back between those two steps stops at the record, and loses nothing.
+
+Release 0.1 cannot roll into this one. That would need a whole speaker of wire version 4, kept only for old programs.
+
+## Left for level 2
+
+Nodes are not told the level, and a new heap starts at the first. With one level neither could be observed, and both only add to what is here:
+the message that tells of level 2 is itself of level 2.
+
+`LevelsIT` rolls servers and nodes under counted load, goes back, rolls again and finishes. Its later release is a stand-in: this code with another `ThisRelease`.
+That tests the refusals and the command. It does not test that a release keeps to a lower level, which needs a real second one.
+
+## Stamps
+
+Stripes took their remainders modulo the number of stripes, at 8 stamps a microsecond. A heap that gains a stripe while it runs would change the modulus,
+and two batches could share a stamp. A level cannot add that change, since all stripes must make it at once, so it is part of level 1.
+The modulus is 64, and the date gives 64 stamps a microsecond. At 8, a stripe would outrun the date from 125,000 batches a second.
+On several stripes a stamp takes eight bytes in place of seven.
