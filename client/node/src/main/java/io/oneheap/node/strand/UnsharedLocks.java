@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,17 @@ public final class UnsharedLocks {
     boolean isLeft();
   }
 
-  private record Chain(Held held, @Nullable Chain outer) {}
+  /** Other threads follow only {@link #outer}, which a link keeps after its removal. */
+  private static final class Chain {
+    final Held held;
+    volatile @Nullable Chain outer;
+    @Nullable Chain inner;
+
+    Chain(Held held, @Nullable Chain outer) {
+      this.held = held;
+      this.outer = outer;
+    }
+  }
 
   private static final ThreadLocal<UnsharedLocks> CURRENT =
       ThreadLocal.withInitial(UnsharedLocks::new);
@@ -25,8 +36,10 @@ public final class UnsharedLocks {
   // Woven code ends a static synchronized method by clearing this, as it ends a call.
   private final boolean[] inClass = {false};
 
+  private final Thread owner = Thread.currentThread();
   private int count;
   private @Nullable Chain others;
+  private final IdentityHashMap<Object, Chain> byLock = new IdentityHashMap<>(2);
 
   /** Numbers the stretches for which the thread has held one with no break. */
   long stretch;
@@ -109,9 +122,13 @@ public final class UnsharedLocks {
     return inClass[0] || count > 0 || (others != null && countOthers() > 0);
   }
 
+  /** Counts up to two. */
   private int countOthers() {
+    if (Thread.currentThread() == owner) {
+      dropLeft();
+    }
     int held = 0;
-    for (Chain each = others; each != null; each = each.outer) {
+    for (Chain each = others; each != null && held < 2; each = each.outer) {
       held += each.held.isLeft() ? 0 : 1;
     }
     return held;
@@ -120,21 +137,42 @@ public final class UnsharedLocks {
   public void took(Held held) {
     left(held.lock());
     beginIfOutermost();
-    others = new Chain(held, others);
+    Chain link = new Chain(held, others);
+    if (others != null) {
+      others.inner = link;
+    }
+    others = link;
+    byLock.put(held.lock(), link);
   }
 
-  /** Returns whether the thread has taken this lock. It also drops those that others have left. */
+  /** Returns whether the thread has taken this lock. */
   public boolean left(Object lock) {
-    boolean found = false;
-    Chain rest = null;
-    for (Chain each = others; each != null; each = each.outer) {
-      found |= each.held.lock() == lock;
-      if (each.held.lock() != lock && !each.held.isLeft()) {
-        rest = new Chain(each.held, rest);
-      }
+    Chain found = others == null ? null : byLock.get(lock);
+    if (found != null) {
+      remove(found);
     }
-    others = rest;
-    return found;
+    dropLeft();
+    return found != null;
+  }
+
+  /** Drops the innermost locks that are left. The rest go once they are innermost. */
+  private void dropLeft() {
+    while (others != null && others.held.isLeft()) {
+      remove(others);
+    }
+  }
+
+  private void remove(Chain link) {
+    byLock.remove(link.held.lock());
+    Chain outer = link.outer;
+    if (outer != null) {
+      outer.inner = link.inner;
+    }
+    if (link.inner == null) {
+      others = outer;
+    } else {
+      link.inner.outer = outer;
+    }
   }
 
   public void entered() {
