@@ -83,7 +83,7 @@ class FreeLockScenariosTest extends StripesStory {
     SimulatedThread outer = behindAnUnsavedBatch();
     Faults.Fault cut = leaveAndBeCutOff(outer);
     Strand trier = b.core.newStrand(() -> {});
-    trier.stall.patience = new Patience(trier, 0, 0, limitNanos, true);
+    trier.stall.patience = new Patience(trier, 1, 0, limitNanos, true);
     Handle lock = b.handle(one.lock());
 
     assertThat(b.core.acquireUnlessUsed(trier, lock, Mode.WRITE)).isNull();

@@ -1,6 +1,7 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.HeapException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a timed or interruptible call stops waiting for the heap. One that has written something
@@ -16,8 +17,13 @@ public final class Patience {
     }
   }
 
-  /** The stripe of the object that the call is on. */
-  final int stripe;
+  /** The set of the stripes whose outage ends the call at its limit. */
+  final long stripes;
+
+  /**
+   * Whether the call tries a lock. That may also fail while any outage holds up the lock's user.
+   */
+  public boolean triesLock;
 
   private final long startNanos;
   private final long limitNanos;
@@ -27,13 +33,19 @@ public final class Patience {
   private volatile boolean interrupted;
 
   public Patience(
-      Strand strand, int stripe, long startNanos, long limitNanos, boolean interruptible) {
-    this.stripe = stripe;
+      Strand strand, long stripes, long startNanos, long limitNanos, boolean interruptible) {
+    this.stripes = stripes;
     this.startNanos = startNanos;
     this.limitNanos = limitNanos;
     this.interruptible = interruptible;
     this.writes = strand.writes();
     this.writesBefore = writes.count();
+  }
+
+  /** Ends, at the latest, when the stripe of one of the strand's locks is away. */
+  public static Patience untilStalled(Strand strand, @Nullable Patience outer) {
+    long stripes = strand.holds.stripes() | (outer == null ? 0 : outer.stripes);
+    return new Patience(strand, stripes, 0, Long.MIN_VALUE, outer != null && outer.interruptible);
   }
 
   public void interrupt() {

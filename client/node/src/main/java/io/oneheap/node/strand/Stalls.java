@@ -58,7 +58,7 @@ public final class Stalls {
 
   /** In an outage, wakes the calls that must end, and looks into why the queued ones wait. */
   public void tick(Consumer<Waiter> lookForHolder) {
-    if (!memberships.hasLeases(memberships.everyStripe()) || isAnyAway()) {
+    if (!memberships.hasLeases(memberships.everyStripe()) || isAnyAway(memberships.everyStripe())) {
       if (memberships.count() > 1 && outageTicks++ % TICKS_BETWEEN_LOOKS == 0) {
         stalled.stream()
             .filter(Stalls::isQueued)
@@ -70,7 +70,8 @@ public final class Stalls {
 
   /**
    * Returns whether a call's {@link Patience} has ended. Its limit counts only in an outage, so
-   * that what is free is taken however short the limit is.
+   * that what is free is taken however short the limit is. Another stripe's outage is no reason to
+   * say that a queue is empty, or that a free lock is in use.
    */
   public boolean givesUp(Strand strand) {
     Patience patience = strand.stall.patience;
@@ -79,7 +80,8 @@ public final class Stalls {
     }
     long now = clock.getAsLong();
     boolean isStuck = strand.stall.waiting && now - strand.stall.sinceNanos >= Lease.AWAY_NANOS;
-    boolean inOutage = isStuck ? isAnyAway() : memberships.get(patience.stripe).lease.isAway();
+    boolean isBehindUser = patience.triesLock && isStuck && isQueued(strand);
+    boolean inOutage = isAnyAway(isBehindUser ? memberships.everyStripe() : patience.stripes);
     return patience.isInterrupted() || (inOutage && patience.isPastLimit(now));
   }
 
@@ -89,9 +91,10 @@ public final class Stalls {
     return new Patience.Ended();
   }
 
-  private boolean isAnyAway() {
+  private boolean isAnyAway(long stripes) {
     for (int stripe = 0; stripe < memberships.count(); stripe++) {
-      if (memberships.get(stripe).lease.isAway()) {
+      if ((stripes & memberships.get(stripe).bit()) != 0
+          && memberships.get(stripe).lease.isAway()) {
         return true;
       }
     }

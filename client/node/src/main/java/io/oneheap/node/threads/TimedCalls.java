@@ -41,6 +41,15 @@ public final class TimedCalls {
     }
   }
 
+  /** Does {@link #run}, but gives up as soon as the stripe of one of the strand's locks is away. */
+  public static <T, E extends Exception> @Nullable T unlessStalled(Strand strand, Work<T, E> work)
+      throws E {
+    Patience outer = strand.stall.patience;
+    return strand.holds.count() == 0
+        ? work.run()
+        : run(strand, Patience.untilStalled(strand, outer), work);
+  }
+
   /** Does {@link Thread#interrupted}, and tells the thread's timed call, if it is in one. */
   static boolean takeInterrupt() {
     boolean interrupted = Thread.interrupted();

@@ -249,9 +249,7 @@ final class LockCore implements Assembly, Holdable {
     boolean taken =
         limit == null
             ? lock.acquire(mode, attempt)
-            : Boolean.TRUE.equals(
-                limit.<Boolean, E>run(
-                    Shared.node().strand(), lock.handle(), () -> lock.acquire(mode, attempt)));
+            : limit.<E>tryLock(lock.handle(), () -> lock.acquire(mode, attempt));
     try {
       if (taken) {
         ExplicitHolds.add(lock, mode);

@@ -33,8 +33,22 @@ record TimeLimit(long startNanos, long limitNanos, boolean interruptible) {
   /** Does {@link TimedCalls#run} for work on a shared object. */
   <T, E extends Exception> @Nullable T run(Strand strand, Handle object, TimedCalls.Work<T, E> work)
       throws E {
-    int stripe = Shared.node().stripeOf(object.id());
-    Patience patience = new Patience(strand, stripe, startNanos, limitNanos, interruptible);
-    return TimedCalls.run(strand, patience, work);
+    return TimedCalls.run(strand, patience(strand, stripeOf(object)), work);
+  }
+
+  /** Does {@link #run} for an attempt on a lock, and returns whether it was taken. */
+  <E extends Exception> boolean tryLock(Handle lock, TimedCalls.Work<Boolean, E> attempt) throws E {
+    Strand strand = Shared.node().strand();
+    Patience patience = patience(strand, stripeOf(lock));
+    patience.triesLock = true;
+    return Boolean.TRUE.equals(TimedCalls.run(strand, patience, attempt));
+  }
+
+  private Patience patience(Strand strand, long stripes) {
+    return new Patience(strand, stripes, startNanos, limitNanos, interruptible);
+  }
+
+  private static long stripeOf(Handle object) {
+    return 1L << Shared.node().stripeOf(object.id());
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.coordination;
 
+import io.oneheap.node.threads.TimedCalls;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.concurrent.TimeUnit;
@@ -77,8 +78,12 @@ final class WaitingLine {
    */
   private boolean hasStalled() {
     return mayStall()
-        && gauge.attempt(() -> gauge.read(() -> true), TimeLimit.of(0)) == null
+        && gauge.attempt(this::readUnlessStalled, TimeLimit.of(0)) == null
         && gauge.version(TimeLimit.of(0)) != null;
+  }
+
+  private @Nullable Boolean readUnlessStalled() {
+    return TimedCalls.unlessStalled(Shared.node().strand(), () -> gauge.read(() -> true));
   }
 
   private <T> @Nullable T watchApart(Supplier<@Nullable T> attempt, TimeLimit limit)

@@ -1,25 +1,98 @@
 package io.oneheap.systemtests.faults;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Homes;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A taker that holds a lock of a stripe that is down holds up no other taker. */
+/** Threads take from a queue, a semaphore or a lock on one stripe while another is away. */
 class TakersInOutageIT {
   @RegisterExtension final TestCluster cluster = Homes.cluster();
 
-  static final class Leader {}
+  static final class Leader {
+    int term;
+  }
+
+  @Test
+  void aTimedCallThatAnotherStripeHoldsUpStillTakesWhatIsThere() {
+    TestNode node = cluster.node();
+    node.run(heap -> Homes.on(heap, 0, "jobs", () -> new LinkedBlockingQueue<>(List.of(1, 2, 3))));
+    List<Pending<Boolean>> calls = new ArrayList<>();
+    for (String call :
+        List.of("put", "poll behind put", "poll", "offer", "permit", "lock", "latch")) {
+      calls.add(node.submit(heap -> succeeds(heap, call)));
+      Cue.awaitFrom(node, calls.get(calls.size() - 1), call);
+    }
+    var stalled = cluster.servers().active(2);
+    stalled.freeze();
+    try {
+      node.run(heap -> Cue.give("frozen"));
+      Await.sleep(Duration.ofSeconds(4)); // A lease.
+      node.run(heap -> Cue.give("away"));
+      Await.sleep(Duration.ofSeconds(4)); // Each call has now waited longer than a failover takes.
+    } finally {
+      stalled.thaw();
+    }
+
+    assertThat(calls.stream().map(Pending::get)).containsOnly(true);
+  }
+
+  /** Returns false only if the call says so. Losing the outer lock with its lease is no answer. */
+  private static boolean succeeds(Heap heap, String call) throws InterruptedException {
+    BlockingQueue<Integer> jobs = jobs(heap);
+    Semaphore permits = Homes.on(heap, 0, "permits", () -> new Semaphore(1));
+    Lock lock = Homes.on(heap, 0, "lock", ReentrantLock::new);
+    CountDownLatch latch = Homes.on(heap, 0, "latch", () -> new CountDownLatch(0));
+    Leader leader = Homes.on(heap, call.equals("poll behind put") ? 1 : 2, call, Leader::new);
+    boolean answer = true;
+    try {
+      synchronized (leader) {
+        leader.term++;
+        Cue.give(call);
+        Cue.await(call.equals("put") ? "frozen" : "away");
+        answer =
+            switch (call) {
+              case "put" -> jobs.add(4); // Its batch spans both stripes.
+              case "offer" -> jobs.offer(5, 1, MILLISECONDS);
+              case "permit" -> permits.tryAcquire(1, MILLISECONDS);
+              case "lock" -> tryAndUnlock(lock);
+              case "latch" -> latch.await(1, MILLISECONDS);
+              default -> jobs.poll(1, MILLISECONDS) != null;
+            };
+      }
+    } catch (LeaseExpiredException | PartlySavedException e) {
+      return answer;
+    }
+    return answer;
+  }
+
+  private static boolean tryAndUnlock(Lock lock) throws InterruptedException {
+    boolean taken = lock.tryLock(1, MILLISECONDS);
+    if (taken) {
+      lock.unlock();
+    }
+    return taken;
+  }
 
   @Test
   void theOtherTakerGetsAJob() {

@@ -183,8 +183,8 @@ final class StoredKeys {
   }
 
   private boolean sampleUnlessOutage(Object sought) {
-    int stripe = node.stripeOf(map.contents.handle().id());
-    Patience patience = new Patience(node.strand(), stripe, System.nanoTime(), 0, false);
+    long everyStripe = -1;
+    Patience patience = new Patience(node.strand(), everyStripe, System.nanoTime(), 0, false);
     try {
       return TimedCalls.run(
               node.strand(),

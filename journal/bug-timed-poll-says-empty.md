@@ -1,0 +1,10 @@
+# A timed `poll` said "empty" of a full queue while another stripe stalled (fixed)
+
+- **Found** in a record of calls on four stripes. One stripe saved nothing for 6.6 s, and three timed polls of a full queue on another returned null.
+- **Cause:** a timed call that had waited for 3 s gave up if *any* stripe was away. A poll waits for another stripe if its thread holds a lock there,
+  or if the queue's last batch spans both. `offer`, `tryAcquire`, a latch's `await` and `tryLock` gave the same false answer.
+- **Fix:** only an outage of the object's own stripe ends such a call. Otherwise it waits for service, and throws at `oneheap.timeout`.
+  A `tryLock` that is queued behind the lock's user still gives up in any outage, since that user has not returned from `unlock`.
+- **Not built:** going on with no wait. Behind a spanning batch, the queue's contents are undecided. A thread whose lock may have expired must not take an element under it.
+- **Cost:** such a call overruns its limit, also if the queue is in fact empty.
+- **Test:** `TakersInOutageIT.aTimedCallThatAnotherStripeHoldsUpStillTakesWhatIsThere`.
