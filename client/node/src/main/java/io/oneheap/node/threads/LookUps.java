@@ -154,6 +154,14 @@ public final class LookUps {
     return page;
   }
 
+  /** Returns false if a read would wait for a stripe to return, or find its section failed. */
+  public boolean isServing(Strand strand, Handle handle) {
+    Memberships stripes = core.memberships();
+    return strand.section.failure == null
+        && !stripes.hasExpiredSince(strand.section.expiries, strand.holds.stripes())
+        && stripes.areServing(strand.holds.stripes() | stripes.of(handle.id()).bit());
+  }
+
   /** Tells whether a {@link #scan} would have to wait for an outage to end. */
   public boolean isAnyStripeAway() {
     return runner.call(

@@ -8,7 +8,6 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
-import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
@@ -165,14 +164,12 @@ public final class FieldAccess {
     }
     Strand strand = Shared.node().strand();
     int slot = handle.fieldSlots()[number];
-    // A failed section must still find the lock that it is to leave. A final field is never stale.
-    Slots anyVersion = strand.section.failure == null ? null : handle.shape();
-    if (anyVersion != null
-        && ExplicitHolds.latest() != null
-        && layoutOf(handle).isFinal(number)
-        && anyVersion.get(slot) instanceof Handle target
-        && target.instance() != null) {
-      return target;
+    // A final field is never stale, and a thread in trouble must still find the lock to leave.
+    Slots cached = layoutOf(handle).isFinal(number) ? handle.shape() : null;
+    if (cached != null
+        && slot < cached.length()
+        && !Shared.node().lookUps.isServing(strand, handle)) {
+      return cached.get(slot);
     }
     return Shared.node().readSlot(strand, handle, slot);
   }

@@ -1,6 +1,7 @@
 package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
@@ -8,6 +9,7 @@ import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -58,6 +60,39 @@ class LostLockIT {
 
     answers.forEach((question, answer) -> assertThat(answer.get()).as("%s", question).isFalse());
     paused.run(LostLockIT::takeEveryLock);
+  }
+
+  @Test
+  void aThreadThatHasLostItsLockStillReadsTheFinalFieldThatHasIt() {
+    TestNode paused = cluster.node();
+    TestNode other = cluster.node();
+    Pending<Void> holder =
+        paused.start(
+            heap -> {
+              Post post = heap.root("final", Post::new);
+              ReentrantLock lock = post.lock;
+              lock.lock();
+              try {
+                post.count++;
+                Cue.give("written");
+                Cue.await("lost");
+                assertThat(post.lock).isSameAs(lock);
+                assertThatThrownBy(() -> post.count++).isInstanceOf(LeaseExpiredException.class);
+                assertThat(post.lock).isSameAs(lock);
+              } finally {
+                assertThatThrownBy(lock::unlock).isInstanceOf(LeaseExpiredException.class);
+              }
+            });
+    Cue.awaitFrom(paused, holder, "written");
+    paused.process().freeze();
+    try {
+      other.run(heap -> heap.atomically(List.of(heap.root("final", Post::new).lock), () -> {}));
+    } finally {
+      paused.process().thaw();
+    }
+    paused.run(heap -> Cue.give("lost"));
+
+    holder.get();
   }
 
   private static void takeEveryLock(Heap heap) {
