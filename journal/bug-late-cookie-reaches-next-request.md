@@ -20,7 +20,7 @@ Jetty tells no listener when it breaks a response off, so the dispatch that asks
 **Found while fixing it,** and fixed:
 
 - A save that failed in another thread's write threw a runtime exception, and the client waited for the time-out. It now throws `IOException`, and ends the request.
-- On Tomcat with HTTP/2, a committed response ended as a success if the dispatch that went asynchronous failed. It now breaks off in that test, but [not always](bug-event-confirms-failed-save.md).
+- On Tomcat with HTTP/2, a committed response ended as a success if the dispatch that went asynchronous failed. It now breaks off in that test, but [not always](rule-save-before-output.md).
 - An error page that went asynchronous after a failed save was never completed.
 
 **Test.** `ContainersIT.theThreadOfAFailedRequestReachesNoOtherRequest`, on both containers and both protocols, `anErrorPageMayBeAsynchronous`, and `FenceTest`. The tester's load then showed no wrong body in 45,163 failures.

@@ -58,6 +58,10 @@ final class AsyncPhase {
     return started != null;
   }
 
+  boolean wentAsync() {
+    return wentAsync;
+  }
+
   void begin(AsyncContext wrapped, ServletRequest request, ServletResponse response) {
     if (hasErrorPage && isErrorPageAlone) {
       visit.pardonAllThreads();

@@ -10,14 +10,18 @@ import java.util.Enumeration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.springframework.util.ClassUtils;
 
 /**
  * A session as the servlet API shows it. It tells only the id under which it was found, or the one
  * that it chose itself, so a login's new id cannot reach a holder of the old one. Thread-safe.
  */
-final class OneHeapHttpSession implements HttpSession {
+class OneHeapHttpSession implements HttpSession {
   /** By name, since an application without Spring MVC lacks {@code WebUtils}. */
   private static final String MUTEX = "org.springframework.web.util.WebUtils.MUTEX";
+
+  private static final boolean HAS_ACCESSORS =
+      ClassUtils.hasMethod(HttpSession.class, "getAccessor");
 
   private final OneHeapSession session;
   private final ServletContext context;
@@ -42,6 +46,17 @@ final class OneHeapHttpSession implements HttpSession {
     this.isNew = isNew;
     this.context = context;
     this.whenInvalidated = whenInvalidated;
+  }
+
+  static OneHeapHttpSession of(
+      OneHeapSession session,
+      String id,
+      boolean isNew,
+      ServletContext context,
+      Runnable whenInvalidated) {
+    return HAS_ACCESSORS
+        ? new AccessibleSession(session, id, isNew, context, whenInvalidated)
+        : new OneHeapHttpSession(session, id, isNew, context, whenInvalidated);
   }
 
   /** Returns false once the session has ended, or another request has changed its id. */

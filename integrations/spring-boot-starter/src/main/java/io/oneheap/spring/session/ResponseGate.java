@@ -2,6 +2,7 @@ package io.oneheap.spring.session;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets nothing commit a response before its request is saved. Thread-safe.
+ * Gives the container no output until the changes before it are saved. So it does not matter when
+ * the container sends what it has. Thread-safe.
+ *
+ * <p>During a dispatch, writes are held here, up to the size of the response's buffer, and then
+ * repeated on the container as they were made. So a page costs one save for each buffer.
  *
  * <p>Only the dispatcher can save its own writes. Another thread cannot wait for that, since the
  * dispatcher may be waiting for that thread. So its output is put off, and the dispatcher sends it
@@ -24,9 +29,13 @@ final class ResponseGate {
   private final Fence fence;
   private final AsyncPhase async;
   private final Runnable save;
+  private final JettyOutput jetty;
   private final Duration limit;
 
-  /** Set from when a step is put off until all have run. Later steps then queue behind it. */
+  /**
+   * Set from when a step is put off, or the queue is being sent, until all have run. Later steps
+   * then queue behind it.
+   */
   private volatile boolean closed;
 
   private volatile @Nullable Thread sender;
@@ -38,7 +47,14 @@ final class ResponseGate {
     void run() throws IOException;
   }
 
-  ResponseGate(Visit visit, Fence fence, AsyncPhase async, Runnable save, Duration limit) {
+  ResponseGate(
+      Visit visit,
+      Fence fence,
+      AsyncPhase async,
+      Runnable save,
+      JettyOutput jetty,
+      Duration limit) {
+    this.jetty = jetty;
     this.visit = visit;
     this.fence = fence;
     this.async = async;
@@ -48,6 +64,11 @@ final class ResponseGate {
 
   boolean isClosed() {
     return closed && !Thread.currentThread().equals(sender);
+  }
+
+  /** Returns whether this thread is about to send the queue, so other threads' output waits. */
+  boolean isSending() {
+    return closed && Thread.currentThread().equals(sender);
   }
 
   /** The container may be turning such a response into an error on another thread. */
@@ -111,44 +132,118 @@ final class ResponseGate {
         false);
   }
 
+  /** Saves, and runs the writes that are held and then {@code step}. */
   void commit(Step step) throws IOException {
-    pass(true, 0, step, () -> step);
+    requireUnfailed();
+    pass(0, step, () -> step);
   }
 
-  /** {@code later} gives the same step, with data that the caller can no longer change. */
-  void pass(boolean commits, long bytes, Step step, Supplier<Step> later) throws IOException {
+  /**
+   * Holds a write if that leaves less than {@code room} held, and otherwise commits it. {@code
+   * later} gives the same step, with data that the caller can no longer change.
+   */
+  void write(int length, int room, Step step, Supplier<Step> later) throws IOException {
     requireUnfailed();
-    if (visit.isDispatching() && isClosed()) {
-      open();
+    if (!hold(Math.max(1, length), room, later)) {
+      pass(length, step, later);
     }
-    if ((commits || isClosed()) && putOff(bytes, commits, later)) {
-      return;
-    } else if (commits) {
-      try {
-        save.run();
-      } catch (RuntimeException e) {
-        requireUnfailed();
-        throw e;
+  }
+
+  /**
+   * Only the end of a dispatch is sure to send them: a container may end any other phase unseen.
+   */
+  private synchronized boolean hold(int length, int room, Supplier<Step> later) {
+    boolean holds =
+        !closed
+            && queuedBytes + length < room
+            && ((visit.hasDispatcher() && !async.wentAsync()) || visit.awaitsDispatcher());
+    if (holds) {
+      enqueue(length, later);
+    }
+    return holds;
+  }
+
+  private void enqueue(int length, Supplier<Step> later) {
+    queue.add(later.get());
+    queuedBytes += length;
+  }
+
+  synchronized boolean holdsWrites() {
+    return !closed && !queue.isEmpty();
+  }
+
+  /** Drops the writes that are held, since the container's buffer has been reset. */
+  synchronized void clear() {
+    if (!closed) {
+      queue.clear();
+      queuedBytes = 0;
+    }
+  }
+
+  /** Call it also on both sides of each call that opens or resets the container's stream. */
+  synchronized void followForward() {
+    if (visit.hasDispatcher() && jetty.hasBeenReset()) {
+      clear();
+    }
+  }
+
+  /** Does {@link #commit} for a call that cannot throw {@code IOException}. */
+  void commitUnchecked(Runnable call) {
+    try {
+      commit(call::run);
+    } catch (IOException e) {
+      if (!hasFailed()) { // Or else the output that follows will throw.
+        throw new UncheckedIOException(e);
       }
     }
-    run(step);
   }
 
-  private synchronized boolean putOff(long bytes, boolean commits, Supplier<Step> later)
+  /** Saves and gives the container the writes that are held, if there are any. */
+  void handOver() {
+    if (holdsWrites()) {
+      commitUnchecked(() -> {});
+    }
+  }
+
+  private void pass(int length, Step step, Supplier<Step> later) throws IOException {
+    if (visit.isDispatching() && isClosed()) {
+      open(save);
+    }
+    List<Step> held = takeOrPutOff(length, later);
+    if (held == null) {
+      return;
+    }
+    try {
+      save.run();
+    } catch (RuntimeException e) {
+      requireUnfailed();
+      throw e;
+    }
+    run(
+        () -> {
+          runAll(held);
+          step.run();
+        });
+  }
+
+  /** Returns the writes that come before a step, or null if that has been put off. */
+  private synchronized @Nullable List<Step> takeOrPutOff(int length, Supplier<Step> later)
       throws IOException {
-    if (visit.isDispatching() || Thread.currentThread().equals(sender)) {
-      return false;
+    if (Thread.currentThread().equals(sender)) {
+      return List.of();
+    } else if (visit.isDispatching()) {
+      return takeQueue();
     }
     long end = System.nanoTime() + limit.toNanos();
-    while (queuedBytes > MOST_BYTES_PUT_OFF) {
+    while (closed && queuedBytes > MOST_BYTES_PUT_OFF) {
       await(end - System.nanoTime());
     }
-    closed |= commits && visit.awaitsDispatcher();
-    if (closed) {
-      queue.add(later.get());
-      queuedBytes += bytes;
+    closed = closed || visit.awaitsDispatcher();
+    if (!closed) {
+      return takeQueue();
     }
-    return closed;
+    enqueue(length, later);
+    return null;
   }
 
   private void await(long nanos) throws IOException {
@@ -165,15 +260,19 @@ final class ResponseGate {
     }
   }
 
-  /** Saves, and sends what was put off. If the request has failed, that is dropped. */
-  void open() throws IOException {
+  /**
+   * Runs {@code firstSave}, and sends what was held or put off. If the request has failed, that is
+   * dropped.
+   */
+  void open(Runnable firstSave) throws IOException {
     sender = Thread.currentThread();
     try {
+      List<Step> first = take(false);
+      firstSave.run();
+      runAll(first);
       for (List<Step> steps = take(false); !steps.isEmpty(); steps = take(false)) {
         save.run();
-        for (Step step : steps) {
-          step.run();
-        }
+        runAll(steps);
       }
     } catch (IOException | RuntimeException | Error e) {
       drop();
@@ -187,12 +286,24 @@ final class ResponseGate {
     take(true);
   }
 
+  private static void runAll(List<Step> steps) throws IOException {
+    for (Step step : steps) {
+      step.run();
+    }
+  }
+
   private synchronized List<Step> take(boolean forGood) {
+    List<Step> steps = takeQueue();
+    closed = !steps.isEmpty() && !forGood;
+    notifyAll();
+    return steps;
+  }
+
+  private List<Step> takeQueue() {
+    followForward();
     List<Step> steps = queue;
     queue = new ArrayList<>(0);
     queuedBytes = 0;
-    closed = !steps.isEmpty() && !forGood;
-    notifyAll();
     return steps;
   }
 }

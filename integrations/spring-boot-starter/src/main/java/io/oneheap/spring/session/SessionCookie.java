@@ -3,7 +3,6 @@ package io.oneheap.spring.session;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
-import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,8 @@ final class SessionCookie {
   private final HttpSessionIdResolver resolver;
   private final HttpServletRequest request;
   private final HttpServletResponse response;
-  private final List<String> sent = new ArrayList<>(0);
 
+  private List<String> sent = List.of();
   private volatile boolean hasNews;
   private @Nullable String id;
 
@@ -46,15 +45,19 @@ final class SessionCookie {
 
   private synchronized void replace() {
     List<String> cookies = new ArrayList<>(response.getHeaders(SET_COOKIE));
-    cookies.removeAll(sent);
-    sent.clear();
     if (id == null) {
-      resolver.expireSession(request, new Recorder());
+      resolver.expireSession(request, response);
     } else {
-      resolver.setSessionId(new Forgetful(), new Recorder(), id);
+      resolver.setSessionId(new Forgetful(), response, id);
     }
-    cookies.addAll(sent);
-    if (!sent.isEmpty()) {
+    List<String> added = new ArrayList<>(response.getHeaders(SET_COOKIE));
+    added.removeAll(cookies);
+    boolean replaces = cookies.removeAll(sent);
+    if (!added.isEmpty()) { // Or else it has added the same again.
+      sent = added;
+    }
+    if (replaces) {
+      cookies.addAll(sent);
       response.setHeader(SET_COOKIE, cookies.remove(0));
       cookies.forEach(cookie -> response.addHeader(SET_COOKIE, cookie));
     }
@@ -68,20 +71,5 @@ final class SessionCookie {
 
     @Override
     public void setAttribute(String name, Object value) {}
-  }
-
-  private final class Recorder extends HttpServletResponseWrapper {
-    Recorder() {
-      super(response);
-    }
-
-    @Override
-    public void addHeader(String name, String value) {
-      if (SET_COOKIE.equalsIgnoreCase(name)) {
-        sent.add(value);
-      } else {
-        super.addHeader(name, value);
-      }
-    }
   }
 }

@@ -125,7 +125,7 @@ record SessionEvents(
   }
 
   private HttpSession view(OneHeapSession session) {
-    return new OneHeapHttpSession(session, session.getId(), false, servletContext.get(), () -> {});
+    return OneHeapHttpSession.of(session, session.getId(), false, servletContext.get(), () -> {});
   }
 
   private void publish(AbstractSessionEvent event) {

@@ -57,6 +57,16 @@ final class SessionRequest extends HttpServletRequestWrapper implements AsyncLis
   }
 
   @Override
+  public boolean isRequestedSessionIdFromCookie() {
+    return exchange.isIdFromCookie();
+  }
+
+  @Override
+  public boolean isRequestedSessionIdFromURL() {
+    return false;
+  }
+
+  @Override
   public <T extends HttpUpgradeHandler> T upgrade(Class<T> handler)
       throws IOException, ServletException {
     OneHeapHttpSession session = exchange.session();

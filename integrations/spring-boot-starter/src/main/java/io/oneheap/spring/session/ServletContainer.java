@@ -1,0 +1,63 @@
+package io.oneheap.spring.session;
+
+import static java.util.Objects.requireNonNull;
+import static org.springframework.util.ReflectionUtils.findMethod;
+import static org.springframework.util.ReflectionUtils.invokeMethod;
+
+import jakarta.servlet.ServletContext;
+import jakarta.servlet.SessionCookieConfig;
+import jakarta.servlet.http.Cookie;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What the servlet API cannot tell of an application. This calls the public methods of Tomcat and
+ * Jetty, whose classes a WAR may not see.
+ */
+final class ServletContainer {
+  private static final String TOMCAT_RESOURCES = "org.apache.catalina.resources";
+  private static final String JETTY_HANDLER = "getContextHandler";
+
+  private ServletContainer() {}
+
+  /** Returns listeners of all kinds, however they were registered, or none in another container. */
+  static List<Object> listeners(ServletContext context) {
+    Object resources = context.getAttribute(TOMCAT_RESOURCES);
+    if (resources != null) {
+      Object tomcat = call(resources, "getContext");
+      return Stream.of("getApplicationLifecycleListeners", "getApplicationEventListeners")
+          .flatMap(getter -> Stream.of((Object[]) call(tomcat, getter)))
+          .distinct()
+          .toList();
+    } else if (findMethod(context.getClass(), JETTY_HANDLER) != null) {
+      return List.copyOf((List<?>) call(call(context, JETTY_HANDLER), "getEventListeners"));
+    }
+    return List.of();
+  }
+
+  /** Returns the attributes of the container's own session cookie, for a request without TLS. */
+  static Map<String, String> cookieAttributes(ServletContext context) {
+    SessionCookieConfig config = context.getSessionCookieConfig();
+    Object resources = context.getAttribute(TOMCAT_RESOURCES);
+    if (resources != null) { // It adds the settings of context.xml.
+      Method create = findMethod(config.getClass(), "createSessionCookie", (Class<?>[]) null);
+      Object tomcat = call(resources, "getContext");
+      Object cookie = invokeMethod(requireNonNull(create), null, tomcat, "", false);
+      return ((Cookie) requireNonNull(cookie)).getAttributes();
+    }
+    Cookie cookie = new Cookie("model", "");
+    config.getAttributes().forEach(cookie::setAttribute);
+    // Jetty lists the name too, and spells these two in its own way.
+    cookie.setAttribute("name", null);
+    cookie.setSecure(config.isSecure());
+    cookie.setHttpOnly(config.isHttpOnly());
+    return cookie.getAttributes();
+  }
+
+  static Object call(Object target, String getter) {
+    return requireNonNull(
+        invokeMethod(requireNonNull(findMethod(target.getClass(), getter)), target));
+  }
+}
