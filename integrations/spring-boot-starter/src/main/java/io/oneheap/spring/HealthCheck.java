@@ -13,6 +13,7 @@ final class HealthCheck {
   private static final int LIMIT_SECONDS = 2;
 
   private final Heap heap;
+  private final Liveness liveness;
 
   /** A call stalls during an outage, so it has a thread of its own, and probes share it. */
   private Future<?> question = CompletableFuture.completedFuture(true);
@@ -20,11 +21,16 @@ final class HealthCheck {
   /** What the health indicators of Spring Boot 3 and 4 both report. */
   record Result(String status, Map<String, Object> details) {}
 
-  HealthCheck(Heap heap) {
+  HealthCheck(Heap heap, Liveness liveness) {
+    this.liveness = liveness;
     this.heap = heap;
   }
 
   Result run() {
+    String reason = liveness.whyRestartIsNeeded();
+    if (reason != null) {
+      return down(reason);
+    }
     try {
       ask().get(LIMIT_SECONDS, TimeUnit.SECONDS);
       return new Result("UP", Map.of("cachedBytes", heap.statistics().cachedBytes()));

@@ -18,6 +18,7 @@ import org.springframework.boot.context.properties.source.ConfigurationPropertyN
 import org.springframework.boot.health.autoconfigure.contributor.ConditionalOnEnabledHealthIndicator;
 import org.springframework.boot.health.contributor.Health;
 import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.context.ApplicationEventPublisher;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
@@ -31,6 +32,11 @@ public final class OneHeapAutoConfiguration {
   Heap heap(Environment environment) {
     nodeSettings(environment).forEach(System::setProperty);
     return Heap.connect();
+  }
+
+  @Bean
+  Liveness oneheapLiveness(Heap heap, ApplicationEventPublisher events) {
+    return new Liveness(heap, events);
   }
 
   /** A node reads system properties. Spring's order of precedence already includes those. */
@@ -57,8 +63,8 @@ public final class OneHeapAutoConfiguration {
     @Bean
     @ConditionalOnMissingBean(name = "oneheapHealthIndicator")
     @ConditionalOnEnabledHealthIndicator("oneheap")
-    HealthIndicator oneheapHealthIndicator(Heap heap) {
-      HealthCheck check = new HealthCheck(heap);
+    HealthIndicator oneheapHealthIndicator(Heap heap, Liveness liveness) {
+      HealthCheck check = new HealthCheck(heap, liveness);
       return () -> {
         HealthCheck.Result result = check.run();
         return Health.status(result.status()).withDetails(result.details()).build();
@@ -74,8 +80,9 @@ public final class OneHeapAutoConfiguration {
     @ConditionalOnMissingBean(name = "oneheapHealthIndicator")
     @ConditionalOnExpression(
         "${management.health.oneheap.enabled:${management.health.defaults.enabled:true}}")
-    org.springframework.boot.actuate.health.HealthIndicator oneheapHealthIndicator(Heap heap) {
-      HealthCheck check = new HealthCheck(heap);
+    org.springframework.boot.actuate.health.HealthIndicator oneheapHealthIndicator(
+        Heap heap, Liveness liveness) {
+      HealthCheck check = new HealthCheck(heap, liveness);
       return () -> {
         HealthCheck.Result result = check.run();
         return org.springframework.boot.actuate.health.Health.status(result.status())

@@ -29,6 +29,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.availability.ApplicationAvailability;
 import org.springframework.boot.health.contributor.HealthIndicator;
 import org.springframework.util.LinkedMultiValueMap;
 import org.springframework.util.MultiValueMap;
@@ -47,6 +48,7 @@ class Probes {
   private final Heap heap;
   private final OneHeapSessionRepository sessions;
   private final HealthIndicator health;
+  private final ApplicationAvailability availability;
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final Semaphore gate = new Semaphore(0);
   private volatile String verdict;
@@ -55,7 +57,9 @@ class Probes {
       Heap heap,
       OneHeapSessionRepository sessions,
       HealthIndicator oneheapHealthIndicator,
+      ApplicationAvailability availability,
       MeterBinder metrics) {
+    this.availability = availability;
     metrics.bindTo(meters); // As the Actuator does with every such bean.
     this.heap = heap;
     this.sessions = sessions;
@@ -98,6 +102,11 @@ class Probes {
   @GetMapping("/health")
   String health() {
     return health.health().getStatus().getCode();
+  }
+
+  @GetMapping("/liveness")
+  String liveness() {
+    return availability.getLivenessState() + " " + health.health().getDetails();
   }
 
   @GetMapping("/sessions")

@@ -10,8 +10,10 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpSession;
 import java.security.Principal;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.util.WebUtils;
@@ -20,6 +22,7 @@ import org.springframework.web.util.WebUtils;
 @RestController
 class RequestPages {
   private final OneHeapSessionRepository sessions;
+  private final Map<String, HttpSession> registered = new ConcurrentHashMap<>();
   private final Object programsLock = new Object();
 
   RequestPages(OneHeapSessionRepository sessions) {
@@ -61,6 +64,32 @@ class RequestPages {
   @GetMapping("/invalidate")
   void invalidate(HttpSession session) {
     session.invalidate();
+  }
+
+  @GetMapping("/register")
+  void register(HttpSession session) {
+    registered.put(session.getId(), session);
+  }
+
+  @GetMapping("/endOther")
+  void endOther(HttpSession own, String id, String gate) {
+    pause(gate);
+    if (registered.containsKey(id)) {
+      registered.remove(id).invalidate();
+    } else {
+      sessions.deleteById(id);
+    }
+  }
+
+  @GetMapping("/deleteById")
+  void deleteById(String id) {
+    sessions.deleteById(id);
+  }
+
+  @GetMapping("/idAfterGate")
+  String idAfterGate(HttpServletRequest request, HttpSession own, String gate, boolean rotates) {
+    pause(gate);
+    return rotates ? rotate(request) : id(request);
   }
 
   @GetMapping("/curse")

@@ -60,7 +60,7 @@ final class StripeReceiver implements ToNode {
 
   @Override
   public void rejected(String reason) {
-    link.hangUp("rejects this node: " + reason);
+    link.onRejected(reason);
   }
 
   @Override

@@ -113,6 +113,7 @@ public final class Memberships {
 
   /** Returns whether the speaker is now its stripe's active, with which the node must check in. */
   public boolean onRole(Membership from, Role role) {
+    from.link.compareHeaps(role);
     Topology topology = role.topology();
     if (!isDescribed) {
       isDescribed = true;

@@ -40,6 +40,8 @@ public final class StripeLink {
   private @Nullable ServerConnection active;
   private @Nullable ServerConnection speaking;
   private long heap;
+
+  private boolean isRejected;
   private long view;
   private long nanosWithoutActive;
 
@@ -293,7 +295,26 @@ public final class StripeLink {
     return Optional.ofNullable(active == null ? Objects.requireNonNull(speaking).role : null);
   }
 
+  /**
+   * Returns whether, since the last welcome, an active has turned out to have other data than this
+   * node has seen: another heap's, or an older state of this one.
+   */
+  public boolean isRejected() {
+    return isRejected;
+  }
+
+  void compareHeaps(Role role) {
+    isRejected |= role.active() && heap != 0 && role.heap() != 0 && role.heap() != heap;
+  }
+
+  /** Any server may refuse a connection, but the active refuses a check-in only for its data. */
+  public void onRejected(String reason) {
+    isRejected |= speaking == active;
+    hangUp("rejects this node: " + reason);
+  }
+
   void onWelcome() {
+    isRejected = false;
     Objects.requireNonNull(speaking).onWelcome();
   }
 

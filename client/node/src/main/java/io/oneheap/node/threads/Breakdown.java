@@ -64,7 +64,7 @@ final class Breakdown {
     return failure;
   }
 
-  private String describe() {
+  String describe() {
     return "This node has left the heap, because "
         + cause
         + " cut its work short. Other nodes get its locks when its lease expires. Restart this"

@@ -354,6 +354,10 @@ public final class Node implements AutoCloseable {
     return cause;
   }
 
+  public NodeHealth health() {
+    return new NodeHealth(runner);
+  }
+
   /** Throws if an error has made this node leave the heap. */
   public void requireUnbroken() {
     runner.breakdown().refuseCall();

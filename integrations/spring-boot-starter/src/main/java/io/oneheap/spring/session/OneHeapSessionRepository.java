@@ -95,6 +95,6 @@ public final class OneHeapSessionRepository
 
   private @Nullable OneHeapSession viewIfLive(StoredSession stored) {
     OneHeapSession session = store.view(stored, null);
-    return session == null || session.isExpired() ? null : session;
+    return session == null || session.isExpired() || store.isGone(stored) ? null : session;
   }
 }

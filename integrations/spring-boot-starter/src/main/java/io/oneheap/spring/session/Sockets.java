@@ -1,6 +1,7 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.CollectedException;
+import io.oneheap.spring.stored.SessionTable;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.util.Map;
@@ -16,10 +17,16 @@ final class Sockets {
 
   private final Map<String, Tie> ties = new ConcurrentHashMap<>();
 
+  private final SessionTable table;
+
+  Sockets(SessionTable table) {
+    this.table = table;
+  }
+
   private record Tie(StoredSession session, Runnable close) {
-    boolean hasEnded() {
+    boolean hasEnded(SessionTable table) {
       try {
-        return session.hasEnded();
+        return session.hasEnded() || table.isUnlisted(session);
       } catch (CollectedException e) {
         return true; // It ended while this node was cut off.
       }
@@ -43,7 +50,7 @@ final class Sockets {
   private void closeEnded(Executor closers) {
     ties.forEach(
         (name, tie) -> {
-          if (tie.hasEnded() && ties.remove(name, tie)) {
+          if (tie.hasEnded(table) && ties.remove(name, tie)) {
             closers.execute(tie.close);
           }
         });

@@ -125,13 +125,20 @@ final class Sweeper implements SmartLifecycle {
 
   /** Looks without the lock first, so a session that is in use stays on its node. */
   private void settle(Entry entry) {
-    if (entry.counts() && !expire(entry.session())) {
+    StoredSession session = entry.session();
+    if (!entry.counts()) {
+      return;
+    } else if (store.table().isUnlisted(session)) {
+      if (!end(session)) {
+        timetable.fileSoon(session);
+      }
+    } else if (!store.isDue(session) || !end(session)) {
       timetable.file(entry);
     }
   }
 
-  private boolean expire(StoredSession session) {
-    return store.isDue(session)
-        && SessionLocks.ifFree(session, () -> !store.isLive(session, session.id()));
+  /** Returns false if the session is in use, or turns out to be live. */
+  private boolean end(StoredSession session) {
+    return SessionLocks.ifFree(session, () -> !store.isLive(session, session.id()));
   }
 }

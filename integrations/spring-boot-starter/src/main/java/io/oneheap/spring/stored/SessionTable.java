@@ -49,13 +49,34 @@ public final class SessionTable {
     byId.put(session.id(), session);
   }
 
+  /**
+   * Takes a session's id away, and files it to be ended soon. This needs no session's lock. Of this
+   * and a change of id, the one that removes the key comes first.
+   */
+  public void unlist(StoredSession session) {
+    String id;
+    do {
+      id = session.id();
+      byId.remove(id, session);
+    } while (!id.equals(session.id()));
+    timetable.fileSoon(session);
+  }
+
+  /** It reads the id again, since a caller without the lock may meet a change of that. */
+  public boolean isUnlisted(StoredSession session) {
+    String id = session.id();
+    return !session.equals(find(id)) && id.equals(session.id());
+  }
+
   /** A session that has been ousted stays so, unless this is a new login. */
   public void changeId(StoredSession session, String newId, boolean isLogin) {
     String oldId = session.id();
     heap.atomically(
         List.of(session.lock()),
         () -> {
-          byId.remove(session.id());
+          if (!byId.remove(oldId, session)) {
+            throw new IllegalStateException("The session has been invalidated.");
+          }
           byId.put(newId, session);
           session.id(newId);
         });
@@ -137,7 +158,7 @@ public final class SessionTable {
     heap.atomically(
         List.of(session.lock()),
         () -> {
-          byId.remove(session.id());
+          byId.remove(session.id(), session);
           forget(session, session.principal());
           session.end();
         });

@@ -87,16 +87,20 @@ public final class Timetable {
 
   /** Runs {@code whenShared} once the session is shared, and before it is saved. */
   public void file(StoredSession session, Runnable whenShared) {
-    file(new Entry(session, session.timeoutChanges()), whenShared);
+    file(new Entry(session, session.timeoutChanges()), session.deadlineMillis(), whenShared);
   }
 
   /** Files an entry for its session's deadline, or for soon if that has passed. */
   public void file(Entry entry) {
-    file(entry, () -> {});
+    file(entry, entry.session.deadlineMillis(), () -> {});
   }
 
-  private void file(Entry entry, Runnable whenShared) {
-    long deadline = entry.session.deadlineMillis();
+  /** Files an entry that counts until the session has ended, whatever its timeout becomes. */
+  public void fileSoon(StoredSession session) {
+    file(new Entry(session, Integer.MAX_VALUE), clock.getAsLong(), () -> {});
+  }
+
+  private void file(Entry entry, long deadline, Runnable whenShared) {
     if (deadline == StoredSession.NEVER) {
       return;
     }
