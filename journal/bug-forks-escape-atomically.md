@@ -1,4 +1,4 @@
-# An atomic body that threw kept a part of its parallel stream's writes (fixed for streams)
+# An atomic body that threw kept a part of its parallel stream's writes
 
 - **Found** by a model acting as a tester, with programs of its own. 61f5d626 has it too.
 - **Showed:** a body booked 64 seats through a parallel stream and then threw. 36 stayed booked.
@@ -8,7 +8,7 @@
 - **Test:** `AtomicBodyTasksIT.aBodyThatThrowsKeepsNoWriteOfItsParallelStream`.
 - **Cost:** such a stream uses one core, and its parts cannot wait for one another.
 
-**Still open:** a task that the body hands over itself, a `RecursiveAction` too, saves on its own, and that stays if the body throws. `norOfATaskThatItHasHandedOver` is expected to fail.
+**Left open at first:** a task that the body hands over itself, a `RecursiveAction` too, saves on its own, and that stays if the body throws.
 
 **Built and undone,** as "Run an atomic body's fork at once, on the body's thread". Each of these bodies threw at its end:
 
@@ -21,6 +21,12 @@
 | Forks three calls of 300 ms | 325 ms | 915 ms |
 | Forks a task that records the attempt, and never joins it | Recorded | **Lost** |
 
-**Nothing is left to try.** At a task's release, nothing tells a part of the body from a task that stands alone, such as that record, since a join comes later or never. The release can do one of three things.
+**The choice.** At a task's release, nothing tells a part of the body from a task that stands alone, such as that record, since a join comes later or never. The release can do one of three things.
 It saves, which is this bug. It waits for the body or throws, which stops every body that joins such a task and does not throw.
 Or it gives its drafts to the body and returns, and then a task that has confirmed its write to a customer can lose it. That breaks the first promise, so it was not built.
+
+**Chosen for `forks-escape-atomically`: it waits.** A body that joins a writing task was never atomic, so stopping it with a remedy is no loss. A body's task counts as having read its drafts.
+It saves after the body, throws if the body has thrown, and throws after 2 s if the body is still running.
+
+A first version did only that, and missed a task that began after the body had thrown: a link to a section ended with it. So the link to a failed body is kept until
+the task begins, and passes from one step of a coroutine to the next. The first refusal ends it. Otherwise an event loop that a failed body had started by chance would have all its later tasks refused.

@@ -1,5 +1,7 @@
 # A thread that was told of a write from inside the writer's block read the old value
 
+Ended by [one rule](rule-only-tasks-see-drafts.md). This page tells of the fixes before it.
+
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
 Partly fixed: for the application's synchronizers, and for all the JDK's futures.

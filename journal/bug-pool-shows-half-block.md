@@ -1,4 +1,6 @@
-# A limiter, a pool or a cached future showed half of a block (fixed, unless the block waits or is slow)
+# A limiter, a pool or a cached future showed half of a block
+
+Ended by [one rule](rule-only-tasks-see-drafts.md). This page tells of the fixes before it.
 
 Found while fixing [snapshot-shows-half-after-semaphore](bug-snapshot-shows-half-after-semaphore.md). A model acting as a tester showed the pool and the future.
 The last release has it for monitors and queues.

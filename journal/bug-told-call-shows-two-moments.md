@@ -1,4 +1,6 @@
-# A call that waits for a block shows old and then new values (open)
+# A call that waits for a block shows old and then new values
+
+Ended by [one rule](rule-only-tasks-see-drafts.md). This page tells of the fixes before it.
 
 Found while fixing [pool-shows-half-block](bug-pool-shows-half-block.md). It came with the fix of [handover-inside-lock](bug-handover-inside-lock.md), and the last release has it only for monitors and queues.
 

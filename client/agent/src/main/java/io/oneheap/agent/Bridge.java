@@ -60,6 +60,8 @@ enum Bridge {
   PUT(BiConsumer.class),
   TAKE(BiConsumer.class),
   COMPLETING(Consumer.class),
+  START_COROUTINE(Consumer.class),
+  END_COROUTINE(Consumer.class),
   LOOKED_AT(Consumer.class),
   FORK(Consumer.class),
   INVOKED(Runnable.class),

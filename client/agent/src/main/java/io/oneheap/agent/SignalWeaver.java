@@ -24,7 +24,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Tells {@link TaskHooks} where the application wakes another thread through a synchronizer, and
- * where it is woken. A library's signals, such as a logger's, hand nothing over.
+ * where it is woken. A library's signals, such as a logger's, pass nothing on.
  */
 final class SignalWeaver {
   private static final String CONCURRENT = "java/util/concurrent/";
@@ -35,7 +35,6 @@ final class SignalWeaver {
   private static final Methods FUTURE =
       new Methods(List.of("complete", "obtrude", "cancel"), List.of("get", "join", "isDone"));
 
-  // These also guard resources, where threads meet by chance. So they make no task.
   private static final Methods SEMAPHORE =
       new Methods(List.of("release"), List.of("acquire", "tryAcquire"));
   private static final Methods CONDITION = new Methods(List.of("signal"), List.of("await"));
@@ -81,10 +80,11 @@ final class SignalWeaver {
     Methods methods = methodsOf(call, hierarchy);
     boolean tells = methods.telling.stream().anyMatch(call.name::startsWith);
     boolean hears = methods.hearing.stream().anyMatch(call.name::startsWith);
-    boolean makesTask = !methods.equals(SEMAPHORE) && !methods.equals(CONDITION);
-    Class<?> hooks = makesTask ? TaskHooks.class : SignalHooks.class;
-    MethodInsnNode tell = hook(hooks, makesTask ? "tell" : "writing");
-    hookAround(method, call, 0, tells ? tell : null, hears ? hook(hooks, "hear") : null);
+    MethodInsnNode tell =
+        methods.equals(SEMAPHORE)
+            ? hook(SignalHooks.class, "passing") // Its substitute knows whether that wakes anybody.
+            : hook(TaskHooks.class, methods.equals(CONDITION) ? "signal" : "tell");
+    hookAround(method, call, 0, tells ? tell : null, hears ? hook(TaskHooks.class, "hear") : null);
   }
 
   /** Passes one of a call's operands, of which the receiver is the first, to hooks around it. */

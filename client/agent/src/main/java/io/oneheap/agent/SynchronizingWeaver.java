@@ -47,6 +47,11 @@ final class SynchronizingWeaver {
   private static final Pattern ORDERED = Pattern.compile(".*(Volatile|Release|Acquire|And).*");
   private static final Pattern WRITES =
       Pattern.compile(".*([sS]et|And|[uU]nlock|Convert|attempt).*|add|accumulate|(in|de)crement");
+
+  /** The writes of a counter or a lock, as against a flag's. */
+  private static final Pattern PASSES =
+      Pattern.compile("(?i).*(add|crement|accumulate|update|unlock|convert).*");
+
   private static final Pattern READS =
       Pattern.compile(".*([gG]et|And|Value|Lock|Read|sum|isMarked).*");
 
@@ -81,7 +86,7 @@ final class SynchronizingWeaver {
   private static void weaveClassLock(InsnList code, Type owner) {
     for (AbstractInsnNode instruction : code.toArray()) {
       if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
-        code.insertBefore(instruction, Code.listOf(new LdcInsnNode(owner), hook("writing")));
+        code.insertBefore(instruction, Code.listOf(new LdcInsnNode(owner), hook("passing")));
       }
     }
     code.insert(Code.listOf(new LdcInsnNode(owner), hook("read")));
@@ -134,7 +139,7 @@ final class SynchronizingWeaver {
           method,
           call,
           takesObject ? 1 : 0,
-          writes ? hook("writing") : null,
+          writes ? hook(PASSES.matcher(call.name).matches() ? "passing" : "writing") : null,
           reads && !(writes && (next == POP || next == POP2)) ? hook("read") : null);
     } else if (PauseWeaver.polls(call, hierarchy)) {
       SignalWeaver.hookAround(method, call, 0, null, hook("read"));

@@ -24,6 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
@@ -59,8 +60,11 @@ final class TaskWeaver {
    */
   private static final String COROUTINE = "kotlinx/coroutines/DispatchedTask";
 
+  /** A whole coroutine. */
+  private static final String JOB = "kotlinx/coroutines/AbstractCoroutine";
+
   /** The libraries' classes, which are woven as they load. */
-  static final Set<String> LIBRARY_CLASSES = Set.of(TOMCATS_POOL, COROUTINE, COROUTINE + "Kt");
+  static final Set<String> LIBRARY_CLASSES = Set.of(TOMCATS_POOL, COROUTINE, COROUTINE + "Kt", JOB);
 
   /** How the names of {@code CompletableFuture}'s inner classes begin. */
   private static final String STAGE = FUTURE + "$";
@@ -101,7 +105,9 @@ final class TaskWeaver {
     Bridge.PUT.set((BiConsumer<Object, Object>) TaskHooks::put);
     Bridge.TAKE.set((BiConsumer<Object, Object>) TaskHooks::take);
     Bridge.COMPLETING.set((Consumer<Object>) TaskHooks::completing);
-    Bridge.LOOKED_AT.set((Consumer<Object>) TaskHooks::lookedAt);
+    Bridge.LOOKED_AT.set((Consumer<Object>) TaskHooks::hear);
+    Bridge.START_COROUTINE.set((Consumer<Object>) TaskHooks::startCoroutine);
+    Bridge.END_COROUTINE.set((Consumer<Object>) TaskHooks::endCoroutine);
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
     Bridge.INVOKED.set((Runnable) TaskHooks::invoked);
     Bridge.BEGIN_TASK.set((Function<Object, Runnable>) TaskHooks::begin);
@@ -151,9 +157,10 @@ final class TaskWeaver {
   private static void weave(String owner, MethodNode method) {
     switch (owner + "." + method.name) {
       case THREAD + ".start", VIRTUAL_THREAD + ".start" -> method.instructions.insert(handOver(0));
-      case FORK_JOIN_TASK + ".fork" ->
-          method.instructions.insert(
-              Code.listOf(Bridge.FORK.load(), new VarInsnNode(ALOAD, 0), accept()));
+      case FORK_JOIN_TASK + ".fork" -> method.instructions.insert(passThis(Bridge.FORK));
+      case JOB + ".<init>" -> beforeReturns(method, () -> passThis(Bridge.START_COROUTINE));
+      case JOB + ".onCompletionInternal" ->
+          method.instructions.insert(passThis(Bridge.END_COROUTINE));
       case FORK_JOIN_TASK + ".invoke" ->
           Bracket.weave(
               method,
@@ -203,7 +210,7 @@ final class TaskWeaver {
       }
     }
     if (COMPLETING.contains(owner + "." + method.name)) {
-      code.insert(Code.listOf(Bridge.COMPLETING.load(), new VarInsnNode(ALOAD, 0), accept()));
+      code.insert(passThis(Bridge.COMPLETING));
     }
   }
 
@@ -247,17 +254,26 @@ final class TaskWeaver {
 
   /** {@code future} is the variable of the future that the task completes, which may be itself. */
   private static void handOverOnceMade(MethodNode constructor, int future) {
-    for (AbstractInsnNode instruction : constructor.instructions.toArray()) {
-      if (instruction.getOpcode() == RETURN) {
-        constructor.instructions.insertBefore(
-            instruction,
+    beforeReturns(
+        constructor,
+        () ->
             Code.listOf(
                 Bridge.HAND_OVER.load(),
                 new VarInsnNode(ALOAD, future),
                 new VarInsnNode(ALOAD, 0),
                 Bridge.HAND_OVER.call()));
+  }
+
+  private static void beforeReturns(MethodNode method, Supplier<InsnList> code) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction.getOpcode() == RETURN) {
+        method.instructions.insertBefore(instruction, code.get());
       }
     }
+  }
+
+  private static InsnList passThis(Bridge hook) {
+    return Code.listOf(hook.load(), new VarInsnNode(ALOAD, 0), accept());
   }
 
   private static void handOverIfQueued(MethodNode method) {

@@ -23,7 +23,8 @@ final class ProtocolSamples {
       new Origin(
           58,
           List.of(new Origin.Holding(ID, -59)),
-          new CallersReads(List.of(new CallersReads.Read(ID, 56, List.of(ID))), 57));
+          new CallersReads(List.of(new CallersReads.Read(ID, 56, List.of(ID))), 57),
+          List.of(ID));
 
   private ProtocolSamples() {}
 

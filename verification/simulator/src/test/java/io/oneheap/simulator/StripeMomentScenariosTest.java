@@ -67,7 +67,7 @@ class StripeMomentScenariosTest extends StripesStory {
 
   @Test // L-momentfold, L-pastown
   void aMomentDoesNotShowHalfOfItsOwnNodesLaterBatch() {
-    var writer = writerOfBoth(a);
+    var writer = writerThatHoldsUpNoReader();
     var reader = beginCall(a, one.field(), one.neighbour());
 
     succeeds(writer.unlock(one.lock()));
@@ -79,7 +79,7 @@ class StripeMomentScenariosTest extends StripesStory {
   void aMomentDoesNotMoveOnPastItsOwnNodesVote() {
     begin(TWO_STRIPES.withGroups(3));
     LockedCell later = sim.layout.groups.get(2).detail();
-    var writer = writerOfBoth(a);
+    var writer = writerThatHoldsUpNoReader();
     var reader = a.thread();
     reader.call(
         () ->
@@ -101,6 +101,13 @@ class StripeMomentScenariosTest extends StripesStory {
     late.heal();
 
     sees(reader, one.neighbour(), 0);
+  }
+
+  /** A first reader uses up the time for which the node's threads wait for these drafts. */
+  private SimulatedThread writerThatHoldsUpNoReader() {
+    var writer = writerOfBoth(a);
+    sees(a.thread().read(one.field()), one.field(), 0);
+    return writer;
   }
 
   @Test // L-momentlow, L-ownfloor

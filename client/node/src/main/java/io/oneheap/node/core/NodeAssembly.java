@@ -45,9 +45,9 @@ import io.oneheap.node.strand.Dependents;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.tasks.DraftWaits;
 import io.oneheap.node.tasks.TaskMoments;
 import io.oneheap.node.tasks.TaskOrder;
-import io.oneheap.node.tasks.TellerWaits;
 import io.oneheap.protocol.net.Address;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -85,7 +85,7 @@ final class NodeAssembly {
   final Offers offers;
   final InnerLocks innerLocks;
   private final TaskOrder taskOrder;
-  private final TellerWaits tellerWaits;
+  private final DraftWaits draftWaits;
   private final LongSupplier clock;
 
   NodeAssembly(NodeSettings settings, Environment environment) {
@@ -124,7 +124,7 @@ final class NodeAssembly {
     revalidation = new Revalidation(memberships, cache.handles, stalls);
     taskOrder = new TaskOrder(checks);
     taskMoments = new TaskMoments(checks, moments, dependents);
-    tellerWaits = new TellerWaits(memberships, moments);
+    draftWaits = new DraftWaits(checks, copies, moments, occupants.strands(), settings.timeLimit());
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
     objects = newObjectAccess();
@@ -143,20 +143,24 @@ final class NodeAssembly {
             occupants,
             changes,
             callCheck,
+            draftWaits,
             clock);
+    offers = newOffers(needs);
+  }
+
+  private Offers newOffers(CallNeeds needs) {
     NewObjects newObjects = new NewObjects(this::newStrand, checks, batches, drafting);
-    offers =
-        new Offers(
-            memberships,
-            checks,
-            conflicts,
-            batches,
-            drafting,
-            sections,
-            grants,
-            newObjects,
-            needs,
-            calls);
+    return new Offers(
+        memberships,
+        checks,
+        conflicts,
+        batches,
+        drafting,
+        sections,
+        grants,
+        newObjects,
+        needs,
+        calls);
   }
 
   private ObjectAccess newObjectAccess() {
@@ -171,7 +175,7 @@ final class NodeAssembly {
         spanning,
         conflicts,
         localLocks,
-        tellerWaits);
+        draftWaits);
   }
 
   private CallExecutors newExecutors(Dependents dependents, CallNeeds needs) {
@@ -245,7 +249,7 @@ final class NodeAssembly {
     }
     taskOrder.tick();
     taskMoments.tick();
-    tellerWaits.tick();
+    draftWaits.tick();
   }
 
   /** Frees a handle's grant and copy for its eviction, unless its lock is in use. */

@@ -27,6 +27,7 @@ import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.ShippedReads;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.tasks.DraftWaits;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Input;
@@ -110,6 +111,7 @@ public final class Calls {
   private final Occupants occupants;
   private final ChangeClock changes;
   private final CallCheck callCheck;
+  private final DraftWaits draftWaits;
   private final Sections sections;
   private final LongSupplier clock;
   private final Long2ObjectLinkedOpenHashMap<Call> open = new Long2ObjectLinkedOpenHashMap<>();
@@ -136,6 +138,7 @@ public final class Calls {
       Occupants occupants,
       ChangeClock changes,
       CallCheck callCheck,
+      DraftWaits draftWaits,
       LongSupplier clock) {
     this.memberships = memberships;
     this.checks = checks;
@@ -146,6 +149,7 @@ public final class Calls {
     this.occupants = occupants;
     this.changes = changes;
     this.callCheck = callCheck;
+    this.draftWaits = draftWaits;
     this.sections = sections;
     this.clock = clock;
     this.confirmAtNanos = clock.getAsLong();
@@ -169,7 +173,7 @@ public final class Calls {
         return null;
       }
       checks.throwIfFailed(strand); // It may have lost a lock while it waited.
-      Origin origin = originOf(strand, 0);
+      Origin origin = originOf(strand, lock, arguments, 0);
       if (!Parcels.unsavedIn(arguments).isEmpty()
           || !pack(lock, origin, withLocks(strand, arguments))) {
         return Parcels.DECLINED;
@@ -256,12 +260,30 @@ public final class Calls {
   }
 
   /** The call's body must also see everything up to {@code stamp}. */
-  Origin originOf(Strand strand, long stamp) {
+  Origin originOf(Strand strand, Handle target, @Nullable Object[] arguments, long stamp) {
     List<Origin.Holding> held = new ArrayList<>(0);
     for (Lock lock : memberships.count() == 1 ? List.<Lock>of() : Batches.locksOf(strand)) {
       held.add(new Origin.Holding(lock.handle.id(), memberships.get(lock.stripe).id()));
     }
-    return new Origin(Math.max(stamp, strand.viewpoint().floor()), held, callCheck.readsOf(strand));
+    return new Origin(
+        Math.max(stamp, strand.viewpoint().floor()),
+        held,
+        callCheck.readsOf(strand),
+        unsavedFor(strand, target, arguments));
+  }
+
+  /** Returns the objects that the strand has been signalled about, and its changing arguments. */
+  private List<Long> unsavedFor(Strand strand, Handle lock, @Nullable Object[] arguments) {
+    List<Long> ids = new ArrayList<>(0);
+    strand.signals.all().forEach(signal -> signal.writes().forEachUnsaved(ids::add));
+    Parcels.forEachHandle(
+        arguments,
+        handle -> {
+          if (!handle.equals(lock) && draftWaits.isChanging(strand, handle)) {
+            ids.add(handle.id());
+          }
+        });
+    return ids;
   }
 
   /** Readies the arguments for {@link #send}, and returns whether the call can be made. */
@@ -271,6 +293,7 @@ public final class Calls {
         && memberships.unchecked == 0
         && !Parcels.anyCollected(arguments)
         && origin.locks().size() <= Shipment.MAX_IDS
+        && origin.unsaved().size() <= Origin.MAX_UNSAVED
         && lock.creation == Creation.SAVED
         && Parcels.write(scratch, arguments);
   }

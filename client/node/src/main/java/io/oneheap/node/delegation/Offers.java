@@ -119,9 +119,6 @@ public final class Offers {
         return null;
       }
       checks.throwIfFailed(strand); // It may have lost a lock while it waited.
-      if (strand.heard.haveUnsaved(parcel)) {
-        return DECLINED; // Only here could the body see what the thread has been told of.
-      }
       Set<Unseen> unseen = new LinkedHashSet<>(0);
       if (conflicts.check(strand, unseen) != null || unseen.size() > CallersReads.MAX_LISTED) {
         return DECLINED; // In place, the release says whether anything is wrong.
@@ -161,7 +158,7 @@ public final class Offers {
       return DECLINED; // In place, the release refuses the batch.
     }
     unsaved.removeIf(handle -> handle.creation == Creation.SAVED);
-    Origin origin = calls.originOf(strand, highestStampOf(bases));
+    Origin origin = calls.originOf(strand, lock, parcel, highestStampOf(bases));
     if (!fit || strand.holds.count() > Shipment.MAX_IDS || !calls.pack(lock, origin, parcel)) {
       return TOO_MUCH;
     }

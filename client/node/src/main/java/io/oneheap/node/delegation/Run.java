@@ -10,6 +10,7 @@ import io.oneheap.protocol.Shipment;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,7 +50,9 @@ public final class Run {
   private final LongSupplier clock;
   private final long startNanos;
 
-  /** What the present call has read, if its caller could go on to write. */
+  /**
+   * What the present call has read, if its caller could go on to write, or has to wait for some.
+   */
   private final Long2LongMap reads = new Long2LongLinkedOpenHashMap(4);
 
   private Executor core = Runnable::run;
@@ -133,7 +136,7 @@ public final class Run {
       }
     }
     reads.clear();
-    strand.reads.reportTo(call.goesOn ? reads : null);
+    strand.reads.reportTo(call.goesOn || !call.origin.unsaved().isEmpty() ? reads : null);
     writesBefore = strand.writes().count();
     return !isStopped();
   }
@@ -152,6 +155,11 @@ public final class Run {
     if (isStopped() || (body != null && body.isInsideAny())) {
       sendBack("leaves a lock held");
       return;
+    } else if (!reads.isEmpty() && !Collections.disjoint(reads.keySet(), call.origin.unsaved())) {
+      sendBack(null, "reads what a block on its caller's node has yet to save");
+      return;
+    } else if (!call.goesOn) {
+      reads.clear();
     }
     boolean wrote = strand.writes().count() != writesBefore;
     List<Handle> fetched = body == null ? List.of() : body.fetched;
@@ -207,8 +215,12 @@ public final class Run {
    * the body, that cause wins, and the call may be tried again.
    */
   public void sendBack(String cause) {
+    sendBack(strand.shipped, cause);
+  }
+
+  /** With no {@code body}, the call is only declined, and its section may be shipped again. */
+  private void sendBack(@Nullable ShippedBody body, String cause) {
     ServedCall call = calls.get(position);
-    ShippedBody body = strand.shipped;
     core.execute(
         () -> {
           isVoid = !batches.undoCall(strand);

@@ -3,6 +3,7 @@ package io.oneheap.node.garbage;
 import io.oneheap.node.cache.LocalCollector;
 import io.oneheap.node.cache.WeakHandle;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.NodeThread;
 import io.oneheap.node.state.RememberedVersion;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -81,8 +82,7 @@ public final class JvmCollector implements LocalCollector {
       runsWanted = Math.max(0, runsWanted - 1);
       running = true;
       // A concurrent collector blocks only its caller, and this caller renews the lease.
-      Thread thread = new Thread(null, this::run, "oneheap-collector", 0, false);
-      thread.setDaemon(true);
+      Thread thread = new NodeThread(this::run, "oneheap-collector");
       thread.start();
     }
   }

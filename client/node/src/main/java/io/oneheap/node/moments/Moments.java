@@ -212,12 +212,24 @@ public final class Moments {
   private void limitAge(Strand strand, Handle handle) {
     Viewpoint view = strand.viewpoint();
     if (view.isInCall()
-        && view.isPinned
         && tickedAtNanos - view.openedNanos > TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS)
-        && (handle.goodCopy() == null || strand.inherited.since(handle) > view.stamp)) {
+        && showsPast(strand, handle)) {
       strand.restartMoment();
       throw checks.fail(strand, () -> MomentFailures.tooOld(MAX_CALL_SECONDS));
     }
+  }
+
+  /** Returns whether the strand's moment may lack the object's latest change. */
+  public boolean showsPast(Strand strand, Handle handle) {
+    Viewpoint view = strand.viewpoint();
+    return view.isInMoment()
+        && view.isPinned
+        && (handle.goodCopy() == null || strand.inherited.since(handle) > view.stamp);
+  }
+
+  /** Returns what to throw to have the strand's snapshot start again. */
+  public RuntimeException restartSnapshot(Strand strand) {
+    return giveUp(pin(strand));
   }
 
   /** Time spent waiting for the stripe does not age a moment, so a failover does not end it. */
@@ -233,7 +245,7 @@ public final class Moments {
    * Lets the strand's moment go as far as the streams have come, and returns true. If it has shown
    * what has changed since, this pins it instead.
    */
-  boolean moveOn(Strand strand) {
+  public boolean moveOn(Strand strand) {
     Viewpoint view = strand.viewpoint();
     if (view.isPinned) {
       return false;
@@ -256,18 +268,6 @@ public final class Moments {
       view.pin();
     }
     return unchanged;
-  }
-
-  /** Has the strand's reads show a stamp, in a new moment if its own cannot go so far. */
-  public void reach(Strand strand, long stamp) {
-    Viewpoint view = strand.viewpoint();
-    view.raiseFloor(stamp);
-    if (view.isOpen() && view.stamp < stamp) {
-      moveOn(strand);
-      if ((view.isPinned ? view.stamp : view.shown.lowest()) < stamp) {
-        strand.restartMoment();
-      }
-    }
   }
 
   /** Fixes the strand's moment at its stamp, so that the stripe can be asked about it. */

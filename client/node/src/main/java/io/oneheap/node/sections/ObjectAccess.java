@@ -19,8 +19,7 @@ import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
-import io.oneheap.node.tasks.ParentWaits;
-import io.oneheap.node.tasks.TellerWaits;
+import io.oneheap.node.tasks.DraftWaits;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
 import java.util.Objects;
@@ -38,7 +37,7 @@ public final class ObjectAccess {
   private final SpanningBatches spanning;
   private final Conflicts conflicts;
   private final LocalLockCheck localLocks;
-  private final TellerWaits tellerWaits;
+  private final DraftWaits draftWaits;
 
   public ObjectAccess(
       SectionChecks checks,
@@ -50,8 +49,8 @@ public final class ObjectAccess {
       SpanningBatches spanning,
       Conflicts conflicts,
       LocalLockCheck localLocks,
-      TellerWaits tellerWaits) {
-    this.tellerWaits = tellerWaits;
+      DraftWaits draftWaits) {
+    this.draftWaits = draftWaits;
     this.conflicts = conflicts;
     this.localLocks = localLocks;
     this.checks = checks;
@@ -117,18 +116,16 @@ public final class ObjectAccess {
 
   /** Withdraws a waiting call to take a lock or await a change, instead of repeating it. */
   public void cancel(Strand strand, Handle handle) {
+    strand.draftWait = null;
     locks.stopWaiting(strand, handle);
     copies.stopWaiting(strand, handle);
     stalls.done(strand);
   }
 
   private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot, boolean sees) {
-    boolean isClear =
-        tellerWaits.mayRead(strand, handle, slot) && ParentWaits.mayRead(strand, handle, slot);
-    if (isClear) {
-      strand.parents.prepareToRead(handle);
-    }
     try {
+      strand.parents.prepareToRead(handle);
+      boolean isClear = draftWaits.mayRead(strand, handle, slot);
       Supplier<HeapException> ofParent = strand.parents.failureOver(handle);
       if (ofParent != null) {
         throw checks.fail(strand, SectionChecks.dependencyFailed(ofParent));
@@ -161,6 +158,7 @@ public final class ObjectAccess {
       if (version == null) {
         return null;
       }
+      draftWaits.afterRead(strand, handle, slot);
       requireDraftsToSuit(strand, handle, version);
       return strand.parents.over(handle, version, slot);
     } catch (HeapException | MomentLostException e) {

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,11 @@ public final class Edit {
   private Slots suited;
 
   private final Scope scope;
+
+  // A summary of the written slots, for other threads.
+  private long writtenBits;
+  private int lowestWritten = Integer.MAX_VALUE;
+  private int highestWritten = -1;
 
   /** The thread's write locks, for the steps that follow. */
   private @Nullable HeldLock locks;
@@ -279,7 +285,34 @@ public final class Edit {
     result = splice.applyTo(result);
   }
 
+  /** Does {@link #changes} while the edit's own thread may be writing. It may err towards true. */
+  public boolean mayChange(int slot) {
+    return slot == ANY_SLOT
+        || isResizing()
+        || (slot >= lowestWritten && slot <= highestWritten && (writtenBits & 1L << slot) != 0);
+  }
+
+  public int stepCount() {
+    return steps.size();
+  }
+
+  /**
+   * Reports the slots that the first {@code count} steps set, and {@link #SHAPE} if they resize.
+   */
+  public void forEachSlot(int count, IntConsumer action) {
+    for (Step step : steps.subList(0, Math.min(count, steps.size()))) {
+      action.accept(
+          step instanceof Write write
+                  && (scope == Scope.FIELDS || write.slot < write.basis.version.length())
+              ? write.slot
+              : SHAPE);
+    }
+  }
+
   private Write add(Write write) {
+    writtenBits |= 1L << write.slot;
+    lowestWritten = Math.min(lowestWritten, write.slot);
+    highestWritten = Math.max(highestWritten, write.slot);
     steps.add(write);
     if (writesSinceSplice != null) {
       writesSinceSplice.put(write.slot, write);

@@ -65,6 +65,17 @@ public final class Overlays {
     return null;
   }
 
+  /** Returns the last batch of another thread that changes a slot and has no result yet. */
+  public @Nullable Batch newestHidden(int slot, Dependencies visible) {
+    for (int i = chain.size() - 1; i >= 0; i--) {
+      Batch batch = chain.get(i).batch();
+      if (chain.get(i).edit().changes(slot)) {
+        return batch.isRun || batch.isSettled() || visible.contains(batch) ? null : batch;
+      }
+    }
+    return null;
+  }
+
   public boolean isEmpty() {
     return chain.isEmpty();
   }

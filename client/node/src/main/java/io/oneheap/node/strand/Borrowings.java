@@ -3,8 +3,8 @@ package io.oneheap.node.strand;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 
 /**
- * The latest items that one thread has taken from unshared queues and semaphores. One that it puts
- * back is a pool's resource, and no work for the next taker. Only that thread uses this.
+ * The latest runnable items that one thread has taken from unshared queues. One that it puts back
+ * is a pool's resource, and no task for the next taker. Only that thread uses this.
  */
 public final class Borrowings {
   private static final int MAX_ITEMS = 64;

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One strand's unpublished edits, in the order that it first wrote each object. */
 public final class Drafts {
-  /** Set from when another thread may have been told of them, until all that is saved. */
-  public volatile @Nullable Teller teller;
+  /** Set from the block's first signal until all that it has written is saved or dropped. */
+  public volatile @Nullable SignalledWrites signalled;
+
+  /** Set while another thread waits for these. */
+  DraftWait.@Nullable Awaited awaited;
 
   private final Map<Handle, Edit> edits = new LinkedHashMap<>();
 
@@ -57,12 +60,25 @@ public final class Drafts {
   }
 
   public void clear() {
-    Teller told = teller;
-    if (told != null) {
-      told.undrafted(edits.keySet());
+    SignalledWrites writes = signalled;
+    if (writes != null) {
+      edits.forEach(writes::release);
+    }
+    if (awaited != null) {
+      awaited.readers.forEach(Strand::wake);
+      awaited = null;
     }
     edits.clear();
     forgetLast();
+  }
+
+  /** Call this once all that the strand has signalled is saved or dropped. */
+  public void endSignalled() {
+    SignalledWrites writes = signalled;
+    if (writes != null) {
+      signalled = null;
+      writes.end();
+    }
   }
 
   /** Returns the object's edit if it was written last, and the next write may go straight to it. */
@@ -72,6 +88,10 @@ public final class Drafts {
 
   /** Precedes a write to the edit. */
   public void noteLast(Handle handle, Edit edit) {
+    SignalledWrites writes = signalled;
+    if (writes != null) {
+      writes.beforeWrite(handle, edit);
+    }
     if (isUndoable && edit.beginUndoable()) {
       undoable.put(handle, edit);
     }

@@ -28,8 +28,8 @@ public final class Failures {
           + LOOK;
 
   private static final String TASK_GOES_ON =
-      " A task that the thread handed over under its outermost lock has not finished, and may"
-          + " still save changes."
+      " A task that the thread handed over under its outermost lock has not finished, or it"
+          + " has queued an item there. That work may still save changes."
           + LOOK;
 
   public static final Supplier<HeapException> EXPIRED =

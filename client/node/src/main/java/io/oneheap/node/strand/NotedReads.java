@@ -25,12 +25,6 @@ public final class NotedReads {
   /** The runtime sets this at a sleep or a wait, for {@link EarlyReads}. */
   public boolean hasPaused;
 
-  /** The runtime counts sleeps, waits and spins here. Other threads may read it late. */
-  public int pauses;
-
-  /** It counts those here too, with each lock, volatile read and poll. */
-  public int looks;
-
   /** The newest stamp that a read may show. */
   private long limit;
 

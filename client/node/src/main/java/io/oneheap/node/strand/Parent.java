@@ -12,7 +12,10 @@ public final class Parent {
   /** The section's writes from one publication to the next, and what became of them. */
   public static final class WriteSet {
     private @Nullable Batch batch;
-    private boolean dropped;
+    private volatile boolean dropped;
+
+    /** Set if an atomic body has ended well, and left nothing to publish. */
+    boolean isEmpty;
 
     /** For how many of the node's ticks a task has waited for these to be published. */
     public int ticksAwaited;
@@ -61,6 +64,11 @@ public final class Parent {
     drafts.batch = batch;
     drafts = new WriteSet();
     publications++;
+  }
+
+  public void keptNothing() {
+    drafts.isEmpty = true;
+    drafts = new WriteSet();
   }
 
   public void dropped() {

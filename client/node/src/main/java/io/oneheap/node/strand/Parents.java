@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sections whose task a strand is running, and what it reads of them. */
@@ -25,29 +24,46 @@ public final class Parents {
   /** Joins a task to a parent. Its subtasks have the same link, since results pass between them. */
   public static final class Link {
     private final Parent parent;
-    private final Reading read;
 
-    /** False while the task may have met the parent by chance, as at a pool. */
-    private volatile boolean isSure;
+    /** The latest drafts that the task has read, unless it has read some that were lost. */
+    private Parent.@Nullable WriteSet read;
+
+    /**
+     * Whether the task comes from an atomic body, whose fate it shares even after that ends. The
+     * first refusal clears this, or a dispatcher that the body had started would pass it on for
+     * good.
+     */
+    private volatile boolean isOfAtomicBody;
 
     public Link(Parent parent) {
-      this(parent, new Reading(), true);
+      this.parent = parent;
     }
 
-    private Link(Parent parent, Reading read, boolean isSure) {
-      this.parent = parent;
-      this.read = read;
-      this.isSure = isSure;
+    /** Makes one for a task that saves nothing unless the parent's present drafts are saved. */
+    public static Link ofAtomicBody(Parent parent) {
+      Link link = new Link(parent);
+      link.read = parent.drafts();
+      link.isOfAtomicBody = true;
+      return link;
+    }
+
+    public boolean isOfAtomicBody() {
+      return isOfAtomicBody;
+    }
+
+    /** Returns whether the parent's section goes on. */
+    public boolean isOpen() {
+      return parent.strand() != null;
+    }
+
+    private boolean matters() {
+      Parent.WriteSet drafts = read;
+      return isOpen() || (isOfAtomicBody && drafts != null && drafts.isLost());
     }
 
     public UnfinishedTasks unfinished() {
       return parent.unfinished;
     }
-  }
-
-  private static final class Reading {
-    /** The latest drafts that the task has read, unless it has read some that were lost. */
-    Parent.@Nullable WriteSet drafts;
   }
 
   private final Strand task;
@@ -64,12 +80,12 @@ public final class Parents {
     this.task = task;
   }
 
-  /** Returns the links of both lists whose sections go on: one for each, sure if either is. */
+  /** Returns the links of both lists that still matter, one for each section. */
   public static List<Link> union(List<Link> first, List<Link> second) {
     List<Link> all = new ArrayList<>(first.size() + second.size());
     for (List<Link> list : List.of(first, second)) {
       for (Link link : list) {
-        if (link.parent.strand() != null) {
+        if (link.matters()) {
           add(all, link);
         }
       }
@@ -82,8 +98,8 @@ public final class Parents {
     int index = indexOf(list, link.parent);
     if (index < 0) {
       list.add(link);
-    } else if (link.isSure && !list.get(index).isSure) {
-      list.set(index, new Link(link.parent, list.get(index).read, true));
+    } else if (link.isOfAtomicBody) {
+      list.set(index, link);
     }
     return index < 0;
   }
@@ -115,18 +131,16 @@ public final class Parents {
   }
 
   /**
-   * Returns the links with those of a queue's item, which are unsure unless it {@code isWork}. An
-   * item from a worker of the strand's own section is an answer, and rests on nothing that the
-   * worker has read for others.
+   * Returns the links with those of a task from a queue. One from a worker of the strand's own
+   * section is an answer, and rests on nothing that the worker has read for others.
    */
-  public List<Link> withItem(List<Link> ofItem, boolean isWork) {
+  public List<Link> withItem(List<Link> ofItem) {
     received.removeIf(parent -> indexOf(links, parent) < 0);
     boolean isAnswer = ofItem.stream().anyMatch(link -> isOwn(link.parent));
     List<Link> all = new ArrayList<>(links);
     for (Link link : ofItem) {
-      Reading read = isAnswer ? new Reading() : link.read;
-      Link taken = new Link(link.parent, read, isWork && link.isSure);
-      if (writerOf(link) != null && add(all, taken)) {
+      Link taken = isAnswer ? new Link(link.parent) : link;
+      if (strandOf(link) != null && add(all, taken)) {
         received.add(link.parent);
       }
     }
@@ -139,22 +153,11 @@ public final class Parents {
         || (indexOf(links, section) >= 0 && !received.contains(section));
   }
 
-  /** Returns those of the {@link #strands} that this one may have met by chance. */
-  public List<Strand> unsure() {
-    return links.isEmpty() ? List.of() : strandsOf(links.stream().filter(it -> !it.isSure));
-  }
-
-  public void makeSureOf(Strand parent) {
-    links.stream().filter(link -> strandOf(link) == parent).forEach(link -> link.isSure = true);
-  }
-
   /** Returns the other strands whose drafts this one reads. */
   public List<Strand> strands() {
-    return links.isEmpty() ? List.of() : strandsOf(links.stream());
-  }
-
-  private List<Strand> strandsOf(Stream<Link> some) {
-    return some.map(this::strandOf).filter(Objects::nonNull).toList();
+    return links.isEmpty()
+        ? List.of()
+        : links.stream().map(this::strandOf).filter(Objects::nonNull).toList();
   }
 
   public boolean any(Predicate<Strand> test) {
@@ -168,13 +171,8 @@ public final class Parents {
     return false;
   }
 
-  /** A snapshot has waited for what an unsure parent had written, and shows none of the rest. */
-  private @Nullable Strand strandOf(Link link) {
-    return !link.isSure && task.isInSnapshot() ? null : writerOf(link);
-  }
-
   /** A thread may run a task of its own, whose drafts it reads anyway. */
-  private @Nullable Strand writerOf(Link link) {
+  private @Nullable Strand strandOf(Link link) {
     Strand parent = link.parent.strand();
     return parent == task ? null : parent;
   }
@@ -227,9 +225,9 @@ public final class Parents {
         task.reads.add(link.parent.drafts());
         Slots beneath = version;
         version = draft.over(beneath);
-        Parent.WriteSet read = link.read.drafts;
+        Parent.WriteSet read = link.read;
         if (differ(draft, beneath, version, slot) && (read == null || !read.isLost())) {
-          link.read.drafts = link.parent.drafts();
+          link.read = link.parent.drafts();
         }
       }
     }
@@ -252,14 +250,15 @@ public final class Parents {
   public Parent.@Nullable WriteSet followWhatWasRead() {
     for (int i = 0; i < links.size(); i++) {
       Link link = links.get(i);
-      Parent.WriteSet read = link.read.drafts;
-      if (read == null || (read.isOpen() && link.parent.strand() == task)) {
+      Parent.WriteSet read = link.read;
+      if (read == null || read.isEmpty || (read.isOpen() && link.parent.strand() == task)) {
         continue;
       }
       Batch batch = read.batch();
       if (read.isLost()) {
+        link.isOfAtomicBody = false;
         List<Link> rest = new ArrayList<>(links);
-        rest.set(i, new Link(link.parent, new Reading(), link.isSure));
+        rest.set(i, new Link(link.parent));
         links = rest;
         return read;
       } else if (batch == null) {

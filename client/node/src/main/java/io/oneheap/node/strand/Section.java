@@ -25,6 +25,9 @@ public final class Section {
   /** Whether any of the section's work is saved, or a task's may be. See {@link Failures#in}. */
   public boolean hasSaved;
 
+  /** Whether it has queued an item for a worker. Nothing marks the end of that work. */
+  public volatile boolean hasQueued;
+
   /** Set while the section has tasks. */
   volatile @Nullable UnfinishedTasks tasks;
 
@@ -44,6 +47,6 @@ public final class Section {
   /** Returns whether repeating the section could do some of its work twice. */
   public boolean maySave() {
     UnfinishedTasks all = tasks;
-    return (all != null && all.any()) || hasSaved; // A task saves before it finishes.
+    return (all != null && all.any()) || hasQueued || hasSaved; // A task saves before it finishes.
   }
 }

@@ -28,7 +28,7 @@ public final class Strand {
   public final Reads reads;
   public final Drafts drafts = new Drafts();
   public final Parents parents = new Parents(this);
-  public final HeardTellers heard;
+  public final ReceivedSignals signals;
   public final Borrowings borrowings = new Borrowings();
   public final Inheritance inherited = new Inheritance();
   private final Writes writes = new Writes();
@@ -39,6 +39,9 @@ public final class Strand {
 
   /** Set from when the section first hands over a task. */
   public volatile @Nullable Parent asParent;
+
+  /** Set while a read is waiting for another thread's writes. */
+  public @Nullable DraftWait draftWait;
 
   /** The object that a read is waiting for, until that read is repeated. Otherwise 0. */
   public long fetchingId;
@@ -73,7 +76,7 @@ public final class Strand {
     this.waiter = new Waiter(wake);
     this.reads = new Reads(memberships.stamps);
     this.viewpoint = new Viewpoint(memberships, uses, reads, holds, section);
-    this.heard = new HeardTellers(viewpoint);
+    this.signals = new ReceivedSignals(viewpoint);
   }
 
   public boolean holdsWriteLock() {
@@ -174,7 +177,7 @@ public final class Strand {
     if (draft == null
         || section.failure != null
         || isInSnapshot()
-        || drafts.teller != null // Other threads look at the draft.
+        || drafts.signalled != null // Other threads look at the draft.
         || reads.early.locks.any()
         || !holdsWriteLock()) {
       return false;

@@ -33,6 +33,16 @@ public final class UnfinishedTasks {
     }
   }
 
+  /** Counts a coroutine, which goes on through its suspensions until it has an outcome. */
+  public synchronized void started(Object coroutine) {
+    due.merge(coroutine, 1, Integer::max);
+  }
+
+  /** Returns whether the end of this task will be known. */
+  public synchronized boolean counts(Object task) {
+    return task instanceof AsynchronousCompletionTask || due.get(task) != null;
+  }
+
   public synchronized void finished(Object task) {
     Integer runs = due.remove(task);
     if (runs != null && runs > 1) {

@@ -51,6 +51,9 @@ public final class Viewpoint {
 
   public long absentAtNanos;
 
+  /** Whether there are {@link ReceivedSignals}, so that a moment may have to wait to open. */
+  boolean hasSignals;
+
   public boolean inSnapshot;
   public long stamp = NOT_OPEN;
   public long openedNanos;
@@ -449,7 +452,7 @@ public final class Viewpoint {
       takeFloor();
       return hasLease(owner) ? through : NOT_OPEN;
     } else if (stamp == NOT_OPEN) {
-      if (freshness.isOpening()) {
+      if (freshness.isOpening() || hasSignals) {
         return NOT_OPEN;
       }
       open();

@@ -7,7 +7,6 @@ import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.Parent;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
-import io.oneheap.node.strand.Teller;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -42,10 +41,6 @@ public final class TaskOrder {
 
   /** Call this when a strand has published its drafts. */
   public void published(Strand strand) {
-    Teller teller = strand.drafts.teller;
-    if (teller != null) {
-      teller.publishedAs(strand.dependencies.newestUnsettled());
-    }
     if (strand.asParent != null) {
       strand.asParent.published(strand.dependencies.newestUnsettled());
       waiting.keySet().forEach(Strand::wake);
@@ -59,12 +54,24 @@ public final class TaskOrder {
     }
   }
 
+  /** Call this when an atomic body has ended, and its writes are kept or dropped. */
+  public static void endAtomic(Strand strand, boolean keep) {
+    if (!keep) {
+      dropped(strand);
+    } else if (strand.asParent != null && !strand.isAtomic() && !strand.hasDrafts()) {
+      strand.asParent.keptNothing();
+    }
+  }
+
   public static void endSection(Strand strand) {
     if (strand.asParent != null) {
       strand.asParent.end();
       strand.asParent = null;
     }
-    endTelling(strand);
+    if (strand.section.hasQueued) {
+      strand.section.hasQueued = false;
+    }
+    strand.drafts.endSignalled();
   }
 
   /**
@@ -73,15 +80,7 @@ public final class TaskOrder {
    */
   public static void saved(Strand strand) {
     if (strand.asParent == null && !strand.reads.early.locks.any()) {
-      endTelling(strand);
-    }
-  }
-
-  private static void endTelling(Strand strand) {
-    Teller teller = strand.drafts.teller;
-    if (teller != null) {
-      strand.drafts.teller = null;
-      teller.end();
+      strand.drafts.endSignalled();
     }
   }
 
@@ -96,8 +95,9 @@ public final class TaskOrder {
 
   private static HeapException ahead() {
     return new UnshareableException(
-        "This task has read changes of the thread that handed it over, and cannot save its"
-            + " own ahead of them. That thread has not left its shared lock for "
+        "This task has read changes of the thread that handed it over, or comes from its"
+            + " heap.atomically, and cannot save its own ahead of them."
+            + " That thread has not left its shared lock for "
             + PATIENCE_SECONDS
             + " s, and may be waiting for the task. Have the task return a result for that"
             + " thread to write, or hand the task over after leaving the lock. The task's"
@@ -107,6 +107,7 @@ public final class TaskOrder {
   private static HeapException lost() {
     return new BatchRefusedException(
         "None of the batch was saved. This task has read changes of the thread that handed it"
-            + " over, which were then dropped. Take the lock again and repeat the work.");
+            + " over, or comes from its heap.atomically, and those changes were then dropped. Take"
+            + " the lock again and repeat the work.");
   }
 }

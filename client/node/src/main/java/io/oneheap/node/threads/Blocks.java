@@ -50,7 +50,9 @@ public final class Blocks {
       completed = true;
       return result;
     } catch (HeapException e) {
-      throw begun ? Failures.in(strand.section, e) : e; // A task of the body may have saved.
+      throw begun
+          ? Failures.in(strand.section, e)
+          : e; // A worker may save what the body has queued.
     } finally {
       endAtomically(strand, sorted, held, begun, completed);
     }
@@ -98,8 +100,7 @@ public final class Blocks {
     }
     StackRoom.forLock();
     for (int attempt = 0; attempt < SNAPSHOT_ATTEMPTS; attempt++) {
-      node.parentWatch.blockUntil(
-          strand, () -> core.parentWaits().maySnapshot(strand) && core.openMoment(strand));
+      runner.blockUntil(() -> core.openMoment(strand));
       T result;
       try {
         result = body.get();

@@ -6,6 +6,7 @@ import io.oneheap.node.core.Environment;
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.core.NodeSettings;
 import io.oneheap.node.garbage.JvmCollector;
+import io.oneheap.node.state.NodeThread;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
@@ -94,10 +95,14 @@ final class CoreRunner {
   }
 
   void start() {
-    startThread(work -> new Thread(null, work, "", 0, false), "oneheap-clock", this::keepTime);
+    startThread("oneheap-clock", this::keepTime);
   }
 
   /** Starts a thread that the node cannot do without. */
+  void startThread(String name, Runnable work) {
+    startThread(watched -> new NodeThread(watched, name), name, work);
+  }
+
   void startThread(ThreadFactory threads, String name, Runnable work) {
     Runnable watched =
         () -> {

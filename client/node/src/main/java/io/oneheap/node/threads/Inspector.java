@@ -6,6 +6,7 @@ import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.Occupants.Question;
 import io.oneheap.node.locks.Occupants.Sighting;
+import io.oneheap.node.state.NodeThread;
 import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Input;
@@ -54,8 +55,7 @@ final class Inspector {
   }
 
   static void start(CoreRunner runner) {
-    Thread thread = new Thread(null, new Inspector(runner)::work, "oneheap-inspector", 0, false);
-    thread.setDaemon(true);
+    Thread thread = new NodeThread(new Inspector(runner)::work, "oneheap-inspector");
     thread.start();
   }
 

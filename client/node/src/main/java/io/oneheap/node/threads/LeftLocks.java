@@ -30,10 +30,7 @@ final class LeftLocks {
   }
 
   static void start(CoreRunner runner, SkippedReleases skipped) {
-    runner.startThread(
-        work -> new Thread(null, work, "", 0, false),
-        "oneheap-left-locks",
-        new LeftLocks(runner, skipped)::work);
+    runner.startThread("oneheap-left-locks", new LeftLocks(runner, skipped)::work);
   }
 
   private void work() {

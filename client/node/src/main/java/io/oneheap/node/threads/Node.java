@@ -42,7 +42,6 @@ public final class Node implements AutoCloseable {
   public final LookUps lookUps;
   public final Blocks blocks;
   public final Guests guests;
-  public final ParentWatch parentWatch;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -58,7 +57,6 @@ public final class Node implements AutoCloseable {
   private Node(CoreRunner runner) {
     this.runner = runner;
     core = runner.core();
-    parentWatch = new ParentWatch(runner);
     lookUps = new LookUps(this, runner);
     blocks = new Blocks(this, runner);
     guests = new Guests(this, runner);
@@ -208,7 +206,9 @@ public final class Node implements AutoCloseable {
       return version;
     }
     version = readFor(strand, handle, Edit.SHAPE);
-    if (strand.isTask() || !strand.heard.isEmpty()) {
+    if (strand.isTask()
+        || handle.hasOverlays
+        || handle.drafts > (strand.drafts.get(handle) == null ? 0 : 1)) {
       int read = Edit.SHAPE;
       int slot = finder.applyAsInt(version);
       while (slot >= 0 && slot != read) { // A wait may have moved the element.
@@ -239,7 +239,7 @@ public final class Node implements AutoCloseable {
   }
 
   private Slots readFor(Strand strand, Handle handle, int slot) {
-    return parentWatch.block(strand, () -> core.read(strand, handle, slot));
+    return runner.block(() -> core.read(strand, handle, slot));
   }
 
   /** Asks for copies without waiting for them. */
@@ -253,7 +253,7 @@ public final class Node implements AutoCloseable {
     StackRoom.forStep();
     try {
       if (!strand.setAgain(handle, slot, value)) {
-        parentWatch.blockUntil(strand, () -> core.set(strand, handle, slot, value));
+        runner.blockUntil(() -> core.set(strand, handle, slot, value));
       }
     } catch (OutOfMemoryError e) {
       throw breakDown(e); // This may be one write of several that belong together.
@@ -263,7 +263,7 @@ public final class Node implements AutoCloseable {
   /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
   public void splice(Strand strand, Handle handle, int index, int removed, int inserted) {
     try {
-      parentWatch.blockUntil(strand, () -> core.splice(strand, handle, index, removed, inserted));
+      runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
     } catch (OutOfMemoryError e) {
       throw breakDown(e);
     }
@@ -471,9 +471,6 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#call}. */
   public @Nullable Object[] delegate(Handle lock, @Nullable Object[] arguments) {
     Strand strand = strand();
-    if (!strand.heard.isEmpty() && runner.call(() -> strand.heard.haveUnsaved(arguments))) {
-      return new Object[0]; // Only here could the body see what the thread has been told of.
-    }
     return runner.blockForAnswer(() -> core.call(strand, lock, arguments), strand);
   }
 

@@ -1,14 +1,15 @@
 package io.oneheap.node.threads;
 
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.strand.ReceivedSignals.Signal;
+import io.oneheap.node.strand.SignalledWrites;
 import io.oneheap.node.strand.Strand;
-import io.oneheap.node.strand.Teller;
 import io.oneheap.node.strand.Viewpoint;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.lang.ref.WeakReference;
-import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Passes what a thread has written or seen to the threads that Java orders after it by something
  * unshared, such as a monitor, a volatile field or a key of a concurrent map. A <i>place</i> is the
  * hash of that thing, so a thread may hear more than it was told. Thread-safe, with no lock.
+ *
+ * <p>A signal shows no draft. It only decides how a read waits: see {@code DraftWaits}.
  */
 public final class Signals {
   private static final int BUCKETS = 1 << 12;
@@ -26,10 +29,13 @@ public final class Signals {
   /** Stands for all of a bucket's places, once one section has been at two of them. */
   private static final long ANY_PLACE = Long.MAX_VALUE;
 
-  private record Visit(long place, WeakReference<Teller> teller, @Nullable Visit next) {
-    @Nullable Teller ifOpen() {
-      Teller found = teller.get();
-      return found == null || found.strand() == null ? null : found;
+  private static final long NO_PLACE = Long.MIN_VALUE;
+
+  private record Visit(
+      long place, boolean wakes, WeakReference<SignalledWrites> writes, @Nullable Visit next) {
+    @Nullable SignalledWrites ifOpen() {
+      SignalledWrites found = writes.get();
+      return found == null || found.writer() == null ? null : found;
     }
 
     boolean isAt(int wanted) {
@@ -37,17 +43,21 @@ public final class Signals {
     }
   }
 
-  private final class Section extends Teller {
+  private final class Sent extends SignalledWrites {
     /** Where in {@link #stamps} its writes are due. Only its own thread uses this. */
     private final IntSet entries = new IntOpenHashSet(0);
 
-    Section(Strand strand) {
+    /** The place of the monitor that its thread is about to enter. Only that thread uses this. */
+    private long entering = NO_PLACE;
+
+    Sent(Strand strand) {
       super(strand);
     }
 
     @Override
-    protected void ending(long stamp) {
-      entries.forEach(entry -> raise(entry, stamp));
+    protected void end() {
+      entries.forEach(entry -> raise(entry, stamp()));
+      super.end();
       open.decrementAndGet();
     }
   }
@@ -76,25 +86,47 @@ public final class Signals {
    */
   public boolean mayTell() {
     Strand strand = current.get();
-    return strand.holdsWriteLock() || !strand.heard.isEmpty() || strand.isTask();
+    return strand.holdsWriteLock() || !strand.signals.isEmpty() || strand.isTask();
   }
 
-  /** Precedes a write that others synchronize with. */
-  public void tell(int place) {
+  /** Precedes a write that others synchronize with. See {@link Signal#wakes}. */
+  public void tell(int place, boolean wakes) {
     Strand strand = current.get();
-    tell(strand, place, strand.hasDrafts());
+    tell(strand, place, wakes, strand.hasDrafts());
   }
 
-  /** Precedes taking a monitor, since nothing can go ahead of leaving one. See {@link #leave}. */
-  public void enter(int place) {
+  /** Precedes notifying a monitor or a condition, whose waiter also sees the writes that follow. */
+  public void notifyAt(int place) {
     Strand strand = current.get();
-    tell(strand, place, strand.holdsWriteLock());
+    tell(strand, place, true, strand.holdsWriteLock());
+  }
+
+  /**
+   * Goes with taking a monitor, since nothing can go ahead of leaving one. If the thread does not
+   * hold it yet, the signal waits for {@link #entered}: the present holder has been told nothing.
+   */
+  public void enter(int place, boolean isHeld) {
+    Strand strand = current.get();
+    tell(strand, place, false, isHeld && strand.holdsWriteLock());
+    if (!isHeld && strand.holdsWriteLock() && !strand.viewpoint().servesCalls()) {
+      ((Sent) writesOf(strand)).entering = place;
+    }
+  }
+
+  /** Follows taking any unshared monitor. */
+  public void entered(int place) {
+    Strand strand = current.get();
+    hear(strand, place);
+    if (strand.drafts.signalled instanceof Sent own && own.entering == place) {
+      own.entering = NO_PLACE;
+      tell(strand, place, false, true);
+    }
   }
 
   /** Follows leaving a monitor, and takes back {@link #enter} if there was nothing to tell. */
   public void leave(int place) {
     Strand strand = current.get();
-    Teller own = strand.drafts.teller;
+    SignalledWrites own = strand.drafts.signalled;
     if (own != null && !strand.hasDrafts()) {
       visits.updateAndGet(bucketOf(place), first -> without(first, own, place));
     }
@@ -108,42 +140,44 @@ public final class Signals {
   }
 
   void hear(Strand strand, int place) {
-    Collection<Teller> heard = null;
     for (Visit visit = visits.get(bucketOf(place)); visit != null; visit = visit.next) {
-      Teller teller = visit.isAt(place) ? visit.ifOpen() : null;
-      if (teller != null && isNews(teller, strand)) {
-        heard = heard == null ? strand.heard.all() : heard;
-        heard.add(teller);
+      SignalledWrites writes = visit.isAt(place) ? visit.ifOpen() : null;
+      if (writes != null && isNews(writes.writer(), strand)) {
+        strand.signals.add(writes, visit.wakes);
       }
     }
   }
 
-  private static boolean isNews(Teller teller, Strand strand) {
-    Strand writer = teller.strand();
-    return writer != strand
+  /** A snapshot reads the heap as it was before any signal that its body receives. */
+  private static boolean isNews(@Nullable Strand writer, Strand strand) {
+    return (writer == null || writer.thread != Thread.currentThread())
         && !strand.viewpoint().servesCalls()
+        && !strand.isInSnapshot()
         && !strand.parents.any(parent -> parent == writer);
   }
 
   /** Does {@link #tell} for an entry of a collection, whose readers open no moment unasked. */
-  public void tellEntry(int place) {
+  public void tellEntry(int place, boolean wakes) {
     Strand strand = current.get();
     Viewpoint view = strand.viewpoint();
-    tell(strand, place, strand.hasDrafts());
-    if (strand.hasDrafts() && strand.drafts.teller instanceof Section own) {
+    tell(strand, place, wakes, strand.hasDrafts());
+    if (strand.hasDrafts() && strand.drafts.signalled instanceof Sent own) {
       own.entries.add(entryOf(place));
     }
     long latest = memberships.count() == 1 ? memberships.stamps.highest() : view.floor();
     raise(entryOf(place), view.isOpen() ? view.stamp : latest);
   }
 
-  /** Starts a new moment if the current thread's lacks what the entry's writer had seen. */
-  public void catchUpWithEntry(int place) {
-    Viewpoint view = current.get().viewpoint();
+  /** Does {@link #hear}, and starts a new moment if this one lacks what the writer had seen. */
+  public void hearEntry(int place) {
+    Strand strand = current.get();
+    Viewpoint view = strand.viewpoint();
+    List<Signal> before = strand.signals.all();
+    hear(place);
     if (view.isOpen()) {
       // On one stripe, a moment shows all that had come by its first read.
       long shown = memberships.count() == 1 && !view.isPinned ? view.shown.lowest() : view.stamp;
-      if (stamps.get(entryOf(place)) > shown) {
+      if (stamps.get(entryOf(place)) > shown || !before.containsAll(strand.signals.all())) {
         view.renew();
         view.freshness.paused();
       }
@@ -151,48 +185,54 @@ public final class Signals {
   }
 
   /** Passes on what the strand has heard, and the writes of its parents. Its own if {@code own}. */
-  void tell(Strand strand, int place, boolean own) {
+  void tell(Strand strand, int place, boolean wakes, boolean own) {
     if (strand.viewpoint().servesCalls()) {
       return;
     } else if (own) {
-      note(tellerOf(strand), place);
+      writesOf(strand).signalled();
+      note(writesOf(strand), place, wakes);
     }
-    if (!strand.heard.isEmpty()) {
-      strand.heard.all().forEach(teller -> note(teller, place));
+    for (Signal signal : strand.signals.all()) {
+      note(signal.writes(), place, wakes && signal.wakes());
     }
     for (Strand parent : strand.parents.strands()) {
-      Teller teller = parent.drafts.teller;
-      if (teller != null && parent.hasDrafts()) {
-        note(teller, place);
+      SignalledWrites writes = parent.drafts.signalled;
+      if (writes != null && parent.hasDrafts()) {
+        writes.signalled();
+        note(writes, place, wakes);
       }
     }
   }
 
   /** Only the strand's own thread may be the first to ask. */
-  Teller tellerOf(Strand strand) {
-    Teller teller = strand.drafts.teller;
-    if (teller == null) {
-      teller = new Section(strand);
+  SignalledWrites writesOf(Strand strand) {
+    SignalledWrites writes = strand.drafts.signalled;
+    if (writes == null) {
+      writes = new Sent(strand);
       open.incrementAndGet();
-      strand.drafts.teller = teller;
+      strand.drafts.signalled = writes;
     }
-    return teller;
+    return writes;
   }
 
-  private void note(Teller teller, int place) {
+  private void note(SignalledWrites writes, int place, boolean wakes) {
     int bucket = bucketOf(place);
-    while (teller.strand() != null) {
+    while (writes.writer() != null) {
       Visit first = visits.get(bucket);
       Visit earlier = first;
-      while (earlier != null && !earlier.teller.refersTo(teller)) {
+      while (earlier != null && !earlier.writes.refersTo(writes)) {
         earlier = earlier.next;
       }
-      if (earlier != null && earlier.isAt(place)) {
+      if (earlier != null && earlier.isAt(place) && (earlier.wakes || !wakes)) {
         return;
       }
-      Visit others = without(first, teller, earlier == null ? place : earlier.place);
+      Visit others = without(first, writes, earlier == null ? place : earlier.place);
       Visit visit =
-          new Visit(earlier == null ? place : ANY_PLACE, new WeakReference<>(teller), others);
+          new Visit(
+              earlier == null || earlier.place == place ? place : ANY_PLACE,
+              wakes || (earlier != null && earlier.wakes),
+              new WeakReference<>(writes),
+              others);
       if (visits.compareAndSet(bucket, first, visit)) {
         return;
       }
@@ -200,12 +240,13 @@ public final class Signals {
   }
 
   /** Leaves out one visit, and those of the sections that are over. */
-  private static @Nullable Visit without(@Nullable Visit first, Teller teller, long place) {
+  private static @Nullable Visit without(
+      @Nullable Visit first, SignalledWrites writes, long place) {
     Visit rest = null;
     for (Visit visit = first; visit != null; visit = visit.next) {
-      Teller visitor = visit.ifOpen();
-      if (visitor != null && (visitor != teller || visit.place != place)) {
-        rest = new Visit(visit.place, visit.teller, rest);
+      SignalledWrites visitor = visit.ifOpen();
+      if (visitor != null && (visitor != writes || visit.place != place)) {
+        rest = new Visit(visit.place, visit.wakes, visit.writes, rest);
       }
     }
     return rest;

@@ -61,7 +61,7 @@ public final class SkippedReleases {
         MonitorBlock block = open;
         if (!block.isWatched) {
           block.isWatched = true;
-          runner.startThread(Thread::new, "oneheap-block-watcher", () -> awaitEnd(block));
+          runner.startThread("oneheap-block-watcher", () -> awaitEnd(block));
         }
       }
     }

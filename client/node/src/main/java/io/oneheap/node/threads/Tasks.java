@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ public final class Tasks {
   public final Loans loans;
 
   private final TaskTable<List<Link>> handedOver = new TaskTable<>();
+
+  /** The links to atomic bodies, until the task begins, which may be after the body has thrown. */
+  private final TaskTable<List<Link>> ofAtomicBodies = new TaskTable<>();
+
   private final TaskTable<Fork> forked = new TaskTable<>();
   private final AtomicInteger openParents = new AtomicInteger();
   private final CoreRunner runner;
@@ -51,6 +56,28 @@ public final class Tasks {
   private void countAsUnfinished(Object taker, Object task) {
     if (task instanceof Runnable || task instanceof ForkJoinTask) {
       linksOf(task).forEach(link -> link.unfinished().handedOver(taker, task));
+    }
+  }
+
+  /** Counts a new coroutine as an unfinished task. Its steps are handed over one by one. */
+  public void startCoroutine(Object coroutine) {
+    passOn(current.get(), coroutine);
+    linksOf(coroutine).forEach(link -> link.unfinished().started(coroutine));
+  }
+
+  /** Precedes giving a coroutine its outcome, on whichever thread. */
+  public void endCoroutine(Object coroutine) {
+    finished(linksOf(coroutine), coroutine);
+  }
+
+  /** Notes that a worker may go on to save for the current thread's section, or its parents'. */
+  public void queued(Object item) {
+    Strand strand = current.get();
+    if ((strand.holds.count() > 0 || strand.isTask())
+        && linksOf(item).stream().noneMatch(link -> link.unfinished().counts(item))) {
+      Stream.concat(Stream.of(strand), strand.parents.strands().stream())
+          .filter(sender -> sender.holds.count() > 0)
+          .forEach(sender -> sender.section.hasQueued = true);
     }
   }
 
@@ -78,32 +105,9 @@ public final class Tasks {
     }
   }
 
-  /**
-   * Does {@link #handOver} for those who wait at a synchronizer, if the thread sees any drafts. A
-   * parent ships no sections, so a thread with nothing to show does not become one.
-   */
-  public void tell(Object synchronizer) {
-    Strand strand = current.get();
-    loans.tell(synchronizer);
-    if (strand.hasDrafts() || strand.isTask()) {
-      passOn(strand, synchronizer);
-    } else {
-      passOnHeard(strand, synchronizer);
-    }
-  }
-
   /** Returns what the current thread has taken from queues. */
   public Borrowings borrowings() {
     return current.get().borrowings;
-  }
-
-  /** Makes the current thread a task of the sections that have signalled there. */
-  public void hear(Object synchronizer) {
-    hearAt(synchronizer);
-    loans.hear(synchronizer);
-    if (!linksOf(synchronizer).isEmpty()) {
-      take(synchronizer);
-    }
   }
 
   /** Does {@link #handOver} for a part of the thread's own work, which also reads its moment. */
@@ -122,8 +126,8 @@ public final class Tasks {
   }
 
   private void passOnHeard(Strand strand, Object place) {
-    if (!strand.heard.isEmpty()) {
-      signals.tell(strand, System.identityHashCode(place), false);
+    if (!strand.signals.isEmpty()) {
+      signals.tell(strand, System.identityHashCode(place), true, false);
     }
   }
 
@@ -135,14 +139,34 @@ public final class Tasks {
 
   private void passOn(Strand strand, Object task) {
     passOnHeard(strand, task);
-    if ((strand.holds.count() > 0 || strand.isTask()) && strand.shipped == null) {
-      List<Link> own = strand.holds.count() == 0 ? List.of() : List.of(new Link(asParent(strand)));
-      handedOver.merge(task, Parents.union(strand.parents.links(), own), Parents::union);
+    List<Link> inherited = strand.parents.links();
+    if ((strand.holds.count() == 0 && inherited.isEmpty()) || strand.shipped != null) {
+      return;
+    }
+    List<Link> links = Parents.union(inherited, ownLink(strand));
+    if (!links.isEmpty()) {
+      handedOver.merge(task, links, (earlier, later) -> Parents.union(ifOpen(earlier), later));
+    }
+    List<Link> bodies = links.stream().filter(Link::isOfAtomicBody).toList();
+    if (!bodies.isEmpty()) {
+      ofAtomicBodies.merge(task, bodies, (earlier, later) -> later);
     }
   }
 
+  private List<Link> ownLink(Strand strand) {
+    if (strand.holds.count() == 0) {
+      return List.of();
+    }
+    Parent parent = asParent(strand);
+    return List.of(strand.isAtomic() ? Link.ofAtomicBody(parent) : new Link(parent));
+  }
+
+  private static List<Link> ifOpen(List<Link> links) {
+    return links.stream().filter(Link::isOpen).toList();
+  }
+
   private Parent asParent(Strand strand) {
-    signals.tellerOf(strand); // Its tasks pass its writes on through that.
+    signals.writesOf(strand).signalled(); // Its tasks pass its writes on through that.
     Parent parent = strand.asParent;
     if (parent == null) {
       parent = new Parent(strand, openParents::decrementAndGet);
@@ -161,23 +185,25 @@ public final class Tasks {
     receive(item);
   }
 
-  /** Makes the current thread a task of the sections that have handed an item over. */
+  /** Tells whether a queue's item is work for its taker. A queued thread is only a waiter. */
+  public static boolean isWork(Object item) {
+    return (item instanceof Runnable && !(item instanceof Thread)) || item instanceof Callable;
+  }
+
+  /** Receives an item's signal. Work makes the thread a task of those that have handed it over. */
   public void receive(Object item) {
     hearAt(item);
     loans.hear(item);
-    List<Link> links = linksOf(item);
+    List<Link> links = isWork(item) ? linksOf(item) : List.of();
     if (links.isEmpty()) {
       return;
     }
     StackRoom.forLock();
     Strand strand = current.get();
-    List<Link> all =
-        strand.parents.withItem(links, item instanceof Runnable || item instanceof Callable);
+    List<Link> all = strand.parents.withItem(links);
     if (all.size() > strand.parents.links().size()) {
       inherit(strand, all, null);
       strand.viewpoint().renew();
-    } else if (!all.equals(strand.parents.links())) {
-      strand.parents.links(all); // A link has become sure.
     }
   }
 
@@ -187,7 +213,7 @@ public final class Tasks {
     strand.reads.early.locks = UnsharedLocks.current();
     loans.begin(Thread.currentThread());
     signals.hear(strand, System.identityHashCode(Thread.currentThread()));
-    inherit(strand, linksOf(Thread.currentThread()), null);
+    inherit(strand, linksAtStart(Thread.currentThread()), null);
     return strand;
   }
 
@@ -205,16 +231,17 @@ public final class Tasks {
 
   private void runForParents(Runnable task) {
     if (!signals.isQuiet()) {
-      current.get().heard.all().clear();
+      current.get().signals.clear();
       hearAt(task);
     }
-    if (openParents.get() == 0) {
+    ofAtomicBodies.remove(Thread.currentThread());
+    List<Link> links = linksAtStart(task);
+    if (openParents.get() == 0 && links.isEmpty()) {
       task.run();
       return;
     }
     Strand strand = current.get();
     resume(strand, List.of());
-    List<Link> links = linksOf(task);
     finished(links, Thread.currentThread()); // A pool's thread is no work of its own.
     inherit(strand, links, null);
     try {
@@ -230,7 +257,7 @@ public final class Tasks {
    * of another. Returns what to run when the task ends, if anything.
    */
   public @Nullable Runnable begin(Object task) {
-    List<Link> links = linksOf(task);
+    List<Link> links = linksAtStart(task);
     Runnable end = beginForParents(task, links);
     boolean hasBorrowed = loans.begin(task);
     if (!hasBorrowed && links.isEmpty()) {
@@ -326,7 +353,12 @@ public final class Tasks {
 
   private List<Link> linksOf(Object task) {
     List<Link> links = openParents.get() == 0 ? null : handedOver.get(task);
-    return links == null ? List.of() : Parents.union(links, List.of());
+    return links == null ? List.of() : ifOpen(links);
+  }
+
+  private List<Link> linksAtStart(Object task) {
+    List<Link> bodies = ofAtomicBodies.remove(task);
+    return bodies == null ? linksOf(task) : Parents.union(linksOf(task), bodies);
   }
 
   /** Returns whether the current thread runs a task for a thread that holds a shared write lock. */

@@ -6,7 +6,6 @@ import io.oneheap.node.state.ThreadIds;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.atomics.AtomicCatalog;
-import io.oneheap.runtime.calls.Activities;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.CollectionCatalog;
@@ -106,7 +105,6 @@ public final class Boot {
     Heap started = new ConnectedHeap(node);
     node.serveCalls(ExecutorThread::new, Serving::serve);
     TaskHooks.connect(node.tasks());
-    node.parentWatch.lookWith(Activities::of);
     CallMoments.start(node);
     JoinedHeap.use(node);
     heap = started;

@@ -102,10 +102,6 @@ public final class CallMoments {
   public static void pause() {
     renew();
     meet();
-    NotedReads noted = node == null ? null : ThreadReads.current();
-    if (noted != null) {
-      noted.pauses++;
-    }
   }
 
   /** Goes with input, or a look at what other threads write, which may tell of a saved change. */
@@ -149,7 +145,6 @@ public final class CallMoments {
         noted = strand.reads.noted;
       }
       noted.hasPaused = true;
-      noted.looks++;
     }
   }
 }

@@ -7,8 +7,8 @@ import io.oneheap.runtime.sharing.ThreadReads;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What woven code calls where Java orders two threads by something unshared that wakes nobody, such
- * as a monitor or a volatile field. See {@link Signals}. Not for programs.
+ * What woven code calls where Java orders two threads by something unshared, such as a monitor or a
+ * volatile field. See {@link Signals}. Not for programs.
  */
 public final class SignalHooks {
   // The places of a concurrent collection, apart from those of its keys.
@@ -24,11 +24,22 @@ public final class SignalHooks {
     joined = signals;
   }
 
-  /** Precedes a write of a volatile field, an atomic or a future, or leaving an explicit lock. */
+  /**
+   * Precedes setting a volatile field, an atomic or a future, for which a thread may be waiting.
+   */
   public static void writing(@Nullable Object place) {
+    tell(place, true);
+  }
+
+  /** Precedes adding to a counter or leaving an explicit lock, as unrelated threads do too. */
+  public static void passing(@Nullable Object place) {
+    tell(place, false);
+  }
+
+  private static void tell(@Nullable Object place, boolean wakes) {
     Signals signals = joined;
     if (signals != null && signals.mayTell() && isUnshared(place)) {
-      signals.tell(System.identityHashCode(place));
+      signals.tell(System.identityHashCode(place), wakes);
     }
   }
 
@@ -49,8 +60,8 @@ public final class SignalHooks {
   /** Precedes the application's {@code synchronized}. */
   public static void entering(@Nullable Object monitor) {
     Signals signals = joined;
-    if (signals != null && signals.mayTell() && isUnshared(monitor)) {
-      signals.enter(System.identityHashCode(monitor));
+    if (signals != null && signals.mayTell() && monitor != null && isUnshared(monitor)) {
+      signals.enter(System.identityHashCode(monitor), Thread.holdsLock(monitor));
     }
     meetIfUnshared(monitor);
   }
@@ -65,10 +76,19 @@ public final class SignalHooks {
 
   /** Goes before and after a write to an unshared concurrent collection. A null key is any. */
   public static void writingEntry(Object collection, @Nullable Object key) {
+    tellEntry(collection, key, true);
+  }
+
+  /** Does {@link #writingEntry} for an update of a key's value, which is how a map counts. */
+  public static void passingEntry(Object collection, @Nullable Object key) {
+    tellEntry(collection, key, false);
+  }
+
+  private static void tellEntry(Object collection, @Nullable Object key, boolean wakes) {
     Signals signals = joined;
     if (signals != null) {
-      signals.tellEntry(placeOf(collection, hashOf(key, WRITE_OF_ALL)));
-      signals.tellEntry(placeOf(collection, ANY_WRITE));
+      signals.tellEntry(placeOf(collection, hashOf(key, WRITE_OF_ALL)), wakes);
+      signals.tellEntry(placeOf(collection, ANY_WRITE), wakes);
     }
   }
 
@@ -81,14 +101,9 @@ public final class SignalHooks {
     NotedReads noted = ThreadReads.current();
     boolean mayBeInMoment = noted == null || noted.isInCall() || noted.isInRendering();
     if (mayBeInMoment || !signals.isQuiet()) {
-      readEntry(signals, placeOf(collection, hashOf(key, ANY_WRITE)));
-      readEntry(signals, placeOf(collection, WRITE_OF_ALL));
+      signals.hearEntry(placeOf(collection, hashOf(key, ANY_WRITE)));
+      signals.hearEntry(placeOf(collection, WRITE_OF_ALL));
     }
-  }
-
-  private static void readEntry(Signals signals, int place) {
-    signals.hear(place);
-    signals.catchUpWithEntry(place);
   }
 
   private static void meetIfUnshared(@Nullable Object place) {

@@ -1,10 +1,8 @@
 package io.oneheap.runtime.calls;
 
+import io.oneheap.node.state.NodeThread;
 import io.oneheap.node.threads.Tasks;
-import io.oneheap.runtime.jvm.Installation;
-import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.Shared;
-import io.oneheap.runtime.spi.Shareable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
@@ -34,45 +32,34 @@ public final class TaskHooks {
     }
   }
 
-  /**
-   * Called as an item is put in an unshared queue. If that is a pool, the taker is no task, and
-   * only waits for the writes that it reads.
-   */
+  /** Called as an item is put in an unshared queue. That is a signal, unless it hands work over. */
   public static void put(Object queue, @Nullable Object item) {
     Tasks tasks = joined;
     if (tasks == null || item == null || servesOthers(item)) {
       return;
     }
-    if (tasks.signals.mayTell()
-        && (tasks.borrowings().hasTaken(queue, item) || isLibrarysPool(queue))) {
-      tasks.signals.tell(System.identityHashCode(item));
-      Errands.handOver(item);
-    } else {
+    if (Tasks.isWork(item)
+        && !(tasks.signals.mayTell() && tasks.borrowings().hasTaken(queue, item))) {
       handOver(queue, item);
+    } else {
+      tasks.loans.tell(item);
+      if (tasks.signals.mayTell()) {
+        tasks.signals.tell(System.identityHashCode(item), true);
+      }
+      Errands.handOver(item);
     }
+    tasks.queued(item);
   }
 
-  /**
-   * Goes by the name of the class that fills the queue, as HikariCP's {@code ConcurrentBag} does.
-   * Any other library may be passing work on.
-   */
-  private static boolean isLibrarysPool(Object queue) {
-    return !(queue instanceof Shareable)
-        && StackWalker.getInstance()
-            .walk(
-                frames ->
-                    frames
-                        .map(frame -> frame.getClassName().replace('.', '/'))
-                        .dropWhile(Packages::isReserved)
-                        .limit(1)
-                        .filter(name -> name.matches(".*((?<!Thread|Worker)Pool|Bag)"))
-                        .anyMatch(name -> !Installation.get().packages().contain(name)));
-  }
-
-  /** Precedes the application's {@code notify}, which is how a queue of its own wakes a worker. */
-  public static void signal(@Nullable Object monitor) {
-    if (joined != null && monitor != null && Shared.handleOf(monitor) == null) {
-      handOver(monitor, monitor);
+  /** Precedes the application's {@code notify}, or its signal at a condition. */
+  public static void signal(@Nullable Object place) {
+    Tasks tasks = joined;
+    if (tasks != null && place != null && Shared.handleOf(place) == null) {
+      tasks.loans.tell(place);
+      if (tasks.signals.mayTell()) {
+        tasks.signals.notifyAt(System.identityHashCode(place));
+      }
+      tasks.queued(place); // That is how a hand-written queue wakes its worker.
     }
   }
 
@@ -80,7 +67,24 @@ public final class TaskHooks {
   public static void tell(@Nullable Object synchronizer) {
     Tasks tasks = joined;
     if (tasks != null && synchronizer != null && Shared.handleOf(synchronizer) == null) {
-      tasks.tell(synchronizer);
+      tasks.loans.tell(synchronizer);
+      SignalHooks.writing(synchronizer);
+    }
+  }
+
+  /** Called as a Kotlin coroutine is made. */
+  public static void startCoroutine(Object coroutine) {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      tasks.startCoroutine(coroutine);
+    }
+  }
+
+  /** Precedes giving it its outcome. */
+  public static void endCoroutine(Object coroutine) {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      tasks.endCoroutine(coroutine);
     }
   }
 
@@ -93,47 +97,25 @@ public final class TaskHooks {
     }
   }
 
-  /** Follows any look at whether a future has one. */
-  public static void lookedAt(Object future) {
-    Tasks tasks = joined;
-    if (tasks != null) {
-      SignalHooks.hear(future);
-      tasks.loans.hear(future);
-    }
-  }
-
-  /** Follows the application's wait for such a signal. */
+  /** Follows the application's wait for such a signal, or any look at whether a future is done. */
   public static void hear(Object synchronizer) {
     Tasks tasks = joined;
     if (tasks != null) {
-      tasks.hear(synchronizer);
+      SignalHooks.hear(synchronizer);
+      tasks.loans.hear(synchronizer);
     }
   }
 
-  /**
-   * Precedes the release of an unshared semaphore. That is a signal if it began with no permits and
-   * has none, and the thread has taken none. Otherwise it is a limiter, whose next taker only
-   * waits, as at a pool.
-   */
-  public static void release(Semaphore semaphore, boolean beganWithPermits) {
+  /** Precedes the release of an unshared semaphore, which wakes nobody while it has permits. */
+  public static void release(Semaphore semaphore) {
     Tasks tasks = joined;
     if (tasks == null || !tasks.signals.mayTell()) {
       return;
     }
-    SignalHooks.writing(semaphore);
-    if (!beganWithPermits
-        && !tasks.borrowings().hasTaken(semaphore, semaphore)
-        && semaphore.availablePermits() <= 0) {
-      tasks.tell(semaphore);
-    }
-  }
-
-  /** Follows taking permits from one. */
-  public static void acquired(Semaphore semaphore) {
-    Tasks tasks = joined;
-    if (tasks != null) {
-      tasks.borrowings().took(semaphore, semaphore);
-      tasks.hear(semaphore);
+    if (semaphore.availablePermits() <= 0) {
+      tell(semaphore);
+    } else {
+      SignalHooks.passing(semaphore);
     }
   }
 
@@ -141,20 +123,25 @@ public final class TaskHooks {
   public static void take(@Nullable Object item, Object queue) {
     Tasks tasks = joined;
     if (tasks != null && item != null && !servesOthers(item)) {
-      tasks.borrowings().took(queue, item);
+      if (Tasks.isWork(item)) {
+        tasks.borrowings().took(queue, item);
+      }
       tasks.take(item);
     }
   }
 
-  /** Called as a thread is woken at an unshared monitor. */
-  public static void woken(Object monitor) {
+  /** Called as a thread enters an unshared monitor, or is woken there. */
+  public static void entered(Object monitor) {
     Tasks tasks = joined;
-    if (tasks != null && !servesOthers(monitor)) {
-      tasks.take(monitor);
+    if (tasks != null) {
+      if (!tasks.signals.isQuiet()) {
+        tasks.signals.entered(System.identityHashCode(monitor));
+      }
+      tasks.loans.hear(monitor);
     }
   }
 
-  /** Called as a thread meets an item that stays in its queue, or enters an unshared monitor. */
+  /** Called as a thread meets an item that stays in its queue. */
   public static void receive(@Nullable Object item) {
     Tasks tasks = joined;
     if (tasks != null && item != null) {
@@ -201,7 +188,7 @@ public final class TaskHooks {
         || task.getClass()
             .getName()
             .equals("kotlinx.coroutines.scheduling.CoroutineScheduler$Worker")
-        || (task instanceof Thread thread && thread.getName().startsWith("oneheap-"));
+        || task instanceof NodeThread;
   }
 
   /** Called as a task starts. Returns what to run when it ends. */

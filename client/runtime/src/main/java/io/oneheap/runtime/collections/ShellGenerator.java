@@ -360,12 +360,13 @@ final class ShellGenerator {
       code.push(true);
     }
     code.storeLocal(writes);
+    boolean updates = method.getName().matches("merge|compute|computeIfPresent");
     Runnable tell =
         () -> {
           Label told = new Label();
           code.loadLocal(writes);
           code.ifZCmp(GeneratorAdapter.EQ, told);
-          hook.accept("writingEntry");
+          hook.accept(updates ? "passingEntry" : "writingEntry");
           code.mark(told);
         };
     tell.run();

@@ -272,7 +272,7 @@ final class LockCore implements Assembly, Holdable {
     boolean wasShared = shared != null;
     Handover current = handover;
     try {
-      SignalHooks.writing(this);
+      SignalHooks.passing(this);
       if (current != null && mode == Mode.WRITE && plainHolds(mode) == 1) {
         current.publish();
       }

@@ -14,7 +14,6 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   final transient WaitingLine line;
   private final transient Gauge permits;
   private transient @Nullable Handle handle;
-  private transient boolean beganWithPermits;
 
   public ShareableSemaphore(int permits) {
     this(permits, false);
@@ -22,7 +21,6 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
 
   public ShareableSemaphore(int permits, boolean fair) {
     this(new Gauge(permits), fair);
-    beganWithPermits = permits > 0;
   }
 
   ShareableSemaphore(Gauge permits, boolean fair) {
@@ -39,7 +37,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   /** Follows a try for permits, and returns whether it has got them. */
   private boolean noted(@Nullable Long taken) {
     if (taken != null && handle == null) {
-      TaskHooks.acquired(this);
+      TaskHooks.hear(this);
     }
     return taken != null;
   }
@@ -114,7 +112,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   @Override
   public void release(int count) {
     if (handle == null) {
-      TaskHooks.release(this, beganWithPermits);
+      TaskHooks.release(this);
     }
     requireNotNegative(count);
     permits.changeIf(

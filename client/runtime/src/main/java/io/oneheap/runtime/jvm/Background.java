@@ -1,13 +1,14 @@
 package io.oneheap.runtime.jvm;
 
+import io.oneheap.node.state.NodeThread;
+
 /** The short-lived threads that see to a lock which was shared while it was held. */
 public final class Background {
   private Background() {}
 
   /** Starts a thread for what the caller cannot wait for itself. */
   public static Thread start(Runnable work) {
-    Thread thread = new Thread(null, work, "oneheap-handover", 0, false);
-    thread.setDaemon(true);
+    Thread thread = new NodeThread(work, "oneheap-handover");
     thread.start();
     return thread;
   }

@@ -29,7 +29,7 @@ final class EarlyWaits {
       held.awaiting(null);
       held.inheritIfShared(object);
     }
-    TaskHooks.woken(object);
+    TaskHooks.entered(object);
   }
 
   /** Another thread watches the heap on this one's behalf. */

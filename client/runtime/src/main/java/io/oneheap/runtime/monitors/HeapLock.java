@@ -308,7 +308,11 @@ public final class HeapLock {
   private boolean sleepAmong(Waiters waiters, long limitNanos) {
     Section section = node.strand().section;
     // A wait parts a block from its tasks, so any of them may save unseen.
-    boolean saves = section.hasSaved || node.strand().hasDrafts() || node.strand().asParent != null;
+    boolean saves =
+        section.hasSaved
+            || section.hasQueued
+            || node.strand().hasDrafts()
+            || node.strand().asParent != null;
     Handle generation = waiters.join();
     int writes = holds(Mode.WRITE);
     int reads = holds(Mode.READ);

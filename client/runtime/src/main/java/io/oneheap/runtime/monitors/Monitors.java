@@ -77,7 +77,7 @@ public final class Monitors {
   public static void entered(Object monitor) {
     if (!(monitor instanceof StandIn)) {
       HeldMonitors.current().entered(monitor);
-      TaskHooks.receive(monitor);
+      TaskHooks.entered(monitor);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.node.state.NodeThread;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.JdkInternals;
@@ -108,7 +109,7 @@ public final class ConstantFields {
 
   /** The new thread passes on what it inherits to any that the initializer starts. */
   private static Thread startInitializer(Field field) {
-    Thread thread = new Thread(() -> initialize(field), "oneheap-initializer");
+    Thread thread = NodeThread.inheriting(() -> initialize(field), "oneheap-initializer");
     thread.start();
     return thread;
   }

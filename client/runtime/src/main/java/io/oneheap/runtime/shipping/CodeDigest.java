@@ -1,5 +1,6 @@
 package io.oneheap.runtime.shipping;
 
+import io.oneheap.node.state.NodeThread;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.types.StableHash;
 import java.io.IOException;
@@ -45,8 +46,7 @@ public final class CodeDigest {
 
   /** Reads the class files ahead of the first call that needs them. */
   public static void prepare() {
-    Thread thread = new Thread(null, CodeDigest::listing, "oneheap-code-digest", 0, false);
-    thread.setDaemon(true);
+    Thread thread = new NodeThread(CodeDigest::listing, "oneheap-code-digest");
     thread.start();
   }
 

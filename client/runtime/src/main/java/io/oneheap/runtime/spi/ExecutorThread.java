@@ -1,13 +1,14 @@
 package io.oneheap.runtime.spi;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.NodeThread;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that runs other nodes' sections. It has a class of its own so that every other thread
  * passes a guard with one test, which the JIT can move out of a loop.
  */
-public final class ExecutorThread extends Thread {
+public final class ExecutorThread extends NodeThread {
   /** A shipped or delegated section as it runs. A method may stop it by throwing an error. */
   public interface Guarded {
     /** The section is about to use a class in a way that would initialise it. */
@@ -27,7 +28,7 @@ public final class ExecutorThread extends Thread {
   private @Nullable Guarded guarded;
 
   public ExecutorThread(Runnable work) {
-    super(null, work, "oneheap-executor", 0, false);
+    super(work, "oneheap-executor");
   }
 
   /** Returns the section that the current thread is running, if any. */

@@ -58,6 +58,7 @@ public final class Excuses {
   private final List<Trouble> stripes;
   private final long[] views;
   private boolean isPartStranded;
+  private boolean isReaderAwaited;
 
   Excuses(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -84,6 +85,11 @@ public final class Excuses {
   /** Says that a story keeps a part undecided for the whole time limit, in another batch's way. */
   public void excuseStrandedPart() {
     isPartStranded = true;
+  }
+
+  /** Says that a story has a block wait for a reader that it has signalled. */
+  public void excuseAwaitedReader() {
+    isReaderAwaited = true;
   }
 
   /** Counts a whole lease without service. */
@@ -137,6 +143,8 @@ public final class Excuses {
     if (String.valueOf(failure.getMessage()).contains("gave up on each attempt")) {
       justified =
           isPartStranded && cluster.world.nowNanos() - sinceNanos >= cluster.setup.timeLimitNanos();
+    } else if (String.valueOf(failure.getMessage()).contains("may be waiting for this thread")) {
+      justified = isReaderAwaited;
     } else if (failure instanceof BatchRefusedException) {
       // These threads keep to each cell's lock, so none of them overwrites an unseen change.
       justified =

@@ -3,6 +3,7 @@ package io.oneheap.simulator.cluster;
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.SignalledWrites;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.model.HeapLayout;
@@ -226,6 +227,19 @@ public final class SimulatedThread {
         () ->
             node.core.prefetch(
                 caller.strand, cells.stream().map(cell -> node.handle(cell.object)).toList()));
+  }
+
+  /** Signals another thread of the node, as a latch does. This one must have drafts. */
+  public SimulatedThread wake(SimulatedThread other) {
+    return then(
+        () -> {
+          SignalledWrites writes =
+              Objects.requireNonNullElseGet(
+                  caller.strand.drafts.signalled, () -> new SignalledWrites(caller.strand));
+          writes.signalled();
+          caller.strand.drafts.signalled = writes;
+          other.caller.strand.signals.add(writes, true);
+        });
   }
 
   public SimulatedThread sleep(long nanos) {

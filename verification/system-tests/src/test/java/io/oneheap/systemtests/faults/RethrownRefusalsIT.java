@@ -28,7 +28,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task's refusal that leaves the block around it tells whether that block has saved anything. */
 class RethrownRefusalsIT {
@@ -93,32 +92,27 @@ class RethrownRefusalsIT {
   }
 
   @Test
-  void anAtomicBodyTellsOfItsTasksSave() {
+  void anAtomicBodyTellsOfAnItemThatItHasQueued() {
     node.run(
         heap -> {
           Order order = heap.root("atomic", Order::new);
+          var refusal = (RuntimeException) catchThrowable(() -> debitAndReserve(order, false));
           Runnable body =
               () -> {
-                CompletableFuture.runAsync(order.debits::add).join();
-                debitAndReserve(order, false);
+                new LinkedBlockingQueue<>().add(new Item(order.debits::add));
+                throw refusal;
               };
+          assertThat(refusal).isExactlyInstanceOf(BatchRefusedException.class);
           assertThatThrownBy(() -> heap.atomically(List.of(order), body))
               .isInstanceOf(LaterBatchRefusedException.class);
         });
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"future", "stage", "pool", "submit", "thread", "fork"})
+  @ValueSource(
+      strings = {"future", "stage", "pool", "submit", "thread", "fork", "queue", "plain item"})
   void aTaskThatIsStillRunningCountsToo(String kind) {
     node.run(heap -> assertLateTaskCounts(heap.root("late " + kind, Order::new), kind));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "late-fork-saves-after-plain-exception: nothing tells when a queue's item is done",
-      withExceptions = AssertionError.class)
-  void soDoesAnItemInAQueue() {
-    node.run(heap -> assertLateTaskCounts(heap.root("late item", Order::new), "queue"));
   }
 
   private static void assertLateTaskCounts(Order order, String kind) {
@@ -182,8 +176,8 @@ class RethrownRefusalsIT {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private static Executor executorOf(String kind, ExecutorService pool) {
-    var queue = new LinkedBlockingQueue<Runnable>();
-    if (kind.equals("queue")) {
+    var queue = new LinkedBlockingQueue<Object>();
+    if (kind.equals("queue") || kind.equals("plain item")) {
       pool.submit(Executors.callable(() -> takeFrom(queue).run()));
     }
     return switch (kind) {
@@ -193,13 +187,17 @@ class RethrownRefusalsIT {
       case "submit" -> pool::submit;
       case "thread" -> OWN_THREAD;
       case "fork" -> task -> ForkJoinTask.adapt(task).fork();
+      case "plain item" -> task -> queue.add(new Item(task));
       default -> queue::add;
     };
   }
 
-  private static Runnable takeFrom(BlockingQueue<Runnable> queue) {
+  record Item(Runnable work) {}
+
+  private static Runnable takeFrom(BlockingQueue<Object> queue) {
     try {
-      return queue.take();
+      Object taken = queue.take();
+      return taken instanceof Item item ? item.work : (Runnable) taken;
     } catch (InterruptedException e) {
       throw new IllegalStateException(e);
     }

@@ -1,8 +1,10 @@
 package io.oneheap.systemtests.shipping;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Delegated;
+import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.Arrays;
@@ -15,7 +17,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread is told of an unsaved write by a flag, and then takes a lock that is hot elsewhere. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -52,6 +53,11 @@ class ToldCallersIT {
       return cart.seats;
     }
 
+    @Delegated
+    synchronized int seatsMarked() {
+      return cart.seats;
+    }
+
     synchronized int visit() {
       return visits++;
     }
@@ -61,6 +67,7 @@ class ToldCallersIT {
     SHIPPED,
     DELEGATED,
     WITH_NO_ARGUMENT,
+    DELEGATED_WITH_NO_ARGUMENT,
     UNRELATED;
 
     int on(Show show) {
@@ -68,6 +75,7 @@ class ToldCallersIT {
         case SHIPPED -> show.seatsIn(show.cart);
         case DELEGATED -> show.seatsInMarked(show.cart);
         case WITH_NO_ARGUMENT -> show.seats();
+        case DELEGATED_WITH_NO_ARGUMENT -> show.seatsMarked();
         case UNRELATED -> show.visit();
       };
     }
@@ -76,50 +84,25 @@ class ToldCallersIT {
   @BeforeAll
   static void startNodes() {
     holder = cluster.node();
-    caller = cluster.node();
+    caller = cluster.node("-Doneheap.timeout=5s");
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"SHIPPED", "DELEGATED"})
-  void aCallThatIsGivenTheObjectSeesTheWrite(Call call) {
+  @EnumSource(names = "UNRELATED", mode = EnumSource.Mode.EXCLUDE)
+  void aCallSeesTheWriteHoweverItFindsTheObject(Call call) {
     awaitServed(call, () -> callPlainly(call));
 
     assertThat(callOnceTold(call)).isOne();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: a reader that is no task never sees a draft",
-      withExceptions = AssertionError.class)
-  void theWriterMayWaitForSuchASection() {
-    awaitInTheBlock(Call.SHIPPED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: a reader that is no task never sees a draft",
-      withExceptions = AssertionError.class)
-  void theWriterMayWaitForSuchADelegatedCall() {
-    awaitInTheBlock(Call.DELEGATED);
-  }
-
-  private static void awaitInTheBlock(Call call) {
+  @ParameterizedTest
+  @EnumSource(names = {"SHIPPED", "DELEGATED_WITH_NO_ARGUMENT"})
+  void itThrowsIfTheWriterWaitsForIt(Call call) {
     awaitServed(call, () -> callPlainly(call));
 
-    assertThat(callOnceTold(call, true)).isOne();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: the holder knows nothing of what the caller was told",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatFindsItThroughTheHeap() {
-    Call call = Call.WITH_NO_ARGUMENT;
-    long before = served();
-    while (served() == before) {
-      moveLockToHolder(call);
-      assertThat(callOnceTold(call)).isOne();
-    }
+    assertThatThrownBy(() -> callOnceTold(call, true))
+        .hasRootCauseInstanceOf(UnshareableException.class)
+        .hasMessageContaining("Only a block's tasks see");
   }
 
   @Test
@@ -157,11 +140,11 @@ class ToldCallersIT {
               Thread.yield();
             }
           }
-          int seen = result.get();
+          told.join();
           synchronized (show.cart) {
             show.cart.seats = 0;
           }
-          return seen;
+          return result.get();
         });
   }
 

@@ -2,18 +2,24 @@ package io.oneheap.systemtests.tasks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -23,7 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Parallel streams and other tasks inside {@code heap.atomically}, or another block. */
 class AtomicBodyTasksIT {
@@ -81,9 +88,6 @@ class AtomicBodyTasksIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "forks-escape-atomically: a task saves at its own release",
-      withExceptions = AssertionError.class)
   void norOfATaskThatItHasHandedOver() {
     node.run(
         heap -> {
@@ -93,8 +97,55 @@ class AtomicBodyTasksIT {
                 CompletableFuture.runAsync(() -> show.seats.put(1, "pat"), OWN_THREAD).join();
                 throw new IllegalStateException("declined");
               };
-          assertThatThrownBy(() -> heap.atomically(List.of(show), body)).hasMessage("declined");
+          assertThatThrownBy(() -> heap.atomically(List.of(show), body))
+              .hasCauseInstanceOf(UnshareableException.class)
+              .hasMessageContainingAll("heap.atomically", "Have the task return a result");
           assertThat(show.seats).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aTaskThatOutlastsTheBodySharesItsFate(boolean declines, boolean beginsLate) {
+    node.run(
+        heap -> {
+          Show show = heap.root("outlasted " + declines + beginsLate, Show::new);
+          ExecutorService pool = Executors.newSingleThreadExecutor();
+          var hasBegun = new CompletableFuture<Boolean>();
+          var bodyHasEnded = new CompletableFuture<Boolean>();
+          Runnable pause =
+              () -> {
+                hasBegun.complete(true);
+                bodyHasEnded.join();
+              };
+          Runnable book =
+              () -> {
+                pause.run();
+                show.takings.incrementAndGet();
+              };
+          List<Future<?>> booked = new ArrayList<>();
+          Runnable body =
+              () -> {
+                if (beginsLate) {
+                  pool.execute(pause);
+                }
+                booked.add(pool.submit(book));
+                hasBegun.join();
+                if (declines) {
+                  throw new IllegalStateException("declined");
+                }
+              };
+          Throwable ofBody = catchThrowable(() -> heap.atomically(List.of(show), body));
+          bodyHasEnded.complete(true);
+          Throwable ofTask = catchThrowable(booked.get(0)::get);
+          pool.submit(book).get(); // The pool's next task has nothing to do with the body.
+          pool.shutdown();
+
+          if (declines) {
+            assertThat(ofBody).hasMessage("declined");
+            assertThat(ofTask).hasCauseInstanceOf(BatchRefusedException.class);
+          }
+          assertThat(show.takings).hasValue(declines ? 1 : 2);
         });
   }
 

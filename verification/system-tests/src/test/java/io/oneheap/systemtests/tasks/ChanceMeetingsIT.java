@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Futures;
 import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.tasks.Orderings.Flag;
 import io.oneheap.systemtests.tasks.Orderings.Signal;
-import java.time.Duration;
+import io.oneheap.systemtests.tasks.Orderings.Way;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -19,13 +20,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread passes something after a block, which may have handed it work or only met it there. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -50,6 +51,12 @@ class ChanceMeetingsIT {
       return from.cents + to.cents;
     }
 
+    List<Integer> fromTheBack(Runnable between) {
+      int credited = to.cents;
+      between.run();
+      return List.of(credited, from.cents);
+    }
+
     int totalFromTheBack() {
       return to.cents + from.cents;
     }
@@ -60,7 +67,9 @@ class ChanceMeetingsIT {
     GROWING_POOL,
     CACHED_FUTURE,
     EMPTY_SEMAPHORE,
-    LATCH;
+    LATCH,
+    FLAG,
+    COUNTER;
 
     Signal signal() {
       Flag limiter = new Flag();
@@ -73,6 +82,8 @@ class ChanceMeetingsIT {
         case GROWING_POOL -> new Signal(() -> buffers.add("new"), () -> buffers.poll() != null);
         case CACHED_FUTURE -> new Signal(() -> cached.complete(""), () -> cached.join() != null);
         case EMPTY_SEMAPHORE -> new Signal(permits::release, permits::tryAcquire);
+        case FLAG -> Orderings.signal(Way.VOLATILE_FLAG);
+        case COUNTER -> Orderings.signal(Way.COUNTER);
         case LATCH -> new Signal(warm::countDown, () -> warm.getCount() == 0);
       };
     }
@@ -87,7 +98,7 @@ class ChanceMeetingsIT {
 
   @BeforeAll
   static void startNode() {
-    node = cluster.node();
+    node = cluster.node(ToldReader.SHORT_WAIT);
   }
 
   @ParameterizedTest
@@ -141,21 +152,19 @@ class ChanceMeetingsIT {
         });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "told-call-shows-two-moments: the wait for a block starts a new moment",
-      withExceptions = AssertionError.class)
-  void soIsACall() {
+  @ParameterizedTest
+  @EnumSource
+  void soIsACall(Place place) {
     node.run(
         heap -> {
-          Bank bank = heap.root("called", Bank::new);
-          Reader reader = new Reader(Place.LIMITER, bank::totalFromTheBack);
+          Bank bank = heap.root("called " + place, Bank::new);
+          Reader reader = new Reader(place, () -> bank.fromTheBack(() -> {}));
           synchronized (bank) {
             bank.from.cents -= 30;
             reader.tellAndWorkOn();
             bank.to.cents += 30;
           }
-          assertThat(reader.result.get()).isEqualTo(100);
+          assertThat(reader.result.get()).isEqualTo(List.of(30, 70));
         });
   }
 
@@ -175,20 +184,52 @@ class ChanceMeetingsIT {
         });
   }
 
-  /** The gateway answers once the read is over, or after 30 s if that waits for the block. */
+  /** The call has waited for 1 s, and then read the credit's old value. */
   @Test
-  @ExpectedToFail(
-      value = "pool-shows-half-block: a block that waits for any thread shows its drafts",
-      withExceptions = AssertionError.class)
+  void aWokenCallThatHasBegunBesideASlowBlockThrows() {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("slow", Bank::new);
+          assertThatThrownBy(() -> callAcrossATransfer(bank, bank, Place.FLAG))
+              .hasCauseInstanceOf(UnshareableException.class)
+              .hasMessageContaining("without showing two moments");
+        });
+  }
+
+  /** A limit: if this threw, so would any getter beside a counter that all requests use. */
+  @Test
+  void aCallThatOnlyACounterHasOrderedStaysInItsMoment() {
+    node.run(
+        heap -> {
+          Bank bank = heap.root("counted", Bank::new);
+          assertThat(callAcrossATransfer(bank, bank.from, Place.COUNTER))
+              .isEqualTo(List.of(0, 100));
+        });
+  }
+
+  private static Object callAcrossATransfer(Bank bank, Object lock, Place place) throws Exception {
+    CountDownLatch hasBegun = new CountDownLatch(1);
+    Reader reader = new Reader(place, () -> bank.fromTheBack(hasBegun::countDown));
+    synchronized (lock) {
+      bank.from.cents -= 30;
+      reader.tellAndWorkOn();
+      hasBegun.await();
+      bank.to.cents += 30;
+    }
+    return reader.result.get();
+  }
+
+  /** The gateway takes longer than a reader with no signal would wait. */
+  @Test
   void aLibrarysWaitInTheBlockShowsNothingToOneThatWasSignalled() {
     node.run(
         heap -> {
           Bank bank = heap.root("gateway", Bank::new);
-          Reader reader = new Reader(Place.LATCH, bank::total);
+          Reader reader = new Reader(Place.LATCH, () -> List.of(bank.from.cents, bank.to.cents));
           FutureTask<Object> gateway =
               new FutureTask<>(
                   () -> {
-                    reader.thread.join(30_000);
+                    reader.thread.join(2_200);
                     return true;
                   });
           synchronized (bank) {
@@ -198,7 +239,7 @@ class ChanceMeetingsIT {
             Futures.getUnchecked(gateway);
             bank.to.cents += 30;
           }
-          assertThat(reader.result.get()).isEqualTo(100);
+          assertThat(reader.result.get()).isEqualTo(List.of(70, 30));
         });
   }
 
@@ -212,31 +253,36 @@ class ChanceMeetingsIT {
     SHARED_LOCK
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void aReaderThatTheBlockWaitsForSeesItsDrafts(Wait wait) {
+  record Meeting(Place place, Wait kind) {}
+
+  @Test
+  void aReaderThatTheBlockWaitsForThrows() {
     node.run(
-        heap -> {
-          for (Place place : Place.values()) {
-            assertThat(readWhileAwaited(heap, place, wait)).as(place.name()).isEqualTo(70);
-          }
-        });
+        heap ->
+            ToldReader.assertEachReaderThrows(
+                Stream.of(Place.values())
+                    .flatMap(place -> Stream.of(Wait.values()).map(by -> new Meeting(place, by)))
+                    .toList(),
+                meeting -> () -> readWhileAwaited(heap, meeting.place, meeting.kind)));
   }
 
   private static Object readWhileAwaited(Heap heap, Place place, Wait wait) throws Exception {
     Bank bank = heap.root(wait + " " + place, Bank::new);
     Object lock = wait == Wait.SHARED_LOCK ? bank.to : new Object();
+    CountDownLatch isLocked = new CountDownLatch(1);
     Reader reader =
         new Reader(
             place,
             () -> {
               synchronized (lock) {
+                isLocked.countDown();
                 return bank.from.cents;
               }
             });
     synchronized (bank) {
       bank.from.cents -= 30;
       reader.tellAndWorkOn();
+      isLocked.await();
       switch (wait) {
         case FUTURE -> reader.result.get();
         case LIBRARY -> List.of(reader.result).forEach(Futures::getUnchecked);
@@ -256,31 +302,6 @@ class ChanceMeetingsIT {
       }
     }
     return reader.result.get();
-  }
-
-  @Test
-  void soDoesOneWhoseBlockIsNotSeenToWait() {
-    node.run(
-        heap -> {
-          Bank bank = heap.root("unseen", Bank::new);
-          Reader reader = new Reader(Place.LATCH, bank::total);
-          synchronized (bank) {
-            bank.from.cents -= 30;
-            reader.tellAndWorkOn();
-            while (!reader.hasEnded()) {
-              workFor(Duration.ofMillis(20));
-            }
-          }
-          assertThat(reader.result.get()).isEqualTo(70);
-        });
-  }
-
-  /** Keeps the thread busy, with nothing that could be taken for a wait. */
-  private static void workFor(Duration time) {
-    long start = System.nanoTime();
-    for (long spent = 0; spent < time.toNanos(); ) {
-      spent = System.nanoTime() - start;
-    }
   }
 
   /** A thread that reads once it is told. */
@@ -309,13 +330,12 @@ class ChanceMeetingsIT {
       return thread.getState() == Thread.State.TERMINATED;
     }
 
-    /** Returns when the read is over, or is waiting for a while at a time. */
+    /** Returns when the read is over, or is waiting. */
     void tellAndWorkOn() {
       signal.tell().run();
-      while (!hasEnded() && (!isTold || thread.getState() != Thread.State.TIMED_WAITING)) {
-        workFor(Duration.ofMillis(1));
+      while (!hasEnded() && (!isTold || thread.getState() == Thread.State.RUNNABLE)) {
+        Thread.yield();
       }
-      workFor(Duration.ofMillis(20)); // The reader looks at this thread several times.
     }
   }
 }

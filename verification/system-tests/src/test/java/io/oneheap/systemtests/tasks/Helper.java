@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 /** The ways to have another thread run a task. */
 enum Helper implements Executor {
   THREAD(task -> new Thread(task).start()),
+  THREAD_NAMED_LIKE_A_NODES(task -> new Thread(task, "oneheap-exporter").start()),
   THREAD_OF_A_THREAD(task -> new Thread(() -> new Thread(task).start()).start()),
   POOL_EXECUTE(task -> Pools.FIXED.execute(task)),
   POOL_SUBMIT(task -> Pools.FIXED.submit(task)),

@@ -3,13 +3,18 @@ package io.oneheap.systemtests.tasks;
 import io.oneheap.unwoven.Pool;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.Vector;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -85,6 +90,42 @@ final class Orderings {
     ALL_FUTURES,
     FAILED_FUTURE,
     INLINE_TASK
+  }
+
+  @SuppressWarnings("serial")
+  static final class Jobs extends ConcurrentLinkedQueue<String> {}
+
+  /** The ways for which the agent has no hook. */
+  enum Unseen {
+    LIBRARYS_MONITOR,
+    SUBCLASS_OF_A_QUEUE,
+    METHOD_REFERENCE,
+    PIPE;
+
+    Signal signal() {
+      List<Boolean> vector = new Vector<>();
+      Queue<String> jobs = new Jobs();
+      AtomicInteger counter = new AtomicInteger();
+      return switch (this) {
+        case LIBRARYS_MONITOR -> new Signal(() -> vector.add(true), () -> !vector.isEmpty());
+        case SUBCLASS_OF_A_QUEUE -> new Signal(() -> jobs.add("job"), () -> jobs.poll() != null);
+        case METHOD_REFERENCE -> new Signal(counter::incrementAndGet, () -> counter.get() > 0);
+        case PIPE -> {
+          Pipe pipe = unchecked(Pipe::open);
+          yield new Signal(
+              () -> unchecked(() -> pipe.sink().write(ByteBuffer.allocate(1))),
+              () -> unchecked(() -> pipe.source().read(ByteBuffer.allocate(1))) > 0);
+        }
+      };
+    }
+
+    private static <T> T unchecked(Callable<T> step) {
+      try {
+        return step.call();
+      } catch (Exception e) {
+        throw new IllegalStateException(e);
+      }
+    }
   }
 
   private Orderings() {}

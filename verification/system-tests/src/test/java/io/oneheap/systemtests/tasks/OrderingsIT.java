@@ -5,26 +5,24 @@ import static io.oneheap.systemtests.tasks.ToldReader.awaitTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.tasks.Orderings.Flag;
 import io.oneheap.systemtests.tasks.Orderings.Signal;
+import io.oneheap.systemtests.tasks.Orderings.Unseen;
 import io.oneheap.systemtests.tasks.Orderings.Way;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Vector;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,7 +63,7 @@ class OrderingsIT {
 
   @BeforeAll
   static void startNode() {
-    node = cluster.node();
+    node = cluster.node(ToldReader.SHORT_WAIT);
   }
 
   @ParameterizedTest
@@ -124,179 +122,97 @@ class OrderingsIT {
         });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: only the application's own synchronizers are followed",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatIsToldThroughALibrarysMonitor() {
-    node.run(
-        heap -> {
-          Order order = heap.root("library", Order::new);
-          List<Boolean> told = new Vector<>();
-          ToldReader reader =
-              new ToldReader(new Signal(() -> {}, () -> !told.isEmpty()), () -> order.paid);
-          synchronized (order) {
-            order.paid = 1;
-            told.add(true);
-            assertThat(reader.result.get()).isEqualTo(1);
-          }
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: a subclass of the JDK's queue has no hooks",
-      withExceptions = AssertionError.class)
-  void orThroughASubclassOfAQueue() {
-    node.run(
-        heap -> {
-          Order order = heap.root("subclass", Order::new);
-          Queue<String> jobs = new Jobs();
-          Signal signal = new Signal(() -> jobs.add("job"), () -> jobs.poll() != null);
-          ToldReader reader = new ToldReader(signal, () -> order.paid);
-          synchronized (order) {
-            order.paid = 1;
-            signal.tell().run();
-            assertThat(reader.result.get()).isEqualTo(1);
-          }
-        });
-  }
-
-  @SuppressWarnings("serial")
-  static final class Jobs extends ConcurrentLinkedQueue<String> {}
-
-  @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: a reader that is no task never sees a draft",
-      withExceptions = AssertionError.class)
-  void aWriterMayWaitForTheReader() {
-    assertThat(besideASlowBlock("awaited", Way.VOLATILE_FLAG)).isEqualTo(1);
-  }
-
   @ParameterizedTest
-  @EnumSource(
-      names = {
-        "BLOCK",
-        "VOLATILE_FLAG",
-        "INLINE_TASK",
-        "SEMAPHORE",
-        "POOL",
-        "TRANSFER_POOL",
-        "LIBRARYS_POOL"
-      })
-  void aRequestThatMeetsASlowBlockSeesNoHalfAndIsSaved(Way way) {
-    assertThat(besideASlowBlock("slow " + way, way)).isEqualTo(0);
-  }
-
-  @Test
-  void norDoesOneThatGetsAPermitWhichTheBlockHadNotTaken() {
+  @EnumSource
+  void soDoesOneThatIsToldWhereTheAgentHasNoHook(Unseen way) {
     node.run(
         heap -> {
-          Order order = heap.root("bulkhead", Order::new);
-          Semaphore limiter = new Semaphore(1);
-          Thread submitter = new Thread(limiter::acquireUninterruptibly);
-          submitter.start();
-          submitter.join();
-          ToldReader reader =
-              new ToldReader(new Signal(() -> {}, limiter::tryAcquire), () -> order.paid);
-          synchronized (order) {
-            order.paid = 1;
-            limiter.release();
-            assertThat(reader.result.get()).isEqualTo(0);
-          }
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "pool-shows-half-block: a block that waits for a thread shows its drafts",
-      withExceptions = AssertionError.class)
-  void norDoesOneThatSharesAHandWrittenLimiter() {
-    node.run(
-        heap -> {
-          Order order = heap.root("limited", Order::new);
-          Flag limiter = new Flag();
-          ToldReader reader =
-              new ToldReader(new Signal(() -> {}, limiter::isRaised), () -> order.paid);
-          synchronized (order) {
-            order.paid = 1;
-            synchronized (limiter) {
-              limiter.raise();
-              limiter.notifyAll();
-            }
-            assertThat(reader.result.get()).isEqualTo(0);
-          }
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "pool-shows-half-block: a block that waits for a thread shows its drafts",
-      withExceptions = AssertionError.class)
-  void norOneThatTakesABufferWhichTheBlockHasMade() {
-    assertNoDraftIsShown(true);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "pool-shows-half-block: a block that waits for a thread shows its drafts",
-      withExceptions = AssertionError.class)
-  void norOneThatJoinsACachedFuture() {
-    assertNoDraftIsShown(false);
-  }
-
-  private static void assertNoDraftIsShown(boolean isPooled) {
-    node.run(
-        heap -> {
-          Order order = heap.root("made " + isPooled, Order::new);
-          Queue<String> buffers = new ConcurrentLinkedQueue<>();
-          CompletableFuture<String> cached = new CompletableFuture<>();
-          Signal signal =
-              isPooled
-                  ? new Signal(() -> buffers.add("new"), () -> buffers.poll() != null)
-                  : new Signal(() -> cached.complete("rate"), () -> cached.join() != null);
-          ToldReader reader = new ToldReader(signal, () -> order.paid);
+          Order order = heap.root("unseen " + way, Order::new);
+          Signal signal = way.signal();
+          ToldReader reader = new ToldReader(signal, () -> List.of(order.paid, order.shipped));
           synchronized (order) {
             order.paid = 1;
             signal.tell().run();
-            assertThat(reader.result.get()).isEqualTo(0);
+            reader.awaitItsRead();
+            order.shipped = 1;
           }
+          assertThat(reader.result.get()).isEqualTo(List.of(1, 1));
         });
   }
 
-  /** Returns what another request read of an order, and saved, before the order's block ended. */
-  private static Object besideASlowBlock(String name, Way way) {
-    return node.call(
+  /** A limit: nothing tells such a reader from one that has met the block by chance. */
+  @Test
+  void ifTheBlockWaitsForSuchAReader_itGetsTheSavedValue_andItsOwnWriteIsSaved() {
+    node.run(
         heap -> {
-          Order order = heap.root(name, Order::new);
-          Signal signal = signal(way);
+          Order order = heap.root("unseen and awaited", Order::new);
           Callable<Object> request =
               () -> {
                 synchronized (order.payment) {
-                  order.payment.cents = 10 + order.paid;
+                  order.payment.cents++;
+                  return order.paid;
                 }
-                return order.payment.cents - 10;
               };
-          ToldReader reader = new ToldReader(signal, request);
+          List<Signal> signals = Stream.of(Unseen.values()).map(Unseen::signal).toList();
+          List<ToldReader> readers =
+              signals.stream().map(signal -> new ToldReader(signal, request)).toList();
           synchronized (order) {
             order.paid = 1;
-            signal.tell().run();
-            return reader.result.get();
+            signals.forEach(signal -> signal.tell().run());
+            for (ToldReader reader : readers) {
+              assertThat(reader.result.get()).isEqualTo(0);
+            }
+          }
+          assertThat(order.payment.cents).isEqualTo(readers.size());
+        });
+  }
+
+  @Test
+  void aSignalledReaderThatTheBlockWaitsForThrows() {
+    node.run(
+        heap -> {
+          Order order = heap.root("awaited", Order::new);
+          List<Signal> signals = Stream.of(Way.values()).map(Orderings::signal).toList();
+          List<ToldReader> readers =
+              signals.stream().map(signal -> new ToldReader(signal, () -> order.paid)).toList();
+          synchronized (order) {
+            order.paid = 1;
+            signals.forEach(signal -> signal.tell().run());
+            for (Way way : Way.values()) {
+              ToldReader.assertThrows(way, readers.get(way.ordinal()).result);
+            }
+          }
+          assertThat(order.paid).isOne();
+        });
+  }
+
+  @Test
+  void aSignalTellsOfNoLaterWrite() {
+    node.run(
+        heap -> {
+          Order order = heap.root("later", Order::new);
+          Signal flag = signal(Way.VOLATILE_FLAG);
+          Signal go = Unseen.LIBRARYS_MONITOR.signal();
+          Callable<Object> read =
+              () -> {
+                awaitTrue(go.isTold());
+                return order.shipped;
+              };
+          ToldReader reader = new ToldReader(flag, read);
+          synchronized (order) {
+            order.paid = 1;
+            flag.tell().run();
+            order.shipped = 1;
+            go.tell().run();
+            assertThat(reader.result.get()).isEqualTo(0);
           }
         });
   }
 
   @Test
-  void aWriterThatWaitsForTheReadersLockIsNoDeadlock() {
-    assertThat(holdingTheWriterUp("queued")).isIn(0, 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: a reader that is no task never sees a draft",
-      withExceptions = AssertionError.class)
-  void aWriterMayWaitForALockThatTheReaderHolds() {
-    assertThat(holdingTheWriterUp("queued and told")).isEqualTo(1);
+  void aSignalledReaderThrowsIfTheWriterWaitsForItsLock() {
+    assertThatThrownBy(() -> holdingTheWriterUp("queued"))
+        .hasRootCauseInstanceOf(UnshareableException.class);
   }
 
   private static Object holdingTheWriterUp(String name) {
@@ -332,10 +248,7 @@ class OrderingsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: a reader that is no task never sees a draft",
-      withExceptions = AssertionError.class)
-  void theWriterMayWaitForTheLastOfThose() {
+  void theLastOfThoseThrowsIfTheWriterWaitsForIt() {
     relay(true);
   }
 
@@ -356,7 +269,8 @@ class OrderingsIT {
             relay.result.get();
             last.result.get();
             if (writerAwaitsTheRead) {
-              read.get();
+              ToldReader.assertThrows("relayed", read);
+              return;
             }
             awaitTrue(() -> task.getState() != Thread.State.RUNNABLE);
           }

@@ -19,12 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -45,7 +47,14 @@ class QueuedWorkIT {
     int reported;
   }
 
-  record Job(Runnable work) implements Delayed {
+  /** An item that says what to do, but is no {@link Runnable}. */
+  static class Job implements Delayed {
+    final Runnable work;
+
+    Job(Runnable work) {
+      this.work = work;
+    }
+
     @Override
     public long getDelay(TimeUnit unit) {
       return 0;
@@ -54,6 +63,17 @@ class QueuedWorkIT {
     @Override
     public int compareTo(Delayed other) {
       return 0;
+    }
+  }
+
+  static final class RunnableJob extends Job implements Runnable {
+    RunnableJob(Runnable work) {
+      super(work);
+    }
+
+    @Override
+    public void run() {
+      work.run();
     }
   }
 
@@ -78,9 +98,14 @@ class QueuedWorkIT {
     }
 
     <T> CompletableFuture<T> send(Callable<T> task) throws InterruptedException {
+      return send(task, RunnableJob::new);
+    }
+
+    <T> CompletableFuture<T> send(Callable<T> task, Function<Runnable, Job> wrap)
+        throws InterruptedException {
       List<Runnable> made = new ArrayList<>();
       CompletableFuture<T> result = Stranger.start(made::add, task);
-      put.put(new Job(made.get(0)));
+      put.put(wrap.apply(made.get(0)));
       return result;
     }
   }
@@ -173,12 +198,12 @@ class QueuedWorkIT {
 
   @BeforeAll
   static void startNode() {
-    node = cluster.node();
+    node = cluster.node(ToldReader.SHORT_WAIT);
     node.run(heap -> Stranger.hire());
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "MONITOR", mode = EnumSource.Mode.EXCLUDE)
   void aWorkerReadsTheWritesOfTheThreadThatQueuedItsItem(Line line) {
     node.run(
         heap -> {
@@ -189,19 +214,69 @@ class QueuedWorkIT {
             synchronized (show) {
               show.sold = round;
               assertThat(ends.send(() -> show.sold).get()).isEqualTo(round);
-              assertThat(Stranger.start(() -> show.sold).get()).isEqualTo(round - 1);
+              assertThat(Stranger.start(() -> heap.snapshot(() -> show.sold)).get())
+                  .isEqualTo(round - 1);
             }
           }
         });
   }
 
   @Test
-  void soDoesOneWhoseItemAnotherWorkerOfThatQueueHasMade() {
+  void anItemThatIsNoRunnableIsOnlyASignal() {
+    node.run(
+        heap ->
+            ToldReader.assertEachReaderThrows(
+                List.of(Line.values()),
+                line -> () -> askWorker(heap.root("plain " + line, Show::new), line, Job::new)));
+  }
+
+  @Test
+  void aFutureTaskIsATaskWhateverCarriesIt() {
+    node.run(
+        heap -> {
+          Function<Runnable, Job> wrap = work -> new Job(new FutureTask<>(work, true));
+          assertThat(askWorker(heap.root("carried", Show::new), Line.MONITOR, wrap)).isOne();
+        });
+  }
+
+  private static int askWorker(Show show, Line line, Function<Runnable, Job> wrap)
+      throws Exception {
+    Ends ends = line.ends.get();
+    ends.startWorker(1);
+    synchronized (show) {
+      show.sold = 1;
+      return ends.send(() -> show.sold, wrap).get();
+    }
+  }
+
+  @Test
+  void aRunnableThatIsPutBackInItsPoolIsNoTask() {
+    node.run(
+        heap -> {
+          Show show = heap.root("pooled", Show::new);
+          Queue<Runnable> pool = new ConcurrentLinkedQueue<>(List.of(new RunnableJob(() -> {})));
+          Runnable borrowed = pool.remove();
+          ToldReader reader =
+              new ToldReader(
+                  new Orderings.Signal(() -> {}, () -> pool.poll() != null),
+                  () -> List.of(show.sold, show.reported));
+          synchronized (show) {
+            show.sold = 1;
+            pool.add(borrowed);
+            reader.awaitItsRead();
+            show.reported = 1;
+          }
+          assertThat(reader.result.get()).isEqualTo(List.of(1, 1));
+        });
+  }
+
+  @Test
+  void butOneThatAnotherWorkerOfThatQueueHasMadeIs() {
     node.run(
         heap -> {
           Show show = heap.root("follow-up", Show::new);
           Ends ends = Line.LINKED.ends.get();
-          ends.put.put(new Job(() -> {}));
+          ends.put.put(new RunnableJob(() -> {}));
           ends.take.call();
           ends.startWorker(1);
           synchronized (show) {

@@ -2,6 +2,7 @@ package io.oneheap.systemtests.tasks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.List;
@@ -20,8 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A thread is told of a write from inside the writer's block. */
 class SignalsIT {
@@ -40,62 +40,56 @@ class SignalsIT {
 
   @BeforeAll
   static void startNode() {
-    node = cluster.node();
+    node = cluster.node(ToldReader.SHORT_WAIT);
+  }
+
+  static List<String> kinds() {
+    return List.of(
+        "latch", "subclass", "semaphore", "future", "barrier", "phaser", "exchanger", "condition");
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"latch", "subclass", "semaphore", "future", "barrier", "phaser", "exchanger"})
-  void itReadsThatWrite(String kind) {
-    tell(kind, true);
+  @MethodSource("kinds")
+  void itWaitsUntilThatWriteIsSaved(String kind) {
+    node.run(heap -> assertThat(tell(heap, kind, false)).isEqualTo("paid"));
   }
 
   @Test
-  void atAConditionItWaitsUntilThatWriteIsSaved() {
-    tell("condition", false);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "handover-inside-lock: a condition may be a limiter's, so it shows no draft",
-      withExceptions = AssertionError.class)
-  void theWriterMayWaitForItThereToo() {
-    tell("condition", true);
-  }
-
-  private static void tell(String kind, boolean writerAwaitsTheRead) {
+  void itThrowsIfTheWriterWaitsForIt() {
     node.run(
-        heap -> {
-          Order order = heap.root(kind + writerAwaitsTheRead, Order::new);
-          Signal signal = signal(kind);
-          CountDownLatch waiting = new CountDownLatch(1);
-          List<Boolean> told = new Vector<>();
-          FutureTask<String> reader =
-              new FutureTask<>(
-                  () -> {
-                    waiting.countDown();
-                    signal.listen.run();
-                    told.add(true);
-                    return order.status;
-                  });
-          Thread thread = new Thread(reader);
-          thread.start();
-          waiting.await();
-          while (kind.equals("condition") && thread.getState() != Thread.State.WAITING) {
-            Thread.onSpinWait();
-          }
-          synchronized (order) {
-            order.status = "paid";
-            signal.tell.run();
-            if (writerAwaitsTheRead) {
-              reader.get();
-            }
-            while (told.isEmpty() || thread.getState() == Thread.State.RUNNABLE) {
-              Thread.yield();
-            }
-          }
-          assertThat(reader.get()).isEqualTo("paid");
-        });
+        heap -> ToldReader.assertEachReaderThrows(kinds(), kind -> () -> tell(heap, kind, true)));
+  }
+
+  private static String tell(Heap heap, String kind, boolean writerAwaitsTheRead) throws Exception {
+    Order order = heap.root(kind + writerAwaitsTheRead, Order::new);
+    Signal signal = signal(kind);
+    CountDownLatch waiting = new CountDownLatch(1);
+    List<Boolean> told = new Vector<>();
+    FutureTask<String> reader =
+        new FutureTask<>(
+            () -> {
+              waiting.countDown();
+              signal.listen.run();
+              told.add(true);
+              return order.status;
+            });
+    Thread thread = new Thread(reader);
+    thread.start();
+    waiting.await();
+    while (kind.equals("condition") && thread.getState() != Thread.State.WAITING) {
+      Thread.onSpinWait();
+    }
+    synchronized (order) {
+      order.status = "paid";
+      signal.tell.run();
+      if (writerAwaitsTheRead) {
+        reader.get();
+      }
+      while (told.isEmpty() || thread.getState() == Thread.State.RUNNABLE) {
+        Thread.yield();
+      }
+    }
+    return reader.get();
   }
 
   private static Signal signal(String kind) {

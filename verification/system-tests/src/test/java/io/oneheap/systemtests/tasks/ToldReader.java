@@ -1,14 +1,24 @@
 package io.oneheap.systemtests.tasks;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
 import io.oneheap.systemtests.tasks.Orderings.Signal;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Vector;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** A thread that reads once it is told. */
 final class ToldReader {
+  /** The setting that limits a signalled reader's wait. */
+  static final String SHORT_WAIT = "-Doneheap.timeout=5s";
+
   final FutureTask<Object> result;
   private final Thread thread;
   private final List<Boolean> told = new Vector<>();
@@ -28,6 +38,21 @@ final class ToldReader {
   /** Returns when the read is over, or is waiting. */
   void awaitItsRead() {
     awaitTrue(() -> !told.isEmpty() && thread.getState() != Thread.State.RUNNABLE);
+  }
+
+  /** Runs a program for each kind, side by side, and checks that its reader throws. */
+  static <K> void assertEachReaderThrows(List<K> kinds, Function<K, Callable<Object>> program) {
+    Map<K, FutureTask<Object>> runs = new LinkedHashMap<>();
+    kinds.forEach(kind -> runs.put(kind, new FutureTask<>(program.apply(kind))));
+    runs.values().forEach(run -> new Thread(run).start());
+    runs.forEach(ToldReader::assertThrows);
+  }
+
+  static void assertThrows(Object kind, Future<?> read) {
+    assertThatThrownBy(read::get, "%s", kind)
+        .rootCause()
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContainingAll("Only a block's tasks see", "signal after the block");
   }
 
   static void awaitTrue(BooleanSupplier condition) {
