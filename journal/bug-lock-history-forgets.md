@@ -2,7 +2,7 @@
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
-Fixed across restarts and for changes of any age, but for the limits below.
+Fixed. This page tells of the first fix, and of what it left. [rule-object-header.md](rule-object-header.md) tells how that ended.
 
 **How it showed.** A section read a counter, and another node added one under another lock. The servers restarted, or 50,000 batches went by. The section's write under an inner lock was then saved.
 
@@ -18,10 +18,10 @@ change to each of their slots as it leaves the history.
 | Note the slots that each section reads | Every read pays, a collection has no fixed slots, and that list has a limit too |
 | The node asks for the locks as it hears of a change | It hears only of the first of many, so it would have to poll, and each poll walks the history |
 
-**What remains.** A name comes too late if its node stalls for 50,000 batches. It is dropped once 32,768 to 65,536 newer ones have come, and a section that has read over 131,072 objects names none of the rest.
-The hashed table then decides. `LockHistoryTest` shows that, as expected to fail.
+**What that left.** A name comes too late if its node stalls for 50,000 batches. It is dropped once 32,768 to 65,536 newer ones have come, and a section that has read over 131,072 objects names none of the rest.
+The hashed table then decides.
 
-No fix is left for that but a larger limit. Take two runs that differ only in the lock of one old change. The later write must be saved in one and refused in the other, so somebody must remember that lock.
+We argued that no fix was left but a larger limit. Take two runs that differ only in the lock of one old change. The later write must be saved in one and refused in the other, so somebody must remember that lock.
 Any slot of any object may be the one, since a stalled node says nothing. So it takes a list of locks for every slot of the heap, and a run's list has hundreds.
 With less, the two runs get one verdict. Saving is what one JVM does in both, and refusing fails a correct program.
 
@@ -38,4 +38,4 @@ So each fails a right program as often as it stops a wrong one, which loses its 
 
 **Tests.** `ForgottenLockScenariosTest`, `LockHistoryTest`.
 
-**Left to try.** Nothing within a bounded history. Only a record of locks for every slot of the heap is left. That is a new data format, and at one 8-byte id for each of five slots it adds 1.6 GB to 40 million objects. It has not been built.
+**Wrong guess.** That only a lock for every slot of the heap would do. A refusal saves nothing and says so, which a loss does not. So it is enough to know the usual case, one lock for a whole object, and to refuse the rest.

@@ -17,4 +17,4 @@ The history now reads the slots from the changes themselves, and the node names 
 
 **Tests.** `TwoChangesScenariosTest`, `LockHistoryTest`.
 
-**Left to try.** It stays open only past the history's limits, so what `lock-history-forgets` says at its end holds here too.
+Past the history's limits it lasted until only a known lock could excuse a change: see [rule-object-header.md](rule-object-header.md).

@@ -13,6 +13,9 @@ public final class Changes {
   private static final int SPLICE = 2;
   private static final int FIRST_SET = 3;
 
+  /** A creation has the hash above the type, in one number. Logs before format 5 have 0 there. */
+  private static final int TYPE_BITS = 31;
+
   private Changes() {}
 
   /** Hears one object's steps. Each {@link Input} covers exactly one checked value. */
@@ -34,8 +37,12 @@ public final class Changes {
   public interface Visitor extends Steps {
     void begin(long id);
 
-    /** Creates the object unless it exists. Only ever an object's first step; never a bucket's. */
-    void create(int type, Input body);
+    /**
+     * Creates the object unless it exists. Only ever an object's first step; never a bucket's.
+     *
+     * @param hash its identity hash, or 0 for none
+     */
+    void create(int type, int hash, Input body);
 
     void end();
   }
@@ -44,8 +51,8 @@ public final class Changes {
     out.writeVar(id);
   }
 
-  public static void create(Output out, int type, Input body) {
-    out.writeVar(CREATE).writeVar(type).writeSized(body);
+  public static void create(Output out, int type, int hash, Input body) {
+    out.writeVar(CREATE).writeVar((long) hash << TYPE_BITS | type).writeSized(body);
   }
 
   /** The caller writes the value next. */
@@ -71,10 +78,14 @@ public final class Changes {
       visitor.begin(id);
       int step = readStep(in);
       if (step == CREATE && !Ids.isBucket(id)) {
-        int type = in.readInt(Integer.MAX_VALUE);
+        long hashAndType = in.readVar();
+        if (hashAndType >>> TYPE_BITS > Integer.MAX_VALUE) {
+          throw new MalformedException("a creation's hash is out of range");
+        }
         Input body = in.readSized();
         Body.skip(body.duplicate(), ref -> {});
-        visitor.create(type, body);
+        visitor.create(
+            (int) hashAndType & Integer.MAX_VALUE, (int) (hashAndType >>> TYPE_BITS), body);
         step = readStep(in);
       }
       readSteps(in, step, visitor);

@@ -112,6 +112,11 @@ public final class Ids {
     return !isBucket(id) && !isWellKnown(id);
   }
 
+  /** Returns the serial number of an ordinary object. */
+  public static long serial(long id) {
+    return id >>> (PARTITION_BITS + 1);
+  }
+
   public static int partition(long id) {
     return (int) (id & (PARTITIONS - 1));
   }

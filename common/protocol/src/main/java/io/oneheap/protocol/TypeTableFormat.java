@@ -13,10 +13,10 @@ public final class TypeTableFormat {
   /** The version of a list of fields, which it carries as its composite's type. */
   private static final int VERSION = 1;
 
-  /** Where the agent keeps an object's identity hash. No Java field can have this name. */
+  /** Where data format 4 kept an object's identity hash. No Java field can have this name. */
   public static final Field IDENTITY_HASH = new Field("[hash]", "int");
 
-  /** Ends the name of a type of arrays whose elements are followed by their identity hash. */
+  /** Ends the type's name for arrays of data format 4, whose identity hash follows the elements. */
   public static final String WITH_HASH = "+hash";
 
   /** A field's name, and the name of its declared type. */

@@ -66,11 +66,11 @@ final class ProtocolSamples {
 
   static void steps(Changes.Visitor to) {
     to.begin(ID);
-    to.create(9, new Input(body()));
+    to.create(9, Integer.MAX_VALUE, new Input(body()));
     to.set(Limits.OBJECT_SLOTS - 1, new Input(encode("x")));
     to.end();
     to.begin(ID + 1);
-    to.create(9, new Input(new byte[] {2, 2, 1, 2, 3, 4}));
+    to.create(9, 0, new Input(new byte[] {2, 2, 1, 2, 3, 4}));
     to.end();
     to.begin(Ids.bucket(-1));
     to.splice(1, 2, Limits.OBJECT_SLOTS);
@@ -88,8 +88,8 @@ final class ProtocolSamples {
           }
 
           @Override
-          public void create(int type, Input body) {
-            Changes.create(out, type, body);
+          public void create(int type, int hash, Input body) {
+            Changes.create(out, type, hash, body);
           }
 
           @Override
@@ -188,7 +188,7 @@ final class ProtocolSamples {
     }
     to.grant(ID, Mode.WRITE, 8, 20);
     to.recall(ID, Mode.READ);
-    to.copy(ID, 9, Integer.MAX_VALUE, new Input(body()));
+    to.copy(ID, 9, Integer.MAX_VALUE, 23, new Input(body()));
     to.unchanged(ID, 10);
     to.recallIfIdle(ID);
     to.lent(ID);
@@ -198,7 +198,7 @@ final class ProtocolSamples {
     to.probe(ID, 15);
     to.busy(ID, 16);
     to.momentOpened(17);
-    to.pastCopy(19, ID, 20, 21, new Input(body()));
+    to.pastCopy(19, ID, 20, 21, 22, new Input(body()));
     to.momentLost(22);
     to.report(22, 23, 24);
     to.collected(new long[] {25});

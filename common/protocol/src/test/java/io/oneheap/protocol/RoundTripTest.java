@@ -138,7 +138,7 @@ class RoundTripTest {
     ProtocolSamples.Wire wire = new ProtocolSamples.Wire();
     ToNodeCodec codec = new ToNodeCodec(wire);
     for (int i = 0; i < 100; i++) {
-      codec.copy(1, i, 2, new Input(new byte[10_000]));
+      codec.copy(1, i, 2, 3, new Input(new byte[10_000]));
     }
     codec.flush();
     List<List<Object>> heard = new ArrayList<>();

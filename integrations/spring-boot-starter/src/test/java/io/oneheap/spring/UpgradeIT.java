@@ -12,8 +12,13 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens backups of two sessions that the test site stored with releases 54028c1 and 61f5d626. */
+/**
+ * Opens backups of two sessions that the test site stored with releases 54028c1, 61f5d626 and
+ * 6a3c0785.
+ */
 @Timeout(180)
 class UpgradeIT {
   private static final Path BACKUP = Path.of("src/test/resources/first-release-sessions.backup");
@@ -47,12 +52,16 @@ class UpgradeIT {
     }
   }
 
-  /** The same two kinds of session, from three stripes. The first has a few more attributes. */
-  @Test
-  void sessionsOfTheThirdFormatOpenWhole_andExpire(@TempDir Path directory) throws IOException {
-    String lasting = "92439801-09a0-4d0b-ab90-dc4c59fb15c1";
-    String overdue = "bb32515f-9f32-463b-a0a8-faec6d6ad376";
-    Path backup = Path.of("src/test/resources/third-format-sessions.backup");
+  /** The same two kinds of session. The first has a few more attributes. */
+  @ParameterizedTest
+  @CsvSource({
+    "third-format-sessions, 92439801-09a0-4d0b-ab90-dc4c59fb15c1, bb32515f-9f32-463b-a0a8-faec6d6ad376",
+    "fourth-format-sessions-on-1, 6b4daa51-b35b-40b8-a7a3-6438a80d783e, 84699f9c-e434-43cd-b413-f4a471d0b6ad",
+    "fourth-format-sessions-on-3, 86e948f7-8c44-4061-ae50-98da2a982804, f48ea16c-07a6-41f3-8bca-29b70f450053"
+  })
+  void sessionsOfLaterFormatsOpenWhole_andExpire(
+      String file, String lasting, String overdue, @TempDir Path directory) throws IOException {
+    Path backup = Path.of("src/test/resources", file + ".backup");
     ClusterSpec spec = SiteNode.SERVERS.withSize(1).withStripes(3);
     LocalCluster.restore(directory, spec, backup, (done, total) -> {});
     try (LocalCluster servers = LocalCluster.start(directory, spec);

@@ -21,9 +21,9 @@ import io.oneheap.store.garbage.Marking;
 import io.oneheap.store.garbage.MentionedIds;
 import io.oneheap.store.garbage.Verdict;
 import io.oneheap.store.index.MapIndex;
-import io.oneheap.store.memory.BodySource;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
+import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.store.memory.Slabs;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.store.past.Past;
@@ -151,20 +151,21 @@ public final class ObjectStore {
    * Limits#BATCH_BYTES} between them, which takes far more padding than data. It is {@link
    * Refusal#COLLECTED} if the batch would store or change an object that is gone.
    *
+   * @param locks the batch's write locks, innermost first
    * @param full whether to refuse the batch if it would add to {@link #usedBytes}
    */
-  public Outcome apply(Input changes, long stamp, boolean full) {
+  public Outcome apply(Input changes, long stamp, List<Long> locks, boolean full) {
     past.beginBatch(stamp);
     if (overwrites.plan(changes)) {
       marking.keepMentioned(changes);
-      return overwrite(stamp);
+      return overwrite(stamp, locks);
     }
     if (!mentions.areAllThere(changes)) {
       return Outcome.refused(Refusal.COLLECTED);
     }
     BatchPlan plan = new BatchPlan(changes, planner);
     Refusal refusal = plan.refusal(full);
-    return refusal == null ? carryOut(plan, changes, stamp) : Outcome.refused(refusal);
+    return refusal == null ? carryOut(plan, changes, stamp, locks) : Outcome.refused(refusal);
   }
 
   /** Finds out what {@link #apply} would make of a batch, and changes no object. */
@@ -181,18 +182,18 @@ public final class ObjectStore {
    * Applies a batch that has passed its {@link #trial}, and whose objects have not changed since.
    * Its stamp must be above theirs, and may be below those of other objects.
    */
-  public Outcome applyAfterTrial(Input changes, long stamp) {
+  public Outcome applyAfterTrial(Input changes, long stamp, List<Long> locks) {
     past.beginBatch(stamp);
     return overwrites.plan(changes)
-        ? overwrite(stamp)
-        : carryOut(new BatchPlan(changes, planner), changes, stamp);
+        ? overwrite(stamp, locks)
+        : carryOut(new BatchPlan(changes, planner), changes, stamp, locks);
   }
 
-  private Outcome carryOut(BatchPlan plan, Input changes, long stamp) {
+  private Outcome carryOut(BatchPlan plan, Input changes, long stamp, List<Long> locks) {
     Outcome outcome =
         new Outcome(null, new LongArrayList(), new LongArrayList(), new LongArrayList());
     marking.keepMentioned(changes);
-    plan.forEach(rewrite -> commit(rewrite, stamp, outcome));
+    plan.forEach(rewrite -> commit(rewrite, stamp, locks, outcome));
     return outcome;
   }
 
@@ -201,7 +202,7 @@ public final class ObjectStore {
     return BaseCheck.holds(changes, bases, cells, slotOffsets);
   }
 
-  private Outcome overwrite(long stamp) {
+  private Outcome overwrite(long stamp, List<Long> locks) {
     List<Cell> targets = overwrites.targets();
     LongList changed = new LongArrayList(targets.size());
     LongList previousStamps = new LongArrayList(targets.size());
@@ -210,19 +211,22 @@ public final class ObjectStore {
       changed.add(cell.id());
       previousStamps.add(cell.stamp());
       snapshot.preserve(cell);
+      cell.setLocks(cell.locks().after(cell.id(), cell.stamp(), stamp, locks));
       cell.describe(stamp, cell.type(), snapshot.epoch());
     }
     overwrites.write();
     return new Outcome(null, changed, LongList.of(), previousStamps);
   }
 
-  private void commit(Rewrite rewrite, long stamp, Outcome outcome) {
+  private void commit(Rewrite rewrite, long stamp, List<Long> locks, Outcome outcome) {
     long id = rewrite.id();
     Cell old = cells.find(id);
     if (old == null && rewrite.vanishes()) {
       return;
     }
-    outcome.previousStamps.add(old == null ? 0 : old.stamp());
+    long previous = old == null ? 0 : old.stamp();
+    CommonLocks before = old == null ? CommonLocks.UNCHANGED : old.locks();
+    outcome.previousStamps.add(previous);
     if (old != null) {
       snapshot.preserve(old);
       rewrite.noteIn(past, old);
@@ -238,6 +242,8 @@ public final class ObjectStore {
     } else {
       now = rewrite.writeOver(old, cells, writeBuffer);
       now.describe(stamp, rewrite.type(), snapshot.epoch());
+      now.setHash(rewrite.hash());
+      now.setLocks(rewrite.hasSteps() ? before.after(id, previous, stamp, locks) : before);
       if (old == null) {
         marking.added(now);
       }
@@ -329,8 +335,14 @@ public final class ObjectStore {
   public StoredVersion read(long id) {
     Cell cell = shown(id);
     return cell == null
-        ? new StoredVersion(0, 0, BodySource.emptyBody())
-        : new StoredVersion(cell.stamp(), cell.type(), body(cell));
+        ? StoredVersion.absent()
+        : new StoredVersion(cell.stamp(), cell.type(), cell.hash(), body(cell));
+  }
+
+  /** Returns what is known of the locks under which an object has changed. */
+  public CommonLocks locks(long id) {
+    Cell cell = shown(id);
+    return cell == null ? CommonLocks.UNCHANGED : cell.locks();
   }
 
   private Input body(Cell cell) {
@@ -419,13 +431,15 @@ public final class ObjectStore {
     ObjectSnapshot.read(chunk, this::restore);
   }
 
-  private void restore(long id, StoredVersion version, Fate fate) {
+  private void restore(long id, StoredVersion version, CommonLocks locks, Fate fate) {
     if (cells.find(id) != null) {
       throw new MalformedException("a snapshot holds object " + id + " twice");
     }
     Cell cell = cells.add(id, version.body().remaining());
     cell.write(0, version.body());
     cell.describe(version.stamp(), version.type(), snapshot.epoch());
+    cell.setHash(version.hash());
+    cell.setLocks(locks);
     maps.update(id, LongList.of(), mapsOf(id, cell));
     marking.added(cell);
     verdict.restore(cell, fate);

@@ -92,7 +92,7 @@ final class NaiveStore {
     }
 
     @Override
-    public void create(int newType, Input body) {
+    public void create(int newType, int hash, Input body) {
       if (exists) {
         return;
       }

@@ -61,7 +61,7 @@ class NaiveTwinTest {
       Input changes = randomBatch();
       boolean full = random.nextInt(8) == 0;
       ObjectStore.check(changes);
-      ObjectStore.Outcome outcome = store.apply(changes, stamp, full);
+      ObjectStore.Outcome outcome = store.apply(changes, stamp, List.of(), full);
       assertThat(outcome).isEqualTo(twin.apply(changes, stamp, full));
       outcome.changed().forEach(id -> assertSame(store, twin, id));
       if (random.nextInt(10) == 0 && stepSnapshot()) {

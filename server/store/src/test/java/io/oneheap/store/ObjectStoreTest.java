@@ -114,10 +114,14 @@ class ObjectStoreTest {
   void fullStoreStillShrinksAndOverwrites() {
     long bucket = Ids.bucket(1);
     apply(new TestBatch().on(A).create(1, values(1)).on(bucket).set(0, new Ref(A)));
-    assertThat(store.apply(new TestBatch().on(B).create(1, values()).changes(), 2, true).refusal())
+    assertThat(
+            store
+                .apply(new TestBatch().on(B).create(1, values()).changes(), 2, List.of(), true)
+                .refusal())
         .isEqualTo(Refusal.STORE_FULL);
     Input shrink = new TestBatch().on(A).set(0, 2).on(bucket).splice(0, 3, 0).changes();
-    assertThat(store.apply(shrink, 3, true).changed().toLongArray()).containsExactly(A, bucket);
+    assertThat(store.apply(shrink, 3, List.of(), true).changed().toLongArray())
+        .containsExactly(A, bucket);
     assertThat(store.objects()).isEqualTo(1);
   }
 
@@ -176,7 +180,7 @@ class ObjectStoreTest {
       Input damaged = damage(sound, random);
       if (passes(() -> ObjectStore.check(damaged))) {
         store
-            .apply(damaged, ++stamp, false)
+            .apply(damaged, ++stamp, List.of(), false)
             .changed()
             .forEach(id -> store.references(id, to -> {}));
         applied++;
@@ -221,6 +225,6 @@ class ObjectStoreTest {
   private Outcome apply(TestBatch batch) {
     Input changes = batch.changes();
     ObjectStore.check(changes);
-    return store.apply(changes, ++stamp, false);
+    return store.apply(changes, ++stamp, List.of(), false);
   }
 }

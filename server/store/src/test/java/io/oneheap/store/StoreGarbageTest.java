@@ -105,7 +105,7 @@ class StoreGarbageTest {
   }
 
   private void apply(TestBatch batch) {
-    assertThat(store.apply(batch.changes(), ++stamp, false).refusal()).isNull();
+    assertThat(store.apply(batch.changes(), ++stamp, List.of(), false).refusal()).isNull();
   }
 
   private Set<Long> markAndDoubt() {

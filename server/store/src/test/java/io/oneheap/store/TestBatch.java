@@ -43,7 +43,11 @@ final class TestBatch {
   }
 
   TestBatch create(int type, Input body) {
-    Changes.create(out, type, body);
+    return create(type, 0, body);
+  }
+
+  TestBatch create(int type, int hash, Input body) {
+    Changes.create(out, type, hash, body);
     return this;
   }
 

@@ -53,7 +53,7 @@ class ForgottenLockScenariosTest extends Story {
     assertThat(slow.failures).isEmpty();
   }
 
-  /** The summary of old changes would excuse the second change for the sake of the first. */
+  /** The first change must not excuse the second. */
   @Test
   void theUpdateIsRefusedHoweverOldTheChange_andOneUnderTheRightLockIsSaved() {
     Adder slow = new Adder(a).lock(OUTER).readCounter().finish();

@@ -164,11 +164,13 @@ public final class Copies {
     send(owner, fetches.keySet().stream().map(Wants::of).toList());
   }
 
-  public void onCopy(long id, long stamp, int type, Input body) {
+  public void onCopy(long id, long stamp, int type, int hash, Input body) {
     Slots slots =
         stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, cache.handles::refer);
     Handle handle = cache.handle(id);
-    handle.type = slots == Slots.COLLECTED ? handle.type : type; // Its instance still needs that.
+    if (slots != Slots.COLLECTED) { // A collected object's instance still needs these.
+      handle.describe(type, hash);
+    }
     handle.creation = Creation.SAVED;
     if (!handle.hasCopy()) {
       cache.use(handle); // Somebody is about to read it, and need not take the slow path to say so.

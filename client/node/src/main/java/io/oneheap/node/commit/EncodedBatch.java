@@ -114,7 +114,7 @@ public final class EncodedBatch {
           new Premises(
               strand.dependencies.frontier(),
               own,
-              own.isEmpty() ? List.of() : locks,
+              own.isEmpty() && share.editsOnlyBuckets() ? List.of() : locks,
               on(share, List.copyOf(unseen), Unseen::id));
       scratch.clear();
       share.bytes = share.changes.size() + share.premises.write(scratch).size();
@@ -181,7 +181,7 @@ public final class EncodedBatch {
         bytes += room + 1;
         return;
       }
-      Changes.create(out, handle.type, body.toInput());
+      Changes.create(out, handle.type, handle.identityHash, body.toInput());
       for (int slot = 0; image.width() == Body.VALUES && slot < image.length(); slot++) {
         discover(image.get(slot));
       }

@@ -1,6 +1,7 @@
 package io.oneheap.node.commit;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import java.util.ArrayList;
@@ -21,5 +22,10 @@ final class Share {
 
   Share(int stripe) {
     this.stripe = stripe;
+  }
+
+  /** A bucket is only written under its own lock, so the stripe need not hear which were held. */
+  public boolean editsOnlyBuckets() {
+    return edited.stream().allMatch(handle -> Ids.isBucket(handle.id()));
   }
 }

@@ -163,6 +163,9 @@ public final class TurnedAwayBatches {
                 ? base
                 : new Base(base.id(), Premises.OUTDATED, base.scope(), base.digest()));
     return new Premises(
-        List.of(), bases, bases.isEmpty() ? List.of() : batch.writeLocks, share.premises.unseen());
+        List.of(),
+        bases,
+        bases.isEmpty() && share.editsOnlyBuckets() ? List.of() : batch.writeLocks,
+        share.premises.unseen());
   }
 }

@@ -191,9 +191,9 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void copy(long object, long stamp, int type, Input body) {
+  public void copy(long object, long stamp, int type, int hash, Input body) {
     shown(stamp);
-    node.copies.onCopy(object, stamp, type, body);
+    node.copies.onCopy(object, stamp, type, hash, body);
     node.batches.onRefreshed(object);
   }
 
@@ -244,9 +244,9 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void pastCopy(long moment, long object, long stamp, int type, Input body) {
+  public void pastCopy(long moment, long object, long stamp, int type, int hash, Input body) {
     link.expectActive();
-    node.moments.onPastCopy(moment, object, stamp, type, body);
+    node.moments.onPastCopy(moment, object, stamp, type, hash, body);
   }
 
   @Override

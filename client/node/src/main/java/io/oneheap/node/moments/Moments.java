@@ -323,7 +323,7 @@ public final class Moments {
     }
   }
 
-  public void onPastCopy(long number, long id, long stamp, int type, Input body) {
+  public void onPastCopy(long number, long id, long stamp, int type, int hash, Input body) {
     Moment moment = asking.get(number);
     if (moment == null) {
       return;
@@ -332,7 +332,7 @@ public final class Moments {
     if (stamp == 0 && !Ids.isBucket(id)) {
       moment.younger.add(handle);
     } else {
-      handle.type = type;
+      handle.describe(type, hash);
       moment.keep(handle, Slots.read(body, cache.handles::refer));
     }
     moment.asked.remove(handle);

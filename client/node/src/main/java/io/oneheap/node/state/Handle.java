@@ -13,7 +13,7 @@ public final class Handle extends LockFields {
 
   public int type;
 
-  /** The identity hash that a new instance must give, or 0 if the first one is still here. */
+  /** The identity hash of every instance, or 0 if that is not known yet. */
   public int identityHash;
 
   /** Whether this node has seen a woven hash table find the keys that it holds. */
@@ -34,6 +34,14 @@ public final class Handle extends LockFields {
   public void define(Slots image) {
     copy(image);
     open(image);
+  }
+
+  /** Takes what a copy's header says. Objects from before data format 5 have no hash there. */
+  public void describe(int storedType, int storedHash) {
+    type = storedType;
+    if (storedHash != 0) {
+      identityHash = storedHash;
+    }
   }
 
   /** Returns the object's type. It is known once the object has been read. */

@@ -126,7 +126,10 @@ public final class Failures {
           case DEPENDS_ON_REFUSED ->
               "The thread may have seen another thread's changes, which were then refused."
                   + REPEAT;
-          case CONFLICT -> "It would overwrite a change that this thread never saw." + ONE_LOCK;
+          case CONFLICT ->
+              "It would overwrite a change that this thread never saw."
+                  + ONE_LOCK
+                  + " If one lock does guard it, the change is too old to tell: repeat the section.";
           case ABORTED -> "One of the stripes that it spans gave up on it." + REPEAT;
         });
   }

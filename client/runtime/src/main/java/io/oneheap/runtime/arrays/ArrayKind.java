@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The arrays of one type.
  *
- * @param hasHash whether the identity hash follows the elements. Earlier releases stored none
+ * @param hasHash whether the identity hash follows the elements, as in data format 4
  */
 public record ArrayKind(Class<?> type, String label, boolean hasHash) implements Kind {
   private static final int HEADER_BYTES = 16;
@@ -29,7 +29,7 @@ public record ArrayKind(Class<?> type, String label, boolean hasHash) implements
   public static final class Finder implements Catalog {
     @Override
     public @Nullable Kind kindOf(Class<?> type) {
-      return type.isArray() ? new ArrayKind(type, true) : null;
+      return type.isArray() ? new ArrayKind(type, false) : null;
     }
 
     @Override
@@ -73,20 +73,9 @@ public record ArrayKind(Class<?> type, String label, boolean hasHash) implements
   @Override
   public Slots image(Object instance, @Nullable Object[] values) {
     Elements elements = Elements.of(instance);
-    int length = Array.getLength(instance);
-    int hash = System.identityHashCode(instance);
-    if (elements == Elements.OBJECT) {
-      return Slots.values(length + 1, i -> i < length ? values[i] : Integer.valueOf(hash));
-    }
-    return Slots.packed(
-        elements.width,
-        length + hashSlots(elements.width),
-        i ->
-            i < length ? elements.bits(instance, i) : hash >>> shiftOf(i - length, elements.width));
-  }
-
-  private static int shiftOf(int hashSlot, int width) {
-    return hashSlot * width * Byte.SIZE;
+    return elements == Elements.OBJECT
+        ? Slots.values(values.length, i -> values[i])
+        : Slots.packed(elements.width, Array.getLength(instance), i -> elements.bits(instance, i));
   }
 
   @Override
@@ -99,7 +88,7 @@ public record ArrayKind(Class<?> type, String label, boolean hasHash) implements
     long mask = -1L >>> (Long.SIZE - width * Byte.SIZE);
     long hash = 0;
     for (int slot = length; slot < version.length(); slot++) {
-      hash |= (version.bits(slot) & mask) << shiftOf(slot - length, width);
+      hash |= (version.bits(slot) & mask) << ((slot - length) * width * Byte.SIZE);
     }
     return (int) hash;
   }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How one of the JDK's atomic classes is shared. Its first slot is the value. */
 abstract class AtomicKind<T> implements Kind {
-  /** The slot whose upper half is the identity hash. An adder counts in the lower half. */
+  /** In format 4, this slot's upper half is the identity hash. An adder counts in the lower. */
   static final int HASH = 1;
 
   final Class<T> type;
@@ -55,11 +55,6 @@ abstract class AtomicKind<T> implements Kind {
   @Override
   public final String step(int index) {
     return ".get()";
-  }
-
-  @Override
-  public final Slots image(Object instance, @Nullable Object[] values) {
-    return Slots.of(values[0], (long) System.identityHashCode(instance) << Integer.SIZE);
   }
 
   @Override

@@ -14,6 +14,15 @@ public final class HashHeaders {
   private static final long LOCK_BITS = 0b111;
 
   private static final long UNLOCKED = 0b001;
+
+  /** With {@code -XX:+UseBiasedLocking} an object starts with these low bits, and has no hash. */
+  private static final long BIASED = 0b101;
+
+  /** Above this, a biased header names the thread that has locked the object, if any has. */
+  private static final int BIAS_OWNER_SHIFT = 10;
+
+  private static final long AGE_BITS = 0b1111_000;
+
   private static final int UNKNOWN = -1;
   private static final int TRIALS = 8;
   private static final int SHIFT = findShift();
@@ -26,7 +35,7 @@ public final class HashHeaders {
 
   /** Tells whether {@link #offer} would succeed now. */
   public static boolean isUnhashed(Object object) {
-    return SHIFT != UNKNOWN && shows(JdkInternals.headerOf(object), SHIFT, 0);
+    return SHIFT != UNKNOWN && shows(unbiased(JdkInternals.headerOf(object)), SHIFT, 0);
   }
 
   /** Gives an object a positive hash, unless it has one or is locked. Returns whether it did. */
@@ -34,15 +43,36 @@ public final class HashHeaders {
     return SHIFT != UNKNOWN && hash > 0 && offer(object, hash, SHIFT);
   }
 
+  /**
+   * Does {@link #offer} for an object that no other thread knows. Its constructor may have locked
+   * it.
+   */
+  public static void giveToNew(Object object, int hash) {
+    if (!offer(object, hash)) {
+      synchronized (object) {
+        object.notifyAll(); // This ends a bias to a thread, and hashes nothing.
+      }
+      offer(object, hash);
+    }
+  }
+
   private static boolean offer(Object object, int hash, int shift) {
     while (true) {
       long header = JdkInternals.headerOf(object);
-      if (!shows(header, shift, 0)) {
+      long plain = unbiased(header);
+      if (!shows(plain, shift, 0)) {
         return false;
-      } else if (JdkInternals.replaceHeader(object, header, header | (long) hash << shift)) {
+      } else if (JdkInternals.replaceHeader(object, header, plain | (long) hash << shift)) {
         return true;
       }
     }
+  }
+
+  /** Takes away a bias that no thread has yet, as HotSpot does before it hashes. */
+  private static long unbiased(long header) {
+    return (header & LOCK_BITS) == BIASED && header >>> BIAS_OWNER_SHIFT == 0
+        ? (header & AGE_BITS) | UNLOCKED
+        : header;
   }
 
   private static boolean shows(long header, int shift, int hash) {
@@ -66,7 +96,7 @@ public final class HashHeaders {
   private static boolean isAt(int shift) {
     for (int trial = 0; trial < TRIALS; trial++) {
       Object object = trial % 2 == 0 ? new Object() : new int[trial];
-      long before = JdkInternals.headerOf(object);
+      long before = unbiased(JdkInternals.headerOf(object));
       int hash = System.identityHashCode(object);
       if (!shows(before, shift, 0) || !shows(JdkInternals.headerOf(object), shift, hash)) {
         return false;

@@ -263,13 +263,12 @@ public final class Shared {
     Slots version = read(handle);
     Kind kind = Kinds.kindOf(handle.type());
     Object shell = readingParts(() -> kind.newShell(version));
-    int kept = kind.identityHashIn(version);
+    int kept = handle.identityHash != 0 ? handle.identityHash : kind.identityHashIn(version);
     int hash = kept != 0 ? kept : identityHashFor(handle.id());
-    HashHeaders.offer(shell, hash);
+    handle.identityHash = hash;
+    HashHeaders.giveToNew(shell, hash);
     if (!(shell instanceof Shareable shareable)) {
       return Identities.attach(handle, shell, version);
-    } else if (kind instanceof KindWithFields) {
-      handle.identityHash = hash;
     }
     shareable.oneheapHandle(handle);
     return handle.attach(shell);

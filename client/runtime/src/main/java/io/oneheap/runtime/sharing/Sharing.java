@@ -35,16 +35,17 @@ public final class Sharing {
   /** Returns the slot values for {@code roots}. */
   static @Nullable Object[] share(@Nullable Object[] roots, int partition, String where) {
     StackRoom.forOperation();
-    NewIds ids = new NewIds(partition);
+
     while (true) {
-      Graph graph = new Graph(roots, where, ids::reserve);
+      Graph graph = new Graph(roots, where);
       Node node = Shared.node();
       ExecutorThread.Guarded section = ExecutorThread.guarded();
       for (Member member : graph.members()) {
         if (section != null) {
           section.sharing(member.instance);
         }
-        member.handle(node.create(ids.take(member.instance), Kinds.typeOf(member.kind)));
+        member.handle(node.create(node.newId(partition), Kinds.typeOf(member.kind)));
+        member.handle().identityHash = System.identityHashCode(member.instance);
       }
       @Nullable Object[] encoded = graph.encodeRoots();
       if (graph.members().isEmpty()) {
@@ -110,10 +111,9 @@ public final class Sharing {
   }
 
   private static long localBytes(Member member) {
-    if (member.kind instanceof KindWithFields withFields) {
-      return withFields.localBytes(member.instance);
-    }
-    return NewIds.hasOwnHash(member.instance, member.handle()) ? Integer.BYTES : 0;
+    return member.kind instanceof KindWithFields withFields
+        ? withFields.localBytes(member.instance)
+        : 0;
   }
 
   private void attach() {

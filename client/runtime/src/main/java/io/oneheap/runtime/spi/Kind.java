@@ -60,7 +60,7 @@ public interface Kind {
   /** Saves what the image left out, in batches of its own. If it throws, it is called again. */
   default void savePendingEntries(Object instance) {}
 
-  /** Returns the identity hash that {@link #image} has put in an object, or 0 if there is none. */
+  /** Returns the identity hash that data format 4 kept among an object's slots, or 0. */
   default int identityHashIn(Slots version) {
     return 0;
   }

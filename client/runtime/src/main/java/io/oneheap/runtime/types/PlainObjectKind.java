@@ -17,11 +17,6 @@ final class PlainObjectKind implements Kind {
   }
 
   @Override
-  public Slots image(Object instance, @Nullable Object[] values) {
-    return Slots.of(System.identityHashCode(instance));
-  }
-
-  @Override
   public int identityHashIn(Slots version) {
     return version.get(0) instanceof Integer hash ? hash : 0;
   }

@@ -84,8 +84,8 @@ public final class CopyCodec {
     }
 
     @Override
-    default void copy(long id, long stamp, int type, Input body) {
-      begin(COPY).writeVar(id).writeVar(stamp).writeVar(type).writeSized(body);
+    default void copy(long id, long stamp, int type, int hash, Input body) {
+      begin(COPY).writeVar(id).writeVar(stamp).writeVar(type).writeVar(hash).writeSized(body);
     }
 
     @Override
@@ -113,7 +113,12 @@ public final class CopyCodec {
     switch (tag) {
       case THROUGH -> to.through(in.readVar());
       case COPY ->
-          to.copy(Ids.read(in), in.readVar(), in.readInt(Integer.MAX_VALUE), in.readSized());
+          to.copy(
+              Ids.read(in),
+              in.readVar(),
+              in.readInt(Integer.MAX_VALUE),
+              in.readInt(Integer.MAX_VALUE),
+              in.readSized());
       case UNCHANGED -> to.unchanged(Ids.read(in), in.readVar());
       case PATCH -> to.patch(Ids.read(in), in.readVar(), in.readSized());
       case INVALIDATE -> to.invalidate(Ids.read(in));

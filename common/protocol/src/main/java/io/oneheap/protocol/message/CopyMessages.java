@@ -53,7 +53,7 @@ public final class CopyMessages {
      * Gives an object, asked for or not, and follows it. One that does not exist, such as an empty
      * bucket or a collected object, has stamp 0, type 0 and no slots.
      */
-    void copy(long id, long stamp, int type, Input body);
+    void copy(long id, long stamp, int type, int hash, Input body);
 
     /** Says that the version which the node named is current, and follows it. */
     void unchanged(long id, long stamp);

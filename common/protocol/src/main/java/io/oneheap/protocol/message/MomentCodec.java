@@ -86,12 +86,13 @@ public final class MomentCodec {
     }
 
     @Override
-    default void pastCopy(long moment, long id, long stamp, int type, Input body) {
+    default void pastCopy(long moment, long id, long stamp, int type, int hash, Input body) {
       begin(PAST_COPY)
           .writeVar(moment)
           .writeVar(id)
           .writeVar(stamp)
           .writeVar(type)
+          .writeVar(hash)
           .writeSized(body);
     }
 
@@ -109,6 +110,7 @@ public final class MomentCodec {
               in.readVar(),
               Ids.read(in),
               in.readVar(),
+              in.readInt(Integer.MAX_VALUE),
               in.readInt(Integer.MAX_VALUE),
               in.readSized());
       case MOMENT_LOST -> to.momentLost(in.readVar());

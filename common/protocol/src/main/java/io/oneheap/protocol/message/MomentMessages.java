@@ -38,7 +38,7 @@ public final class MomentMessages {
     void momentOpened(long moment);
 
     /** Gives an object as it was at a moment. It is not followed. */
-    void pastCopy(long moment, long id, long stamp, int type, Input body);
+    void pastCopy(long moment, long id, long stamp, int type, int hash, Input body);
 
     /** Answers a request for a moment that the stripe can no longer show. */
     void momentLost(long moment);

@@ -42,7 +42,7 @@ public final class BatchCheck implements Changes.Visitor {
   }
 
   @Override
-  public void create(int type, Input body) {}
+  public void create(int type, int hash, Input body) {}
 
   @Override
   public void set(int slot, Input value) {}

@@ -114,7 +114,7 @@ public final class Forecast {
     }
 
     @Override
-    public void create(int type, Input body) {
+    public void create(int type, int hash, Input body) {
       if (!shapes.containsKey(id) && cells.find(id) == null) {
         countObject(Math.min(body.remaining(), Limits.OBJECT_BYTES));
         createdBytes += body.remaining();

@@ -93,7 +93,7 @@ public final class Overwrites implements Changes.Visitor {
   }
 
   @Override
-  public void create(int type, Input body) {
+  public void create(int type, int hash, Input body) {
     giveUp();
   }
 

@@ -33,7 +33,7 @@ public final class Planner {
     return !pass.stopped;
   }
 
-  private record Draft(int type, BodySource origin, SlotFinder slots, StepFolder steps) {}
+  private record Draft(int type, int hash, BodySource origin, SlotFinder slots, StepFolder steps) {}
 
   private final class Pass implements Changes.Visitor {
     private final byte[] batch;
@@ -56,9 +56,9 @@ public final class Planner {
     }
 
     @Override
-    public void create(int type, Input body) {
+    public void create(int type, int hash, Input body) {
       if (stored == null) {
-        start(type, BodySource.of(body));
+        start(type, hash, BodySource.of(body));
       }
     }
 
@@ -84,7 +84,7 @@ public final class Planner {
     public void end() {
       if (draft != null && !stopped) {
         Rewrite rewrite =
-            new Rewrite(id, draft.type, draft.origin, draft.slots, draft.steps.finish(), batch);
+            new Rewrite(id, draft.type, draft.hash, draft.origin, draft.slots, draft.steps, batch);
         stopped = rewrite.size() > Limits.OBJECT_BYTES || !accepts.test(rewrite);
       }
     }
@@ -95,16 +95,16 @@ public final class Planner {
         return null;
       }
       if (draft == null && stored != null) {
-        start(stored.type(), stored).slots.use(slotOffsets, id);
+        start(stored.type(), stored.hash(), stored).slots.use(slotOffsets, id);
       } else if (draft == null && Ids.isBucket(id)) {
-        start(0, BodySource.of(BodySource.emptyBody()));
+        start(0, 0, BodySource.of(BodySource.emptyBody()));
       }
       return draft;
     }
 
-    private Draft start(int type, BodySource origin) {
+    private Draft start(int type, int hash, BodySource origin) {
       SlotFinder slots = new SlotFinder(origin, buffer);
-      draft = new Draft(type, origin, slots, new StepFolder(slots.length()));
+      draft = new Draft(type, hash, origin, slots, new StepFolder(slots.length()));
       return draft;
     }
 

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Rewrite {
   private final long id;
   private final int type;
+  private final int hash;
+  private final boolean hasSteps;
   private final BodySource origin;
   private final boolean stored;
   private final int oldSize;
@@ -50,13 +52,23 @@ public final class Rewrite {
   private int keptBytes;
 
   /**
-   * Turns a script into bytes.
+   * Turns steps into bytes.
    *
-   * @param batch the array that holds the script's values
+   * @param batch the array that holds the steps' values
    */
-  Rewrite(long id, int type, BodySource origin, SlotFinder slots, EditScript script, byte[] batch) {
+  Rewrite(
+      long id,
+      int type,
+      int hash,
+      BodySource origin,
+      SlotFinder slots,
+      StepFolder steps,
+      byte[] batch) {
+    EditScript script = steps.finish();
     this.id = id;
     this.type = type;
+    this.hash = hash;
+    this.hasSteps = steps.hasSteps();
     this.origin = origin;
     this.stored = origin instanceof Cell;
     this.oldSize = origin.size();
@@ -130,6 +142,15 @@ public final class Rewrite {
 
   public long id() {
     return id;
+  }
+
+  public int hash() {
+    return hash;
+  }
+
+  /** Returns false if it only creates the object. */
+  public boolean hasSteps() {
+    return hasSteps;
   }
 
   public int type() {

@@ -20,6 +20,7 @@ final class StepFolder {
   private int consumed;
 
   private int length;
+  private boolean hasSteps;
 
   StepFolder(int length) {
     this.length = length;
@@ -28,6 +29,10 @@ final class StepFolder {
   /** Returns the object's slots after the steps so far. */
   int length() {
     return length;
+  }
+
+  boolean hasSteps() {
+    return hasSteps;
   }
 
   void set(int slot, int valuePosition) {
@@ -51,6 +56,7 @@ final class StepFolder {
   }
 
   private void replace(int index, int removed, int inserted, int origin) {
+    hasSteps = true;
     if (index < open.length()) {
       startAnother();
     }

@@ -39,7 +39,7 @@ public final class MentionedIds {
           }
 
           @Override
-          public void create(int type, Input body) {
+          public void create(int type, int hash, Input body) {
             created.accept(current);
             Body.skip(body, mentioned);
           }

@@ -5,7 +5,7 @@ import io.oneheap.protocol.Output;
 
 /** Where one object lies: a header, then its body. Good until any cell is removed. */
 public record Cell(Region region, long start) implements BodySource {
-  public static final int HEADER_BYTES = 32;
+  public static final int HEADER_BYTES = 56;
 
   private static final int ID = 0;
   private static final int STAMP = 8;
@@ -20,6 +20,11 @@ public record Cell(Region region, long start) implements BodySource {
   /** The mark, and below it one bit for doubt. */
   private static final int GARBAGE = 28;
 
+  private static final int LOCKS_SINCE = 32;
+  private static final int INNER_LOCK = 40;
+  private static final int NEAR_LOCK = 48;
+  private static final int HASH = 52;
+
   public long id() {
     return region.getLong(start + ID);
   }
@@ -30,6 +35,28 @@ public record Cell(Region region, long start) implements BodySource {
 
   public int type() {
     return region.getInt(start + TYPE);
+  }
+
+  /** Returns the object's identity hash, or 0 for none. */
+  public int hash() {
+    return region.getInt(start + HASH);
+  }
+
+  public void setHash(int hash) {
+    region.putInt(start + HASH, hash);
+  }
+
+  public CommonLocks locks() {
+    return new CommonLocks(
+        region.getLong(start + LOCKS_SINCE),
+        region.getLong(start + INNER_LOCK),
+        region.getInt(start + NEAR_LOCK));
+  }
+
+  public void setLocks(CommonLocks locks) {
+    region.putLong(start + LOCKS_SINCE, locks.since());
+    region.putLong(start + INNER_LOCK, locks.inner());
+    region.putInt(start + NEAR_LOCK, locks.near());
   }
 
   /** Returns the number of the last snapshot that has no more need of this cell. */

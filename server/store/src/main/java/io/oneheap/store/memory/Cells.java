@@ -21,7 +21,7 @@ public final class Cells {
   /** Multiples of 16 up to 256, then eight sizes for each doubling. */
   private static final int[] CELL_BYTES =
       IntStream.iterate(
-              32,
+              64,
               bytes -> bytes < Limits.OBJECT_BYTES * 5 / 4,
               bytes -> bytes + Math.max(16, Integer.highestOneBit(bytes) / 8))
           .toArray();
@@ -130,7 +130,7 @@ public final class Cells {
     return (int) address & ((1 << CLASS_BITS) - 1);
   }
 
-  /** Returns a cell whose body, stamp, type and epoch are yet to be written. */
+  /** Returns a cell whose body, stamp, type, epoch, hash and locks are yet to be written. */
   public Cell add(long id, int bodyBytes) {
     int sizeClass = sizeClass(bodyBytes);
     if (regions[sizeClass] == null) {

@@ -3,7 +3,6 @@ package io.oneheap.store.past;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
-import io.oneheap.store.memory.BodySource;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.Slabs;
@@ -49,8 +48,9 @@ public final class Past {
     Rewind rewind = new Rewind(cells.find(id));
     ring.forEachSince(id, moment, rewind::undo);
     return rewind.stamp == 0 || rewind.stamp > moment
-        ? new StoredVersion(0, 0, BodySource.emptyBody())
-        : new StoredVersion(rewind.stamp, rewind.type, new Input(rewind.body, 0, rewind.size));
+        ? StoredVersion.absent()
+        : new StoredVersion(
+            rewind.stamp, rewind.type, rewind.hash, new Input(rewind.body, 0, rewind.size));
   }
 
   /**
@@ -149,6 +149,7 @@ public final class Past {
     int size;
     long stamp;
     int type;
+    int hash;
 
     Rewind(@Nullable Cell now) {
       Output copy = new Output();
@@ -158,6 +159,7 @@ public final class Past {
         now.copy(0, now.size(), copy);
         stamp = now.stamp();
         type = now.type();
+        hash = now.hash();
       }
       body = copy.array();
       size = copy.size();

@@ -9,6 +9,7 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
+import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.store.memory.Region;
 import io.oneheap.store.memory.Slabs;
 import io.oneheap.store.memory.StoredVersion;
@@ -20,10 +21,15 @@ import io.oneheap.store.memory.StoredVersion;
  * about to change is first copied to the backlog. The cursor takes the rest, from the end of each
  * size class to its start, which is the only way that cells move, so none can slip behind it.
  *
- * <p>A chunk is a format version, then for each object its id, stamp, type, fate and sized body.
+ * <p>A chunk is a format version, then for each object its id, stamp, type, hash, common locks,
+ * fate and sized body.
  */
 public final class ObjectSnapshot {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** That of data formats 1 to 4, which has no hashes or locks. */
+  private static final int OLD_VERSION = 2;
+
   private static final Fate[] FATES = Fate.values();
 
   /** Requests wait while a chunk is made, which at this size takes about 50 µs. */
@@ -45,7 +51,7 @@ public final class ObjectSnapshot {
 
   /** Hears each object of a chunk. */
   public interface Reader {
-    void object(long id, StoredVersion version, Fate fate);
+    void object(long id, StoredVersion version, CommonLocks locks, Fate fate);
   }
 
   public ObjectSnapshot(Cells cells, Slabs slabs) {
@@ -118,9 +124,24 @@ public final class ObjectSnapshot {
   }
 
   private void write(Cell cell, Output out) {
-    out.writeVar(cell.id()).writeVar(cell.stamp()).writeVar(cell.type());
+    writeHead(out, cell.id(), cell.stamp(), cell.type(), cell.hash(), cell.locks());
     out.writeChoice(cell.isDoubted() ? fateOfDoubted : Fate.LIVE).writeVar(cell.size());
     cell.copy(0, cell.size(), out);
+  }
+
+  private static void writeHead(
+      Output out, long id, long stamp, int type, int hash, CommonLocks locks) {
+    out.writeVar(id).writeVar(stamp).writeVar(type).writeVar(hash);
+    boolean hasNear = locks.near() != CommonLocks.NO_NEAR;
+    out.writeVar(locks.since()).writeVar(locks.inner()).writeBoolean(hasNear);
+    if (hasNear) {
+      out.writeSigned(locks.near());
+    }
+  }
+
+  private static CommonLocks readLocks(Input in) {
+    return new CommonLocks(
+        in.readVar(), in.readVar(), in.readBoolean() ? (int) in.readSigned() : CommonLocks.NO_NEAR);
   }
 
   public static Output beginChunk(Output out) {
@@ -128,14 +149,15 @@ public final class ObjectSnapshot {
   }
 
   /** Adds a live object to a chunk that no store is writing. */
-  public static Output add(Output chunk, long id, StoredVersion version) {
-    chunk.writeVar(id).writeVar(version.stamp()).writeVar(version.type());
+  public static Output add(Output chunk, long id, StoredVersion version, CommonLocks locks) {
+    writeHead(chunk, id, version.stamp(), version.type(), version.hash(), locks);
     return chunk.writeChoice(Fate.LIVE).writeSized(version.body());
   }
 
   public static void read(Input chunk, Reader reader) {
     long format = chunk.readVar();
-    if (format != FORMAT_VERSION) {
+    boolean isOld = format == OLD_VERSION;
+    if (format != FORMAT_VERSION && !isOld) {
       throw new MalformedException(
           "the snapshot has format " + format + " and this server reads " + FORMAT_VERSION);
     }
@@ -143,6 +165,8 @@ public final class ObjectSnapshot {
       long id = Ids.read(chunk);
       long stamp = chunk.readVar();
       int type = chunk.readInt(Integer.MAX_VALUE);
+      int hash = isOld ? 0 : chunk.readInt(Integer.MAX_VALUE);
+      CommonLocks locks = isOld ? CommonLocks.unknownThrough(stamp) : readLocks(chunk);
       Fate fate = chunk.readChoice(FATES);
       Input body = chunk.readSized();
       if (body.remaining() > Limits.OBJECT_BYTES
@@ -150,7 +174,7 @@ public final class ObjectSnapshot {
         throw new MalformedException("object " + id + " has an impossible body");
       }
       Body.skip(body.duplicate(), ref -> {});
-      reader.object(id, new StoredVersion(stamp, type, body), fate);
+      reader.object(id, new StoredVersion(stamp, type, hash, body), locks, fate);
     }
   }
 }

@@ -10,6 +10,7 @@ import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.store.snapshot.Fate;
 import io.oneheap.store.snapshot.ObjectSnapshot;
@@ -129,17 +130,20 @@ public final class Restriping {
     Input objects = SnapshotChunks.objectsIn(chunk);
     if (objects != null) {
       ObjectSnapshot.read(
-          objects, (id, version, fate) -> sort(sources.get(stripe), id, version, fate));
+          objects,
+          (id, version, locks, fate) -> sort(sources.get(stripe), id, version, locks, fate));
     }
     return true;
   }
 
-  private void sort(SavedState source, long id, StoredVersion version, Fate fate) {
+  private void sort(
+      SavedState source, long id, StoredVersion version, CommonLocks locks, Fate fate) {
     if (source.parts().changing(id) != null) {
-      Output chunk = ObjectSnapshot.add(ObjectSnapshot.beginChunk(new Output()), id, version);
+      Output chunk =
+          ObjectSnapshot.add(ObjectSnapshot.beginChunk(new Output()), id, version, locks);
       source.store().restore(chunk.toInput());
     } else if (fate != Fate.CONDEMNED) {
-      deal(id, version);
+      deal(id, version, locks);
     }
   }
 
@@ -147,11 +151,11 @@ public final class Restriping {
     for (PreparedPart part : source.parts().undecided()) {
       long stamp = outcome(part.part);
       if (stamp != Part.ABORTED) {
-        source.store().applyAfterTrial(part.batch.changes(), stamp);
+        source.store().applyAfterTrial(part.batch.changes(), stamp, part.batch.premises().locks());
       }
       for (long id : part.ids) {
         if (source.store().stamp(id) != 0) {
-          deal(id, source.store().read(id));
+          deal(id, source.store().read(id), source.store().locks(id));
         }
       }
     }
@@ -173,8 +177,8 @@ public final class Restriping {
     return highest;
   }
 
-  private void deal(long id, StoredVersion version) {
-    targets.get(Topology.stripeOf(id, targets.size())).add(id, version);
+  private void deal(long id, StoredVersion version, CommonLocks locks) {
+    targets.get(Topology.stripeOf(id, targets.size())).add(id, version, locks);
   }
 
   /** Gathers one new stripe's objects into chunks. */
@@ -186,11 +190,11 @@ public final class Restriping {
       this.chunks = chunks;
     }
 
-    void add(long id, StoredVersion version) {
+    void add(long id, StoredVersion version, CommonLocks locks) {
       if (chunk.size() == 0) {
         ObjectSnapshot.beginChunk(SnapshotChunks.beginObjectsChunk(chunk));
       }
-      if (ObjectSnapshot.add(chunk, id, version).size() >= CHUNK_BYTES) {
+      if (ObjectSnapshot.add(chunk, id, version, locks).size() >= CHUNK_BYTES) {
         endChunk();
       }
     }

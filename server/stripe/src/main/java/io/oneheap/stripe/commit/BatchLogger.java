@@ -221,7 +221,7 @@ public final class BatchLogger {
     Premises judged =
         premises.unseen().isEmpty()
             ? premises
-            : premises.withUnseen(comingCommits.underOtherLocks(premises.unseen()));
+            : premises.withUnseen(comingCommits.underOtherLocks(premises));
     return new Records.Batch(
         sent.incarnation(), sent.number(), sent.confirmed(), judged, stamp, full, sent.changes());
   }

@@ -21,9 +21,14 @@ final class ChangedSlots implements Changes.Visitor {
 
   private static final int MAX_NUMBERS = 1 << 16;
 
+  /** Past that, each object still has this many, so that only long arrays and lists go unlisted. */
+  private static final int NUMBERS_PER_OBJECT = 8;
+
   private final LongArrayList pairs;
   private final int start;
   private long id;
+  private int objectStart;
+  private boolean isNew;
 
   private ChangedSlots(LongArrayList pairs) {
     this.pairs = pairs;
@@ -54,6 +59,8 @@ final class ChangedSlots implements Changes.Visitor {
   @Override
   public void begin(long object) {
     id = object;
+    objectStart = pairs.size();
+    isNew = false;
   }
 
   @Override
@@ -62,7 +69,8 @@ final class ChangedSlots implements Changes.Visitor {
       return;
     }
     int size = pairs.size();
-    long group = size - start < MAX_NUMBERS ? groupOf(slot) : UNLISTED;
+    boolean hasRoom = size - start < MAX_NUMBERS || size - objectStart < NUMBERS_PER_OBJECT;
+    long group = hasRoom ? groupOf(slot) : UNLISTED;
     long last = size > start && pairs.getLong(size - 2) == id ? pairs.topLong() : RESIZE;
     if (last != RESIZE && runOf(last) == runOf(group)) {
       pairs.set(size - 1, last | group);
@@ -73,10 +81,18 @@ final class ChangedSlots implements Changes.Visitor {
   }
 
   @Override
-  public void splice(int index, int removed, int inserted) {}
+  public void splice(int index, int removed, int inserted) {
+    if (isNew) { // It has no base to say so.
+      pairs.add(id);
+      pairs.add(RESIZE);
+      isNew = false;
+    }
+  }
 
   @Override
-  public void create(int type, Input body) {}
+  public void create(int type, int hash, Input body) {
+    isNew = true;
+  }
 
   @Override
   public void end() {}

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.stripe.log.PartId;
 import java.util.List;
@@ -25,9 +26,9 @@ final class ComingCommits {
   }
 
   /** Does {@link LockHistory#underOtherLocks} as if they had been applied. */
-  List<Unseen> underOtherLocks(List<Unseen> changes) {
+  List<Unseen> underOtherLocks(Premises premises) {
     LockLog coming = new LockLog(0);
-    changes.stream()
+    premises.unseen().stream()
         .map(change -> saved.parts().changing(change.id()))
         .filter(Objects::nonNull)
         .filter(part -> part.loggedCommit != 0)
@@ -36,9 +37,10 @@ final class ComingCommits {
     return saved
         .lockHistory()
         .underOtherLocks(
-            changes,
+            premises,
             coming,
-            id -> Math.max(saved.store().stamp(id), stampOf(saved.parts().changing(id))));
+            id -> Math.max(saved.store().stamp(id), stampOf(saved.parts().changing(id))),
+            saved.store()::locks);
   }
 
   private static long stampOf(@Nullable PreparedPart part) {

@@ -14,17 +14,20 @@ final class Inquiry {
   /** The bits of the slots whose last changes have been met, by their run. */
   private final Int2IntOpenHashMap met = new Int2IntOpenHashMap(1);
 
-  boolean isGuilty;
-  boolean isClosed;
+  /** Whether one slot is in question, of an object that is never resized. */
+  private final boolean needsOneChange;
 
-  /** Whether a change to a slot in question was under a right lock. */
-  boolean hasExcuse;
+  boolean isGuilty;
+
+  /** Whether no older change can matter. */
+  boolean isClosed;
 
   /** Whether the object has changed at all. */
   boolean hasChanged;
 
-  Inquiry(Unseen unseen) {
+  Inquiry(Unseen unseen, boolean isFixedInSize) {
     this.unseen = unseen;
+    this.needsOneChange = isFixedInSize && unseen.slot() != Premises.ALL_SLOTS;
   }
 
   /** Hears of a {@link ChangedSlots group} that was changed after the stamp in question. */
@@ -33,13 +36,12 @@ final class Inquiry {
     if (isClosed) {
       return;
     } else if (group == ChangedSlots.UNLISTED) {
-      // It may be another slot's, and a slot with one lock must never be refused.
-      hasExcuse |= underRightLock;
-      isClosed = underRightLock;
-    } else if (group == ChangedSlots.RESIZE || isLastChange(group)) {
-      hasExcuse |= underRightLock;
+      // It may have changed any slot or not, so it can condemn, and cannot excuse.
       isGuilty = !underRightLock;
-      isClosed = isGuilty || group == ChangedSlots.RESIZE;
+      isClosed = isGuilty;
+    } else if (group == ChangedSlots.RESIZE || isLastChange(group)) {
+      isGuilty = !underRightLock;
+      isClosed = isGuilty || needsOneChange || group == ChangedSlots.RESIZE;
     }
   }
 

@@ -4,21 +4,24 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.store.memory.CommonLocks;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Under which locks the latest batches changed which objects. Servers keep different amounts of it,
- * so only the active consults it, before it logs a batch.
+ * so only the active consults it, before it logs a batch. Of older changes, the store knows each
+ * object's {@link CommonLocks}. Only a known lock excuses a change.
  */
 final class LockHistory {
   private static final int MAX_NUMBERS = 1 << 19;
@@ -29,24 +32,19 @@ final class LockHistory {
     STAMPS,
     NEWER,
     OLDER,
+    /** A summary that only data format 4 has. It is skipped. */
     OLDEST,
     KEPT,
     NAMED_LATELY,
     NAMED_EARLIER
   }
 
-  /** The size of each half, and of the summary. A small batch takes about ten numbers. */
+  /** The size of each half. A small batch takes about ten numbers. */
   private final int numbers;
 
   private LockLog newer = new LockLog(0);
   private LockLog older = new LockLog(0);
   private KeptLocks kept;
-
-  /** Null until a batch has left those. */
-  private @Nullable OldLocks oldest;
-
-  /** How much of {@link #older} is in there too. That is done bit by bit, so nothing pauses. */
-  private int summarised;
 
   /** Batches up to this stamp may have left both halves. */
   private long forgottenThrough;
@@ -62,36 +60,20 @@ final class LockHistory {
     newer = new LockLog(0);
     older = new LockLog(0);
     kept = new KeptLocks(numbers / 4);
-    oldest = null;
-    summarised = 0;
     forgottenThrough = stamp;
   }
 
   void add(long stamp, Premises premises, Input changes) {
-    if (premises.bases().isEmpty()) {
+    if (premises.bases().isEmpty() && premises.locks().isEmpty()) {
       return;
     }
     if (newer.size() >= numbers) {
-      summarise(older.size());
       kept.absorb(older);
       forgottenThrough = Math.max(forgottenThrough, older.highest());
       older = newer;
       newer = new LockLog(numbers + numbers / 16); // A snapshot may still be reading the last one.
-      summarised = 0;
     }
-    summarise(Math.min(newer.size(), older.size()));
     newer.add(stamp, premises, changes);
-  }
-
-  private void summarise(int count) {
-    while (summarised < count) {
-      if (oldest == null) {
-        oldest = new OldLocks(numbers);
-      }
-      LockLog.Entry batch = older.endingAt(older.size() - summarised);
-      oldest.add(batch);
-      summarised += batch.end - batch.locksAt;
-    }
   }
 
   /** Returns those of the objects for which {@link #keep} would change anything. */
@@ -107,16 +89,25 @@ final class LockHistory {
   }
 
   /**
-   * Returns those of the changes that were not made under any of the locks that they name.
+   * Returns those of a batch's unseen changes that are not known to have had a lock that they name.
    *
    * @param coming batches that count as the latest
    * @param stampOf gives the stamp of an object's last change
    */
-  List<Unseen> underOtherLocks(List<Unseen> changes, LockLog coming, LongUnaryOperator stampOf) {
+  List<Unseen> underOtherLocks(
+      Premises premises,
+      LockLog coming,
+      LongUnaryOperator stampOf,
+      LongFunction<CommonLocks> locksOf) {
+    LongSet fixedInSize =
+        LongOpenHashSet.toSet(
+            premises.bases().stream()
+                .filter(base -> base.scope() == Premises.Scope.FIELDS)
+                .mapToLong(Premises.Base::id));
     List<Inquiry> all =
-        changes.stream()
+        premises.unseen().stream()
             .filter(change -> stampOf.applyAsLong(change.id()) > change.afterStamp())
-            .map(Inquiry::new)
+            .map(change -> new Inquiry(change, fixedInSize.contains(change.id())))
             .toList();
     Long2ObjectMap<List<Inquiry>> byObject = new Long2ObjectOpenHashMap<>();
     long after = Long.MAX_VALUE;
@@ -127,22 +118,18 @@ final class LockHistory {
     for (LockLog log : List.of(coming, newer, older, kept.log)) {
       tell(byObject, log, after);
     }
-    return all.stream().filter(each -> !isExcused(each)).map(each -> each.unseen).toList();
+    return all.stream().filter(each -> !isExcused(each, locksOf)).map(each -> each.unseen).toList();
   }
 
-  private boolean isExcused(Inquiry inquiry) {
-    Unseen change = inquiry.unseen;
-    if (inquiry.isGuilty || inquiry.hasExcuse) {
+  private boolean isExcused(Inquiry inquiry, LongFunction<CommonLocks> locksOf) {
+    long id = inquiry.unseen.id();
+    long after = inquiry.unseen.afterStamp();
+    if (inquiry.isClosed) {
       return !inquiry.isGuilty;
-    } else if (change.afterStamp() >= forgottenThrough
-        || kept.isComplete(change.id(), change.afterStamp())) {
-      return inquiry.hasChanged; // Then only other slots have.
     }
-    // A change that has left the history passes if it may have had the lock.
-    OldLocks old = oldest;
-    return old != null
-        && change.locks().stream()
-            .anyMatch(lock -> old.mayHaveChanged(change.id(), lock, change.afterStamp()));
+    boolean hasHeardAll = after >= forgottenThrough || kept.isComplete(id, after);
+    return (hasHeardAll && inquiry.hasChanged)
+        || locksOf.apply(id).cover(id, after, inquiry.unseen.locks());
   }
 
   private static void tell(Long2ObjectMap<List<Inquiry>> byObject, LockLog log, long after) {
@@ -160,16 +147,12 @@ final class LockHistory {
     }
   }
 
-  /**
-   * Returns what writes each of a snapshot's chunks. They may run later: the logs only grow, and
-   * the summary may show later batches too.
-   */
+  /** Returns what writes each of a snapshot's chunks. They may run later: the logs only grow. */
   List<Consumer<Output>> chunks() {
     List<Consumer<Output>> chunks = new ArrayList<>();
     split(chunks, Part.STAMPS, LongArrayList.of(forgottenThrough, kept.droppedThrough));
     split(chunks, Part.NEWER, newer.numbers);
     split(chunks, Part.OLDER, older.numbers);
-    split(chunks, Part.OLDEST, LongArrayList.wrap(oldest == null ? new long[0] : oldest.stamps));
     split(chunks, Part.KEPT, kept.log.numbers);
     split(chunks, Part.NAMED_LATELY, pairsOf(kept.recent));
     split(chunks, Part.NAMED_EARLIER, pairsOf(kept.earlier));
@@ -200,12 +183,9 @@ final class LockHistory {
 
   void restore(Input chunk) {
     Part part = chunk.readChoice(Part.values());
-    int size = chunk.readInt(Integer.MAX_VALUE);
-    int from = chunk.readInt(size);
-    if (part == Part.OLDEST && from == 0) {
-      oldest = new OldLocks(size);
-    }
-    for (int at = from; chunk.hasRemaining(); at++) {
+    chunk.readVar(); // The list's size.
+    chunk.readVar(); // The chunk's place in it. Chunks come in order.
+    while (chunk.hasRemaining()) {
       long number = chunk.readVar();
       switch (part) {
         case STAMPS -> {
@@ -214,7 +194,7 @@ final class LockHistory {
         }
         case NEWER -> newer.numbers.add(number);
         case OLDER -> older.numbers.add(number);
-        case OLDEST -> Objects.requireNonNull(oldest).stamps[at] = number;
+        case OLDEST -> {}
         case KEPT -> kept.log.numbers.add(number);
         case NAMED_LATELY -> kept.recent.put(number, chunk.readVar());
         case NAMED_EARLIER -> kept.earlier.put(number, chunk.readVar());

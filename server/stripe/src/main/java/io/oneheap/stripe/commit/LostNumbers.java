@@ -55,7 +55,7 @@ public final class LostNumbers {
     if (Topology.stripeOf(Ids.TYPE_TABLE, StripeId.count(stripeId)) == stripe) {
       skipTypes(slotsOf(store, Ids.TYPE_TABLE), changes);
     }
-    boolean applied = store.apply(changes.toInput(), stamp, false).refusal() == null;
+    boolean applied = store.apply(changes.toInput(), stamp, List.of(), false).refusal() == null;
     Invariants.check(applied, "the counter and the type table can be moved on");
   }
 

@@ -243,7 +243,8 @@ public final class SavedState implements Records.Visitor {
     }
     ObjectStore.Outcome outcome =
         refusal == null
-            ? store.apply(batch.changes(), batch.stamp(), batch.storeFull())
+            ? store.apply(
+                batch.changes(), batch.stamp(), batch.premises().locks(), batch.storeFull())
             : ObjectStore.Outcome.refused(refusal);
     giveResult(batch, sender, isRun, outcome);
   }
@@ -306,7 +307,7 @@ public final class SavedState implements Records.Visitor {
     }
     lockHistory.add(stamp, part.premises(), part.changes());
     counters.batches++;
-    return store.applyAfterTrial(part.changes(), stamp);
+    return store.applyAfterTrial(part.changes(), stamp, part.premises().locks());
   }
 
   @Override

@@ -348,7 +348,10 @@ public final class CopyTracker {
         return;
       }
       StoredVersion version = store.read(push.id);
-      node.stream.outbox.soon().copy(push.id, version.stamp(), version.type(), version.body());
+      node.stream
+          .outbox
+          .soon()
+          .copy(push.id, version.stamp(), version.type(), version.hash(), version.body());
     }
     follow(node, push.id);
     subscribe(node, push.id, push.left);
@@ -380,7 +383,10 @@ public final class CopyTracker {
   }
 
   private static void send(NodeCopies node, long id, StoredVersion version) {
-    node.stream.outbox.now().copy(id, version.stamp(), version.type(), version.body());
+    node.stream
+        .outbox
+        .now()
+        .copy(id, version.stamp(), version.type(), version.hash(), version.body());
     node.stream.outbox.sendIfLarge(version.body());
   }
 }

@@ -120,7 +120,7 @@ public final class PatchHistories {
     }
 
     @Override
-    public void create(int type, Input body) {
+    public void create(int type, int hash, Input body) {
       stepsStart = in.position(); // It does nothing to an object that had a version.
     }
 

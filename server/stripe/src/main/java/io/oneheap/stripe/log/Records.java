@@ -20,7 +20,8 @@ public final class Records {
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
    * 4 added past eras, the history of locks, the stripes in use and their progress, standing
-   * doubts, blocked batches and the mark of a recovery.
+   * doubts, blocked batches and the mark of a recovery. Format 5 added each object's identity hash
+   * and common locks.
    */
   private static final int OLDEST_VERSION = 1;
 

@@ -5,7 +5,6 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.index.MapIndex;
-import io.oneheap.store.memory.BodySource;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.settings.Capacity;
@@ -112,7 +111,7 @@ public final class OpenSnapshots {
   private void keep(long id, long untilStamp) {
     StoredVersion now = store.read(id);
     Input body = new Output(now.body().remaining()).writeBytes(now.body()).toInput();
-    kept.add(new Kept(id, untilStamp, new StoredVersion(now.stamp(), now.type(), body)));
+    kept.add(new Kept(id, untilStamp, now.withBody(body)));
     keptById.computeIfAbsent(id, unused -> new ArrayDeque<>(1)).add(kept.getLast());
     keptBytes += ENTRY_BYTES + body.remaining();
     if (Ids.isBucket(id)) {
@@ -142,8 +141,8 @@ public final class OpenSnapshots {
                 .findFirst()
                 .orElseGet(() -> store.read(id));
     return version.stamp() > stamp
-        ? new StoredVersion(0, 0, BodySource.emptyBody())
-        : new StoredVersion(version.stamp(), version.type(), version.body().duplicate());
+        ? StoredVersion.absent()
+        : version.withBody(version.body().duplicate());
   }
 
   /** Returns, in order, the buckets that held an entry of a map at a stamp and have changed. */

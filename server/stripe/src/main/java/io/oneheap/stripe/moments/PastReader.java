@@ -115,7 +115,7 @@ public final class PastReader {
       node.stream
           .outbox
           .now()
-          .pastCopy(moment, id, version.stamp(), version.type(), version.body());
+          .pastCopy(moment, id, version.stamp(), version.type(), version.hash(), version.body());
       node.stream.outbox.sendIfLarge(version.body());
     }
   }

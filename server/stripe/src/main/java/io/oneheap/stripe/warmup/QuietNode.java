@@ -51,7 +51,7 @@ abstract class QuietNode implements ToNode {
   public void momentOpened(long moment) {}
 
   @Override
-  public void pastCopy(long moment, long id, long stamp, int type, Input body) {}
+  public void pastCopy(long moment, long id, long stamp, int type, int hash, Input body) {}
 
   @Override
   public void momentLost(long moment) {}

@@ -56,7 +56,7 @@ final class SampleData {
     Output out = new Output();
     for (int part = 0; part < PARTS; part++) {
       Changes.begin(out, part(item, part));
-      Changes.create(out, TYPE, body(item, part).toInput());
+      Changes.create(out, TYPE, 0, body(item, part).toInput());
       Changes.end(out);
     }
     return put(out, item);

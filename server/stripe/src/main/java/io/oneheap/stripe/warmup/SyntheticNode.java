@@ -352,7 +352,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   }
 
   @Override
-  public void copy(long id, long stamp, int type, Input body) {
+  public void copy(long id, long stamp, int type, int hash, Input body) {
     unchanged(id, stamp);
   }
 

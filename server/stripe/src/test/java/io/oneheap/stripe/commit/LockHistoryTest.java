@@ -9,18 +9,22 @@ import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Values;
+import io.oneheap.store.memory.CommonLocks;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LockHistoryTest {
   private static final long SHOW = 7;
   private static final long LOCK = 100;
 
   private LockHistory history = new LockHistory(Long.MAX_VALUE);
+
+  // What the store would know of SHOW.
+  private CommonLocks common = CommonLocks.UNCHANGED;
+  private long showStamp;
 
   @Test
   void aChangeIsExcusedOnlyByALaterBatchOnItsSlotUnderItsLock() {
@@ -72,7 +76,7 @@ class LockHistoryTest {
       add(stamp, SHOW + 1, 0, LOCK);
       if (stamp % 50_000 == 0) {
         assertThat(isExcusedAfter(0)).isTrue();
-        assertThat(isExcusedAfter(stamp - 49_000)).isFalse();
+        assertThat(judge(new Unseen(SHOW, 0, 0, List.of(LOCK + 1)))).isNotEmpty();
       }
     }
   }
@@ -80,12 +84,11 @@ class LockHistoryTest {
   @Test
   void aPartThatIsAppliedLateCountsAtItsOwnStampAndHidesNoLaterOne() {
     add(9, SHOW + 1, 0, LOCK);
-    add(3, SHOW, 0, LOCK);
-    assertThat(isExcusedAfter(2)).isTrue();
-    assertThat(isExcusedAfter(5)).isFalse();
-
-    add(10, SHOW, 0, LOCK);
+    add(3, SHOW, 0, LOCK + 1);
+    add(10, SHOW, 1, LOCK + 1);
     add(4, SHOW + 2, 0, LOCK);
+
+    assertThat(isExcusedAfter(2)).isFalse();
     assertThat(isExcusedAfter(5)).isTrue();
   }
 
@@ -95,7 +98,7 @@ class LockHistoryTest {
     add(2, SHOW, 0, LOCK + 1);
     addOthers(3);
 
-    assertThat(isExcusedAfter(0)).isTrue();
+    assertThat(isExcusedAfter(0)).isFalse();
     assertThat(isExcusedAfter(1)).isFalse();
   }
 
@@ -112,7 +115,6 @@ class LockHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void norDoesItIfNoNodeHasNamedTheObjectInTime() {
     add(1, SHOW, 0, LOCK);
     add(2, SHOW, 0, LOCK + 1);
@@ -168,14 +170,49 @@ class LockHistoryTest {
   }
 
   @Test
-  void anOldBatchUnderManyLocksExcusesEachOfThem() {
+  void ofAnOldBatchsManyLocksTheInnermostExcuses_untilAChangeLacksIt() {
     List<Long> locks = LongStream.range(LOCK, LOCK + 50).boxed().toList();
     add(1, new Base(SHOW, 0, Scope.FIELDS, 0), 0, locks);
-    add(2, SHOW, 0, LOCK + 1);
-    addOthers(3);
-
+    addOthers(2);
     assertThat(isExcusedAfter(0)).isTrue();
-    assertThat(isExcusedAfter(1)).isFalse();
+
+    add(400_000, SHOW, 0, LOCK + 1);
+    assertThat(isExcusedAfter(0)).isFalse();
+  }
+
+  @Test
+  void aRecentChangeDoesNotExcuseAForgottenOneThatAlsoCounts() {
+    add(1, new Base(SHOW, 0, Scope.WHOLE, 0), 1, List.of(LOCK + 1));
+    addOthers(2);
+    add(400_000, SHOW, 0, LOCK);
+
+    assertThat(judge(new Unseen(SHOW, Premises.ALL_SLOTS, 0, List.of(LOCK)))).isNotEmpty();
+    assertThat(isExcusedAfter(0)).isFalse();
+  }
+
+  @Test
+  void aFieldsLastChangeIsAllThatCounts() {
+    add(1, SHOW, 1, LOCK + 1);
+    addOthers(2);
+    add(400_000, SHOW, 0, LOCK);
+
+    assertThat(judge(new Unseen(SHOW, 0, 0, List.of(LOCK)), Scope.FIELDS)).isEmpty();
+  }
+
+  @Test
+  void aChangeAmongTooManyToListIsNotExcused() {
+    int last = 2_000_000;
+    Output changes = new Output();
+    Changes.begin(changes, SHOW);
+    for (int slot = 0; slot <= last; slot += 32) {
+      Changes.set(changes, slot);
+      Values.write(changes, 1);
+    }
+    Changes.end(changes);
+    add(1, new Base(SHOW, 0, Scope.FIELDS, 0), changes, List.of(LOCK + 1));
+
+    assertThat(judge(new Unseen(SHOW, last, 0, List.of(LOCK)))).isNotEmpty();
+    assertThat(judge(new Unseen(SHOW, last, 0, List.of(LOCK + 1)))).isEmpty();
   }
 
   @Test
@@ -189,23 +226,24 @@ class LockHistoryTest {
     assertThat(isExcusedAfter(0)).isTrue();
 
     add(4, SHOW, 1, LOCK + 1);
+    history.keep(new long[] {SHOW});
     addOthers(5);
     restart();
     assertThat(isExcusedAfter(2)).isTrue();
-    assertThat(isExcusedAfter(3)).isFalse();
+    assertThat(judge(new Unseen(SHOW, 1, 3, List.of(LOCK)))).isNotEmpty();
   }
 
   @Test
-  void aSmallJavaHeapKeepsOnlyASummaryOfWhatALargeOneKeepsWhole() {
+  void forgottenChangesUnderTwoLocksAreRefused_thoughEachSlotHadOne() {
     history = new LockHistory(1 << 20);
     add(1, SHOW, 0, LOCK);
-    add(2, SHOW, 0, LOCK + 1);
+    add(2, SHOW, 1, LOCK + 1);
+    assertThat(isExcusedAfter(0)).isTrue();
     for (long stamp = 3; stamp < 10_000; stamp++) {
       add(stamp, SHOW + 1, 0, LOCK);
     }
 
-    assertThat(isExcusedAfter(0)).as("the summary has only the lock").isTrue();
-    assertThat(isExcusedAfter(1)).isFalse();
+    assertThat(isExcusedAfter(0)).isFalse();
   }
 
   private void restart() {
@@ -239,6 +277,14 @@ class LockHistoryTest {
     Changes.set(changes, slot);
     Values.write(changes, 1);
     Changes.end(changes);
+    add(stamp, base, changes, locks);
+  }
+
+  private void add(long stamp, Base base, Output changes, List<Long> locks) {
+    if (base.id() == SHOW) {
+      common = common.after(SHOW, showStamp, stamp, locks);
+      showStamp = stamp;
+    }
     history.add(stamp, new Premises(List.of(), List.of(base), locks, List.of()), changes.toInput());
   }
 
@@ -248,6 +294,12 @@ class LockHistoryTest {
   }
 
   private List<Unseen> judge(Unseen change) {
-    return history.underOtherLocks(List.of(change), new LockLog(0), id -> Long.MAX_VALUE);
+    return judge(change, Scope.ELEMENTS);
+  }
+
+  private List<Unseen> judge(Unseen change, Scope scope) {
+    Premises premises = new Premises(List.of(), List.of(new Base(SHOW, 0, scope, 0)));
+    return history.underOtherLocks(
+        premises.withUnseen(List.of(change)), new LockLog(0), id -> showStamp, id -> common);
   }
 }

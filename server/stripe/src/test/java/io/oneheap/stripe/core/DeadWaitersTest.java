@@ -115,7 +115,7 @@ class DeadWaitersTest {
     Output body = new Output();
     Body.writeHeader(body, Body.VALUES, 0);
     Changes.begin(changes, id);
-    Changes.create(changes, 0, body.toInput());
+    Changes.create(changes, 0, 0, body.toInput());
     Changes.end(changes);
   }
 

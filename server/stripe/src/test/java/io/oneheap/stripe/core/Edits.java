@@ -55,7 +55,7 @@ public final class Edits {
       Values.write(body, slot);
     }
     Changes.begin(out, id(serial));
-    Changes.create(out, 1, body.toInput());
+    Changes.create(out, 1, 0, body.toInput());
   }
 
   /** Sets an object's first slots. */

@@ -4,12 +4,16 @@ import static io.oneheap.stripe.core.Edits.edits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.stripe.backup.Restriping;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.metrics.Counters;
@@ -21,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +69,27 @@ class RestripingTest {
       assertThat(state.parts().undecided()).isEmpty();
       assertThat(state.roster().live()).isEmpty();
     }
+  }
+
+  @Test
+  void anObjectTakesItsHashAndItsLocksAlong() throws IOException {
+    long id = Ids.of(1, 2);
+    Output body = new Output();
+    Body.writeHeader(body, Body.VALUES, 0);
+    Output changes = new Output();
+    Changes.begin(changes, id);
+    Changes.create(changes, 1, 42, body.toInput());
+    Changes.splice(changes, 0, 0, 1);
+    Changes.end(changes);
+    Premises locked = new Premises(List.of(), List.of(), List.of(Ids.named(7), id), List.of());
+    first.say(s -> s.batch(1, 0, locked, changes.toInput()));
+    first.hears("saved 1");
+
+    restore(3);
+
+    ObjectStore store = restored.get(Topology.stripeOf(id, 3)).store();
+    assertThat(store.read(id).hash()).isEqualTo(42);
+    assertThat(store.locks(id)).isEqualTo(new CommonLocks(0, Ids.named(7), 0));
   }
 
   private TestAttempt attempt() {

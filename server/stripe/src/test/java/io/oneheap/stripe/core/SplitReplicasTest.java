@@ -76,7 +76,7 @@ class SplitReplicasTest {
     Body.writeHeader(body, Body.VALUES, 0);
     Output changes = new Output();
     Changes.begin(changes, id);
-    Changes.create(changes, 0, body.toInput());
+    Changes.create(changes, 0, 0, body.toInput());
     Changes.end(changes);
     return changes.toInput();
   }

@@ -282,7 +282,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void copy(long id, long stamp, int type, Input body) {
+  public void copy(long id, long stamp, int type, int hash, Input body) {
     List<Object> slots = new ArrayList<>();
     boolean isShort = body.remaining() <= LONGEST_BODY_SHOWN;
     Body.readWidth(body);
@@ -354,9 +354,9 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void pastCopy(long moment, long id, long stamp, int type, Input body) {
+  public void pastCopy(long moment, long id, long stamp, int type, int hash, Input body) {
     heard.add("at " + moment + ":");
-    copy(id, stamp, type, body);
+    copy(id, stamp, type, hash, body);
   }
 
   @Override

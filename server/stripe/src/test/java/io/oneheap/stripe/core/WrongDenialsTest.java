@@ -103,7 +103,7 @@ class WrongDenialsTest {
     Values.write(body, value);
     Output changes = new Output();
     Changes.begin(changes, id);
-    Changes.create(changes, 1, body.toInput());
+    Changes.create(changes, 1, 0, body.toInput());
     Changes.end(changes);
     return changes.toInput();
   }

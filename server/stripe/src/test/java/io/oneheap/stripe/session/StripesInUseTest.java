@@ -6,6 +6,7 @@ import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Output;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.store.snapshot.ObjectSnapshot;
 import io.oneheap.stripe.commit.SavedState;
@@ -26,9 +27,11 @@ class StripesInUseTest {
 
     Output body = new Output();
     Body.writeHeader(body, Body.VALUES, 0);
-    StoredVersion version = new StoredVersion(1, 1, body.toInput());
+    StoredVersion version = new StoredVersion(1, 1, 0, body.toInput());
     Output chunk = ObjectSnapshot.beginChunk(new Output());
-    unjoined.store().restore(ObjectSnapshot.add(chunk, Ids.of(1, 1), version).toInput());
+    unjoined
+        .store()
+        .restore(ObjectSnapshot.add(chunk, Ids.of(1, 1), version, CommonLocks.UNCHANGED).toInput());
 
     assertThat(StripesInUse.isEmptied(unjoined, Records.EVERY_STRIPE, OWN)).isFalse();
     assertThat(StripesInUse.isEmptied(unjoined, OWN, OWN)).isTrue();

@@ -30,7 +30,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a program attaches to an object's identity holds for each instance that a node makes. */
 class IdentityIT extends TwoNodes {
@@ -129,17 +128,34 @@ class IdentityIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("A collection has no slot for a hash that it had before it was shared")
   void aCollectionThatWasHashedBeforeItWasSharedHasOneHashOnEveryNode() {
-    int hash =
-        alice.call(
+    assertHashesLast("hashed early", alice, bob);
+  }
+
+  @Test
+  void soItHasWithBiasedLocking() {
+    String[] options = {"-XX:+IgnoreUnrecognizedVMOptions", "-XX:+UseBiasedLocking"};
+    assertHashesLast("biased", CLUSTER.node(options), CLUSTER.node(options));
+  }
+
+  private static void assertHashesLast(String root, TestNode sharer, TestNode reader) {
+    List<Integer> before =
+        sharer.call(
             heap -> {
-              Object deque = new ArrayDeque<>();
-              int first = deque.hashCode();
-              heap.root("deque", () -> deque);
-              return first;
+              List<Object> objects =
+                  List.of(
+                      new ArrayDeque<>(),
+                      new ConcurrentHashMap<>(),
+                      new ReentrantLock(),
+                      new BitSet(),
+                      new LinkedBlockingQueue<>(),
+                      new int[1],
+                      new IllegalStateException());
+              List<Integer> hashes = hashesOf(objects);
+              heap.root(root, () -> objects);
+              return hashes;
             });
-    bob.run(heap -> assertThat(heap.root("deque", Object::new).hashCode()).isEqualTo(hash));
+    reader.run(heap -> assertThat(hashesOf(heap.root(root, List::of))).isEqualTo(before));
   }
 
   static final class Connection {

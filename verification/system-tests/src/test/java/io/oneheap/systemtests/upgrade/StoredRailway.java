@@ -37,7 +37,9 @@ import java.util.function.IntSupplier;
 /**
  * What {@code data-formats/3.zip} and {@code 3.backup} hold: one of most kinds of thing that can be
  * stored. Commit 61f5d626 ran {@link #main} on three stripes of three servers. The backup was taken
- * while it made transfers, and later all nine servers were killed. Never write those files again.
+ * while it made transfers, and later all nine servers were killed. Commit 6a3c0785 made the files
+ * {@code 4-on-*} in that way, on one stripe and on three, after it ran {@link StoredNames} and
+ * {@link StoredHashes}. Never write those files again.
  */
 final class StoredRailway {
   static final int SEATS = 20;

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -44,36 +45,63 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens the directories and the backup that {@link StoredRailway} describes. */
-class ThirdFormatIT {
+/**
+ * Opens the directories and backups that {@link StoredRailway} describes. Each is named with the
+ * number of transfers that had been acknowledged.
+ */
+class StoredRailwayIT {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster(spec -> spec.withSize(1));
 
   private static final Path STORED = Path.of("src/test/resources/data-formats");
-  private static final int TRANSFERS_BEFORE_THE_BACKUP = 24;
-  private static final int TRANSFERS_BEFORE_THE_KILL = 112;
 
   private final ClusterSpec spec = ClusterSpec.defaults().withJvm(TestCluster.jvm());
 
+  @ParameterizedTest
+  @CsvSource({"3.zip, 3, 112", "4-on-1.zip, 1, 622", "4-on-3.zip, 3, 230"})
+  void stripesThatWereKilledInMidWriteOpenWholeAndTakeMore(
+      String file, int stripes, int transfers, @TempDir Path directory) throws IOException {
+    try (LocalCluster servers = LocalCluster.launch(directory, spec.withStripes(stripes))) {
+      replaceDirectories(servers, file);
+      assertWholeAndTakesMore(servers, transfers);
+    }
+  }
+
+  /** Only the mirror that sent the backup has a snapshot. The others replay their whole logs. */
   @Test
-  void stripesThatWereKilledInMidWriteOpenWholeAndTakeMore(@TempDir Path directory)
-      throws IOException {
-    try (LocalCluster servers = LocalCluster.launch(directory, spec.withStripes(3))) {
-      servers.killAll();
-      servers.servers().forEach(server -> Directories.delete(server.directory()));
-      unzip(STORED.resolve("3.zip"), directory);
-      assertWholeAndTakesMore(servers, TRANSFERS_BEFORE_THE_KILL);
+  void aSnapshotAndTheLogAfterItOpenWhole(@TempDir Path directory) throws IOException {
+    try (LocalCluster servers = LocalCluster.launch(directory, spec)) {
+      replaceDirectories(servers, "4-on-1.zip");
+      servers.restartFrom(1);
+      assertWholeAndTakesMore(servers, 622);
+    }
+  }
+
+  @Test
+  void objectsKeepTheirIdentityHashes(@TempDir Path directory) {
+    ClusterSpec lone = spec.withSize(1);
+    LocalCluster.restore(directory, lone, STORED.resolve("4-on-3.backup"), (done, total) -> {});
+    try (LocalCluster servers = LocalCluster.open(directory, lone)) {
+      start(servers)
+          .run(
+              heap -> {
+                StoredHashes stored = heap.root("hashes", () -> null);
+                assertThat(StoredHashes.of(stored.objects())).isEqualTo(stored.hashes());
+                assertThat(Arrays.deepToString(stored.objects().subList(2, 6).toArray()))
+                    .isEqualTo("[[1], [2], [three], 4]");
+              });
     }
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void aBackupOpensWholeAndTakesMore(int stripes, @TempDir Path directory) {
+  @CsvSource({"3.backup, 1, 24", "3.backup, 3, 24", "4-on-1.backup, 3, 35", "4-on-3.backup, 1, 30"})
+  void aBackupOpensWholeAndTakesMore(
+      String file, int stripes, int transfers, @TempDir Path directory) {
     ClusterSpec lone = spec.withSize(1).withStripes(stripes);
-    LocalCluster.restore(directory, lone, STORED.resolve("3.backup"), (done, total) -> {});
+    LocalCluster.restore(directory, lone, STORED.resolve(file), (done, total) -> {});
     try (LocalCluster servers = LocalCluster.open(directory, lone)) {
-      assertWholeAndTakesMore(servers, TRANSFERS_BEFORE_THE_BACKUP);
+      assertWholeAndTakesMore(servers, transfers);
     }
   }
 
@@ -209,11 +237,13 @@ class ThirdFormatIT {
     return CLUSTER.node(new NodeSpec(TestCluster.jvm(), packages, servers.addresses()));
   }
 
-  private static void unzip(Path zip, Path directory) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(zip);
+  private static void replaceDirectories(LocalCluster servers, String zip) throws IOException {
+    servers.killAll();
+    servers.servers().forEach(server -> Directories.delete(server.directory()));
+    try (FileSystem archive = FileSystems.newFileSystem(STORED.resolve(zip));
         Stream<Path> files = Files.walk(archive.getPath(""))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Path copy = directory.resolve(file.toString());
+        Path copy = servers.directory().resolve(file.toString());
         Files.createDirectories(copy.getParent());
         Files.copy(file, copy);
       }
