@@ -115,11 +115,7 @@ final class Accessors {
     }
     for (FieldNode field : outline.fields().stream().filter(outline::hasCheckedWrites).toList()) {
       Caching caching = outline.cachingOf(field.name);
-      addCheckingSetter(
-          node,
-          field,
-          setter(node.name, field.name, field.desc),
-          caching == Caching.NONE || caching == Caching.LAZY ? "writing" : "writingDerived");
+      addCheckingSetter(node, field, setter(node.name, field.name, field.desc), "writing");
       if (caching != Caching.NONE) {
         addCheckingSetter(
             node,

@@ -4,12 +4,7 @@ package io.oneheap.agent.classfile;
 public enum Caching {
   NONE,
 
-  /** A method that finds it unset gives it a value. */
-  LAZY,
-
-  /**
-   * The same, and that value comes from shared fields. Clearing it says that those have changed.
-   */
+  /** A method that finds it unset works it out from its object, as any node can. */
   DERIVED,
 
   /** The same, and it is a collection that another method changes along with those fields. */

@@ -1,26 +1,32 @@
 package io.oneheap.agent.classfile;
 
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.LCMP;
 import static org.objectweb.asm.Opcodes.LCONST_0;
+import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.RETURN;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Finds the code that fills a cache: it runs only when a transient field is null or zero. */
@@ -47,6 +53,21 @@ public final class Fills {
       }
     }
     return false;
+  }
+
+  /**
+   * Tells whether a step's result plainly owes nothing to the method's own object: it is a
+   * constant, a static, an argument, or what calls make of those alone, such as the time.
+   */
+  static boolean comesFromOutside(AbstractInsnNode step, MethodNode method) {
+    if (step instanceof MethodInsnNode call) {
+      int operands = Type.getArgumentCount(call.desc) + (call.getOpcode() == INVOKESTATIC ? 0 : 1);
+      return operands == 0 || (operands == 1 && comesFromOutside(call.getPrevious(), method));
+    } else if (step instanceof VarInsnNode load) {
+      return load.var > 0 && load.var < Type.getArgumentsAndReturnSizes(method.desc) >> 2;
+    }
+    int opcode = step.getOpcode();
+    return opcode == GETSTATIC || (opcode >= ACONST_NULL && opcode <= LDC);
   }
 
   /** Returns the test for null or zero that follows a read, if there is one. */

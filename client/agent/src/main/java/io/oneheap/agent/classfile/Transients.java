@@ -8,7 +8,9 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.LCONST_0;
+import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
@@ -26,9 +28,11 @@ import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Finds the transient fields that are part of an object's state, and so are shared. Such a field is
@@ -113,19 +117,68 @@ final class Transients {
 
   private Caching cachingOf(FieldNode field) {
     List<MethodNode> fillers = code.methods().filter(each -> fillsLazily(each, field)).toList();
-    if (fillers.isEmpty()) {
+    if (fillers.isEmpty() || !fillers.stream().allMatch(each -> worksOut(each, field))) {
       return Caching.NONE;
     }
     Set<String> sources = new HashSet<>();
     fillers.forEach(filler -> sources.addAll(fieldsReadBy(stepsOf(filler, true))));
     node.fields.stream().filter(Transients::isTransient).forEach(each -> sources.remove(each.name));
-    if (sources.isEmpty() || field.desc.equals("Z")) {
-      return Caching.LAZY; // A flag mostly says what this node has done.
-    }
-    boolean isCollection = field.desc.startsWith("[") || isContainer(Type.getType(field.desc));
-    return isCollection && code.methods().anyMatch(each -> changesBoth(each, field, sources))
+    return isCollection(field) && code.methods().anyMatch(each -> changesBoth(each, field, sources))
         ? Caching.MIRRORED
         : Caching.DERIVED;
+  }
+
+  private boolean isCollection(FieldNode field) {
+    return field.desc.startsWith("[") || isContainer(Type.getType(field.desc));
+  }
+
+  /**
+   * Tells whether a filler takes a field's value from its object. A flag, or a value from anywhere
+   * else, records that something has happened, which other nodes would have to know.
+   */
+  private boolean worksOut(MethodNode filler, FieldNode field) {
+    List<AbstractInsnNode> filling = stepsOf(filler, true);
+    List<AbstractInsnNode> steps = filling.isEmpty() ? OwnCode.stepsOf(filler).toList() : filling;
+    if (isFoldedText(steps, field)) {
+      return true;
+    }
+    List<AbstractInsnNode> stores =
+        steps.stream()
+            .filter(step -> code.fieldsIn(Stream.of(step), PUTFIELD).contains(field.name))
+            .toList();
+    // With several stores the object may choose between them, and a collection is filled later.
+    boolean isFromOutside =
+        stores.size() == 1
+            && !isCollection(field)
+            && Fills.comesFromOutside(stores.get(0).getPrevious(), filler);
+    return !field.desc.equals("Z") && !isFromOutside && steps.stream().anyMatch(this::usesObject);
+  }
+
+  /**
+   * The compiler folds text that is made of final fields into a constant. That is no flag if the
+   * steps do nothing else, and no other method can find the field unset.
+   */
+  private boolean isFoldedText(List<AbstractInsnNode> steps, FieldNode field) {
+    List<Integer> work =
+        steps.stream()
+            .filter(step -> step.getOpcode() >= 0 && !(step instanceof VarInsnNode))
+            .map(AbstractInsnNode::getOpcode)
+            .toList();
+    return field.desc.equals("Ljava/lang/String;")
+        && work.equals(List.of(LDC, PUTFIELD))
+        && code.methods()
+            .filter(each -> code.fieldsIn(OwnCode.stepsOf(each), GETFIELD).contains(field.name))
+            .allMatch(each -> fillsLazily(each, field));
+  }
+
+  private boolean usesObject(AbstractInsnNode step) {
+    if (step instanceof FieldInsnNode read && read.getOpcode() == GETFIELD) {
+      return code.has(read.owner)
+          && node.fields.stream().noneMatch(it -> it.name.equals(read.name) && isTransient(it));
+    }
+    return step instanceof MethodInsnNode call
+        && ((code.has(call.owner) && call.getOpcode() != INVOKESTATIC)
+            || (call.getPrevious() instanceof VarInsnNode load && load.var == 0));
   }
 
   /** Tells whether a method seems to change both a collection and what that was filled from. */

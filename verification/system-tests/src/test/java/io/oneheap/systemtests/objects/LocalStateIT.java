@@ -3,7 +3,6 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,7 +18,8 @@ import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transient fields and lambdas, of which each node has its own. */
 class LocalStateIT extends TwoNodes {
@@ -74,15 +74,59 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("A write with no shared lock is taken to be meant for this node alone")
-  void anUnlockedWriteToATransientFieldIsSeenOrRefused() {
+  void anUnlockedWriteToATransientFieldIsRefused() {
     Root<Cart> root = share(Cart::new);
-    try {
-      root.on(alice, cart -> cart.visits++);
-    } catch (HeapException told) {
-      return;
+    assertRefused(() -> root.on(alice, cart -> cart.visits++), "Cart#visits = shared");
+    root.on(alice, cart -> assertThat(cart.visits).isZero());
+    root.on(bob, cart -> assertThat(cart.isDirty = false).isFalse());
+  }
+
+  /** Each of these looks like the filling of a cache. */
+  static class Coupon {
+    final List<String> uses = new CopyOnWriteArrayList<>();
+    transient boolean isUsed;
+    transient Boolean wasUsed;
+    transient int state;
+    transient String owner;
+    transient long usedAt;
+    transient Set<String> users;
+
+    void use(String field, String user) {
+      if (field.equals("isUsed") && !isUsed) {
+        isUsed = true;
+        uses.add(user);
+      } else if (field.equals("wasUsed") && wasUsed == null) {
+        wasUsed = true;
+        uses.add(user);
+      } else if (field.equals("state") && state == 0) {
+        state = 1;
+        uses.add(user);
+      } else if (field.equals("owner") && owner == null) {
+        owner = user.strip();
+        uses.add(user);
+      } else if (field.equals("usedAt") && usedAt == 0) {
+        usedAt = System.currentTimeMillis();
+        uses.add(user);
+      } else if (users().add(user)) {
+        uses.add(user);
+      }
     }
-    root.locked(bob, cart -> assertThat(cart.visits).isOne());
+
+    private Set<String> users() {
+      if (users == null) {
+        users = new HashSet<>();
+      }
+      return users;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"isUsed", "wasUsed", "state", "owner", "usedAt", "users"})
+  void aFieldThatIsSetOnceIsRefusedUnlessItIsWorkedOutFromItsObject(String field) {
+    Root<Coupon> root = share(Coupon::new);
+    assertRefused(() -> root.on(bob, it -> it.use(field, "bob")), "Coupon#" + field + " = shared");
+    assertRefused(() -> root.locked(bob, it -> it.use(field, "bob")), "Coupon#" + field);
+    root.on(alice, coupon -> assertThat(coupon.uses).isEmpty());
   }
 
   static class Catalog {
@@ -153,21 +197,24 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
-  void aFlagACounterAndAMemoNeedNoListingIfWrittenWithNoLock() {
-    share(Worker::new)
-        .on(
-            bob,
-            worker -> {
-              worker.start();
-              assertThat(worker.price("a") + worker.price("a") + worker.hits).isEqualTo(6);
-              worker.stop();
-            });
+  void eachNodeHasItsOwnFlagCounterAndMemoIfTheyAreListed() {
+    Root<Worker> root = share(Worker::new);
+    for (var node : List.of(alice, bob)) {
+      root.on(
+          node,
+          worker -> {
+            assertThat(worker.isStarted).isFalse();
+            worker.start();
+            assertThat(worker.price("a") + worker.price("a") + worker.hits).isEqualTo(6);
+          });
+    }
+    root.on(bob, Worker::stop);
+    root.on(alice, worker -> assertThat(worker.isStarted).isTrue());
   }
 
   static class Basket {
     final List<Integer> prices = List.of();
     transient int total;
-    transient boolean isKnown;
     transient long steps;
     transient List<Integer> sorted;
     transient Map<Integer, Integer> index;
@@ -181,13 +228,12 @@ class LocalStateIT extends TwoNodes {
     }
 
     long steps() {
-      if (isKnown) {
+      if (steps != 0) {
         return steps;
       }
-      for (int step = 0; step < 3; step++) {
+      for (int step = 0; step < 3 + prices.size(); step++) {
         steps += 1;
       }
-      isKnown = true;
       return steps;
     }
 
