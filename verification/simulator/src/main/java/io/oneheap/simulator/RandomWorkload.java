@@ -44,7 +44,7 @@ final class RandomWorkload {
   private final long lookUpPercent;
   private final boolean lags;
 
-  /** Snapshots, atomic stretches, and waits that may give up. */
+  /** Snapshots, atomic stretches, saves in place, and waits that may give up. */
   private final long extrasPercent;
 
   private long rushEndNanos;
@@ -261,6 +261,14 @@ final class RandomWorkload {
         linger(thread);
       }
     }
+    if (chance(extrasPercent)) {
+      if (world.oneIn(2)) {
+        thread.snapshot(() -> printLongPage(thread, lock));
+      } else {
+        printLongPage(thread, lock);
+      }
+      work(thread, lock, writable);
+    }
     if (world.oneIn(4)) {
       thread.then(() -> simulation.cues.reach(Cues.INSIDE_A_LOCK, thread.node.host()));
       thread.sleep(world.between(1, world.oneIn(100) ? 4 * World.SECOND : World.MICROSECOND));
@@ -268,6 +276,14 @@ final class RandomWorkload {
     }
     thread.unlock(lock);
     writable.remove(Long.valueOf(lock));
+  }
+
+  /** Saves in the midst of its reads, and then reads what it may have written. */
+  private void printLongPage(SimulatedThread thread, long lock) {
+    linger(thread);
+    thread.saveInPlace();
+    layout.guardedBy(lock).forEach(thread::read);
+    linger(thread);
   }
 
   private void stretch(SimulatedThread thread, long lock, List<Long> writable) {

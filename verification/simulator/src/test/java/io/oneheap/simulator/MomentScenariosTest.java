@@ -10,6 +10,8 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.Faults;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a call is shown while its objects change, the active fails, or its node stands still. */
 class MomentScenariosTest extends Story {
@@ -46,6 +48,25 @@ class MomentScenariosTest extends Story {
 
     sees(reader.unlock(two.lock()), one.detail(), 1);
     sees(reader, two.detail(), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSaveInPlaceKeepsTheLockTheMomentAndTheThreadsOwnWrites(boolean inSnapshot) {
+    var page = a.thread().lock(two.lock()).write(two.field());
+    Runnable body =
+        () ->
+            page.read(one.field()).sleep(SECOND).saveInPlace().read(one.detail()).read(two.field());
+    waits(inSnapshot ? page.snapshot(body) : page.call(body));
+    succeeds(b.thread().increment(one.field(), one.detail()));
+
+    sees(page, one.detail(), 0);
+    sees(page, two.field(), 1);
+    var next = b.thread().readLocked(two.field());
+    waits(next);
+    sees(b.thread().read(two.field()), two.field(), 1);
+    succeeds(page.write(two.field()).unlock(two.lock()));
+    sees(next, two.field(), 2);
   }
 
   @Test

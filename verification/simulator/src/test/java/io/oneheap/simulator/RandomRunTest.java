@@ -27,6 +27,8 @@ class RandomRunTest {
           "thread reads lock-free",
           "thread could read under a quiet lock",
           "thread scans",
+          "thread saves in place",
+          "thread saves in a snapshot",
           "thread leaves a lock unchanged",
           "thread ends a call",
           "pastCopy",

@@ -5,6 +5,7 @@ import static io.oneheap.stripe.settings.ServerSettings.LEASE_NANOS;
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.UnshareableException;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,14 +203,49 @@ public final class Caller {
       return true; // It is kept until the atomic stretch ends.
     }
     if ((Objects.requireNonNull(leaving).mode() == Mode.WRITE && !unchanged) || held.isEmpty()) {
-      Promise.HONEST_FAILURES.check(!sectionFailed, "%s failed, yet its release returned", name);
-      cluster.trace.note(name, "thread's release returns");
-      Promise.ONE_WRITER.check(!readUnderLostLock, "%s read under a lock that it had lost", name);
-      viewpoint.vouched();
+      vouch("thread's release returns");
       cluster.releases.note(leaving, viewpoint);
       endSectionIfLast();
     }
     return true;
+  }
+
+  private void vouch(String event) {
+    Promise.HONEST_FAILURES.check(!sectionFailed, "%s failed, yet its save returned", name);
+    cluster.trace.note(name, event);
+    Promise.ONE_WRITER.check(!readUnderLostLock, "%s read under a lock that it had lost", name);
+    viewpoint.vouched();
+  }
+
+  /** Unlike a release, it must not start a new moment. */
+  boolean saveInPlace() {
+    boolean isUnsent = false;
+    try {
+      if (!node.core.saveInPlace(strand)) {
+        isUnsent = !strand.section.awaitingResult;
+        return false;
+      }
+    } catch (UnshareableException refusal) {
+      isUnsent = true;
+      Promise.NO_FAILURE_WITHOUT_CAUSE.check(strand.isAtomic(), "%s got %s", name, refusal);
+      return true; // The thread catches it, and its stretch must still be all or nothing.
+    } finally {
+      if (!isUnsent) {
+        Stream.of(snapshot, call == null ? null : call.reads())
+            .filter(Objects::nonNull)
+            .forEach(moment -> moment.overlay(viewpoint.draft()));
+        viewpoint.published(writeLocks());
+      }
+    }
+    vouch(snapshot == null ? "thread saves in place" : "thread saves in a snapshot");
+    return true;
+  }
+
+  private List<Long> writeLocks() {
+    return held.stream()
+        .filter(it -> it.hold.mode() == Mode.WRITE)
+        .map(it -> it.hold.lock())
+        .toList();
   }
 
   private boolean release(Handle handle, boolean unchanged) {
@@ -439,12 +476,7 @@ public final class Caller {
   private void letGo(Held mine, boolean unchanged) {
     leaving = mine.hold;
     cluster.trace.note(name, "thread lets go", mine.hold.lock());
-    List<Long> writeLocks = new ArrayList<>(held.size());
-    for (Held each : held) {
-      if (each.hold.mode() == Mode.WRITE) {
-        writeLocks.add(each.hold.lock());
-      }
-    }
+    List<Long> writeLocks = writeLocks();
     boolean innerAndUnwritten = writeLocks.size() > 1 && viewpoint.writes() == mine.writesBefore;
     if (mine.hold.mode() == Mode.WRITE && (unchanged || innerAndUnwritten)) {
       cluster.trace.note(name, "thread leaves a lock unchanged");

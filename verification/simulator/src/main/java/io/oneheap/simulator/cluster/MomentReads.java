@@ -20,6 +20,7 @@ final class MomentReads {
   private final SimulatedNode node;
   private final Map<LockedCell, LockedCell.Version> versions = new LinkedHashMap<>();
   private final List<Scan> scans = new ArrayList<>();
+  private final List<KnownBatch> overlays = new ArrayList<>();
   private boolean lost;
 
   MomentReads(SimulatedCluster cluster, SimulatedNode node) {
@@ -56,8 +57,13 @@ final class MomentReads {
     return versions.containsKey(cell);
   }
 
+  /** The thread has saved its writes in place, so they go on lying over this moment. */
+  void overlay(KnownBatch own) {
+    overlays.add(own);
+  }
+
   void read(LockedCell.Version version) {
-    if (version.batch.fate == KnownBatch.Fate.DRAFT) {
+    if (version.batch.fate == KnownBatch.Fate.DRAFT || overlays.contains(version.batch)) {
       return; // The thread's own writes lie over its moment.
     }
     LockedCell.Version before = versions.put(version.cell, version);

@@ -30,6 +30,10 @@ final class OpenCall {
     this.sinceNanos = cluster.world.nowNanos();
   }
 
+  MomentReads reads() {
+    return reads;
+  }
+
   long sinceNanos() {
     return sinceNanos;
   }

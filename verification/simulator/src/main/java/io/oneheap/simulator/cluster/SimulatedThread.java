@@ -130,6 +130,11 @@ public final class SimulatedThread {
         .within(nanos, timeIsUp -> caller.awaitChange(cell, calls[0]++ == 0, timeIsUp));
   }
 
+  /** Saves as a web request does before its output. */
+  public SimulatedThread saveInPlace() {
+    return step(caller::saveInPlace);
+  }
+
   public SimulatedThread unlock(long lock) {
     return step(() -> caller.release(lock, false));
   }
