@@ -20,4 +20,4 @@ A wrong date harms nothing else: stamps still rise with all that a stripe is sho
 Take a write W on stripe 1, and writes X and Y on stripe 0, with the stripes and their writers cut apart. A call reads X, Y replaces it, and the call then reads W's object.
 If W returned before X began, the call must see W. If W began after Y returned, it must not. With clocks that are set to suit, every process gets the same messages at the same readings in both runs, so no answer is right in both.
 That leaves making W wait for stripe 0, or the call's first read for stripe 1, which `spared` forbids; or throwing in both runs. But a slow link looks the same as the cut, so any call over two stripes beside a writer might then throw, which `quiet` forbids.
-`heap.snapshot` waits for every stripe, and is right with any clocks. `soDoesOneWhoseStripesDisagreeOnTheDate` is expected to fail.
+`heap.snapshot` waits for every stripe, and is right with any clocks. `oneWhoseStripesDisagreeOnTheDateCanMissAnUnrelatedEarlierWrite` shows the limit, `moment-never-existed`. One JVM allows the same, since nothing orders that write before the read (JLS 17.4.5).

@@ -2,7 +2,7 @@
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
-Fixed for changes that were saved before the rendering began. Partly fixed for later ones: see "What remains".
+Fixed by [sealed renderings](rule-sealed-renderings.md). This page has the earlier fix that those replace, and the trials that led to them.
 
 **How it showed.** One node's change returned, and another then ran `toString` or Jackson. In 62% to 94% of the renderings, a synchronized getter, an atomic or a concurrent map gave the old value.
 After the first fix, a getter could still learn of a change from a socket or a volatile field, take the lock, and not see it.
@@ -26,7 +26,7 @@ No third value exists, a rendering cannot be run twice, and an exception would f
 | Keep each lock until the rendering ends | It deadlocks with writers that lock in another order, and plain getters still tear |
 | A round trip as every rendering opens | Each log line would wait for every stripe |
 
-**What remains.** A change that is saved while the rendering runs is still missed:
+**What that left.** A change that was saved while the rendering ran was still missed:
 
 - by a lock or volatile state, if only a library's lock, a `Vector`, a clock or native code tells of it;
 - by a getter that uses unshared state *under* the lock. It can put an old value in a cache that the writer has just cleared, and the cache then stays wrong;
@@ -44,5 +44,3 @@ A model acting as a tester showed what that exception costs, with no fault. A `t
 Thrown in an enum's initializer, it broke that class until the JVM ended. An inner lock could also end the moment beneath an outer one, so a synchronized `toString` saw its own fields change, and the seal missed library code that Jackson calls. With no exception the old value reaches the cache, and a getter's callees are not known before they run.
 
 **Cost.** One round trip to all leased stripes, for a rendering that may take a lock or read volatile state, and one more for each lock that follows such a point. A stripe that is away holds it up for a lease at most.
-
-**Tests.** `OneMomentIT.aRenderingsLockShowsAChangeThatWasSavedWhileItRan`, `OrderingsIT`, `RenderingScenariosTest`. `RenderingLocksIT` keeps the tester's two programs. Two of its tests, `OrderingsIT.soDoesARenderingThatIsToldThroughALibrarysMonitor` and `andSeesItInAnAtomic` are expected to fail.

@@ -22,4 +22,4 @@ The node's state is the same in both, so a read that it answers from the cache i
 | A write is acknowledged only once every node that caches its object has confirmed the invalidation, or lost its lease | Not built. One frozen node would stall every writer for a lease, and each write would wait for up to 200 nodes. That is the brief's failure by fan-out |
 
 No fix is possible while unlocked reads come from a cache and no writer waits for them, and none is left to try. The value that such a node gives for up to 2 s is one that it could also have given with the servers alive,
-as the brief allows. Locked reads are never stale. `LostLinkScenariosTest.norIsItServedIfTheServersVanishInSilence` is expected to fail.
+as the brief allows. Locked reads are never stale. `LostLinkScenariosTest.itIsServedUntilTheLeaseLapsesIfTheServersVanishInSilence` shows the limit.

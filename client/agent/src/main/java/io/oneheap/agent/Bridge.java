@@ -42,7 +42,7 @@ enum Bridge {
   PRIMITIVES_SET(BiConsumer.class),
   REFERENCES_SET(BiConsumer.class),
   ARRAY_FILLED(Consumer.class),
-  ENTER_RENDERING(Supplier.class),
+  ENTER_RENDERING(Function.class),
   ENTER_STREAM(Function.class),
   ENTER_GATHERING(Function.class),
   IS_PARALLEL(IntUnaryOperator.class),

@@ -114,10 +114,12 @@ final class CallWeaver {
         return code;
       }
     }
-    boolean renders = method.name.equals("toString") && method.desc.startsWith("()");
-    code.add(
-        Code.hook(
-            CallMoments.class, renders ? "enterToString" : "enterCall", Bracket.CELL, OBJECT));
+    if (method.name.equals("toString") && method.desc.startsWith("()")) {
+      code.add(new VarInsnNode(ALOAD, 0));
+      code.add(Code.hook(CallMoments.class, "enterToString", Bracket.CELL, OBJECT, OBJECT));
+    } else {
+      code.add(Code.hook(CallMoments.class, "enterCall", Bracket.CELL, OBJECT));
+    }
     return code;
   }
 

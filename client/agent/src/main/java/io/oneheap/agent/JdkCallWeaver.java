@@ -30,7 +30,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
@@ -66,7 +65,8 @@ final class JdkCallWeaver {
     TaskHooks.isParallel(0);
     Bridge.IS_PARALLEL.set((IntUnaryOperator) TaskHooks::isParallel);
     Bridge.ENTER_STREAM.set(enterStream);
-    Bridge.ENTER_RENDERING.set((Supplier<@Nullable Object>) CallMoments::enterRendering);
+    Bridge.ENTER_RENDERING.set(
+        (Function<@Nullable Object, @Nullable Object>) CallMoments::enterRendering);
   }
 
   /** Returns the classes for {@link #weaveWalks}: those from which values get these methods. */
@@ -121,9 +121,7 @@ final class JdkCallWeaver {
   }
 
   private static void weaveRendering(MethodNode method) {
-    InsnList enter = Code.listOf(Bridge.ENTER_RENDERING.load());
-    enter.add(callForCell("Supplier", "get", "()"));
-    Bracket.weaveInJdk(method, enter);
+    weaveOnReceiver(method, Bridge.ENTER_RENDERING); // For a static method, that is its array.
   }
 
   static void weaveStreams(ClassNode pipeline) {

@@ -16,7 +16,6 @@ import io.oneheap.runtime.calls.CallMoments;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -73,35 +72,6 @@ final class PauseWeaver {
   private static final Set<String> PLAIN_INTERFACES =
       Set.of("java/util/Queue", "java/util/Deque", "java/lang/AutoCloseable");
 
-  /** The classes through which a thread hears from other processes. */
-  private static final Pattern OUTSIDE =
-      Pattern.compile(
-          "java/(io/((File|Buffered|Data|Piped)?InputStream|(File|Buffered|InputStream)?Reader"
-              + "|(RandomAccess)?File)|net/.*(Socket|Connection|HttpClient|URL)|nio/channels/.*"
-              + "|nio/file/(Files|WatchService)|sql/.*Statement|lang/Process|util/Scanner)");
-
-  /** How the names of their methods that do so begin. */
-  private static final List<String> INPUTS =
-      List.of(
-          "accept",
-          "available",
-          "execute",
-          "exists",
-          "getResponse",
-          "hasNext",
-          "isAlive",
-          "lines",
-          "list",
-          "next",
-          "notExists",
-          "poll",
-          "read",
-          "receive",
-          "select",
-          "send",
-          "take",
-          "waitFor");
-
   private PauseWeaver() {}
 
   /** Tells whether a call waits, if {@code owner} declares its method. */
@@ -117,13 +87,6 @@ final class PauseWeaver {
     return name.equals("wait")
         ? WAITS.contains(descriptor)
         : owner.equals(THREAD) && THREAD_PAUSES.contains(name);
-  }
-
-  /** Tells whether a call takes something in from outside the JVM, which ends no call's moment. */
-  static boolean mayBringNews(String owner, String name) {
-    return owner.startsWith("java/")
-        && OUTSIDE.matcher(owner).matches()
-        && INPUTS.stream().anyMatch(name::startsWith);
   }
 
   private static boolean joinsTask(String owner, String name) {
@@ -195,8 +158,6 @@ final class PauseWeaver {
   private static void weavePause(MethodNode method, MethodInsnNode call, String declarer) {
     if (pauses(declarer, call.name, call.desc)) {
       method.instructions.insertBefore(call, hook("pause"));
-    } else if (mayBringNews(call.owner, call.name)) {
-      method.instructions.insertBefore(call, hook("meet"));
     }
     if (joinsTask(declarer, call.name)) {
       // A thread that joins a task may run others meanwhile, whose reads open a moment.

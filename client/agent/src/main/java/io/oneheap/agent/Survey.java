@@ -389,7 +389,6 @@ final class Survey {
         || name.startsWith("notify")) {
       MethodInsnNode virtual = new MethodInsnNode(INVOKEVIRTUAL, owner, name, descriptor);
       if (PauseWeaver.pauses(owner, name, descriptor)
-          || PauseWeaver.mayBringNews(owner, name)
           || ReflectionWeaver.hooks(virtual)
           || ListingWeaver.hooks(virtual)
           || ClockWeaver.hooks(virtual)

@@ -165,7 +165,7 @@ final class Weaver {
     if (!hierarchy.keepsMembers()) {
       woven = NativeWeaver.weave(woven, reader, hierarchy);
     }
-    woven = RenderingWeaver.weave(reader.getClassName(), woven);
+    woven = RenderingWeaver.weave(reader, woven);
     if (loader == null && woven != classFile) {
       woven = BootHooks.redirect(woven);
     }

@@ -13,7 +13,6 @@ import io.oneheap.simulator.faults.Faults;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node does between losing its link to the active and its next welcome. */
 class LostLinkScenariosTest extends Story {
@@ -31,9 +30,9 @@ class LostLinkScenariosTest extends Story {
     fails(reader.read(one.detail()), HeapUnavailableException.class);
   }
 
+  /** A limit: only time tells of a loss that closes no connection. */
   @Test
-  @ExpectedToFail("stale-while-servers-are-gone: only time tells of a loss that closes nothing")
-  void norIsItServedIfTheServersVanishInSilence() {
+  void itIsServedUntilTheLeaseLapsesIfTheServersVanishInSilence() {
     begin(Setup.PLAIN.withTimeLimit(SECOND));
     var reader = ran(a.thread().read(one.detail()));
     holdMessagesTo(a);
@@ -41,6 +40,8 @@ class LostLinkScenariosTest extends Story {
     sim.faults.killStripe(0);
     aWhile();
 
+    sees(reader.read(one.detail()), one.detail(), 0);
+    sim.world.runFor(2 * SECOND);
     fails(reader.read(one.detail()), HeapUnavailableException.class);
   }
 

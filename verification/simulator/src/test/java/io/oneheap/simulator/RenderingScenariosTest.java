@@ -4,7 +4,6 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
-import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
@@ -67,9 +66,8 @@ class RenderingScenariosTest extends StripesStory {
     late.heal();
     getter.finish();
 
-    assertThat(getter.failures).allMatch(HeapUnavailableException.class::isInstance);
-    assertThat(new Getter(join("c")).readCounter().finish().seen)
-        .isEqualTo(2 - getter.failures.size());
+    assertThat(getter.failures).isEmpty();
+    assertThat(new Getter(join("c")).readCounter().finish().seen).isEqualTo(2);
   }
 
   @Test
@@ -116,7 +114,7 @@ class RenderingScenariosTest extends StripesStory {
     sim.poll("the lease to lapse", () -> !a.core.hasLease(0));
     sim.world.runFor(SECOND / 10);
 
-    assertThat(getter.strand.viewpoint().freshness.sounding.unheard).isNotZero();
+    assertThat(getter.strand.viewpoint().sounding.unheard).isNotZero();
     cut.heal();
     assertThat(getter.finish().failures).isEmpty();
   }

@@ -22,7 +22,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One call or snapshot reads one state of several stripes. */
 class StripeMomentScenariosTest extends StripesStory {
@@ -343,16 +342,14 @@ class StripeMomentScenariosTest extends StripesStory {
   @ValueSource(longs = {0, 100})
   void aMomentThatShowsAWriteShowsThoseThatHadReturnedBeforeItBegan(long skewMicros) {
     setDates(Duration.of(skewMicros, ChronoUnit.MICROS));
-    readTwoUnrelatedWritesAcrossACut();
+    assertThat(readTwoUnrelatedWritesAcrossACut()).isEqualTo(20);
   }
 
+  /** A limit: only the servers' dates order two writes that share no lock and no cause. */
   @Test
-  @ExpectedToFail(
-      value = "moment-never-existed: only the servers' dates order such writes",
-      withExceptions = AssertionError.class)
-  void soDoesOneWhoseStripesDisagreeOnTheDate() {
+  void oneWhoseStripesDisagreeOnTheDateCanMissAnUnrelatedEarlierWrite() {
     setDates(Duration.ofMinutes(1));
-    readTwoUnrelatedWritesAcrossACut();
+    assertThat(readTwoUnrelatedWritesAcrossACut()).isLessThan(20);
   }
 
   @Test
@@ -372,7 +369,7 @@ class StripeMomentScenariosTest extends StripesStory {
     stripe(1).servers.forEach(server -> server.firstDate = date.plus(lead));
   }
 
-  private void readTwoUnrelatedWritesAcrossACut() {
+  private int readTwoUnrelatedWritesAcrossACut() {
     var later = join("later");
     holdMessagesFrom(a, 0);
     holdMessagesTo(later, 1);
@@ -386,7 +383,8 @@ class StripeMomentScenariosTest extends StripesStory {
 
     sim.faults.healAll();
 
-    sees(reader, two.detail(), 20);
+    succeeds(reader);
+    return reader.saw(two.detail());
   }
 
   @Test

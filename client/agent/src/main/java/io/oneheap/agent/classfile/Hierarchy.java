@@ -1,6 +1,7 @@
 package io.oneheap.agent.classfile;
 
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ASM9;
 
 import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
@@ -15,8 +16,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Answers questions about the classes that one loader sees, without loading any. */
 public final class Hierarchy {
@@ -220,9 +225,30 @@ public final class Hierarchy {
     if (name.equals(libraryName)) {
       return Optional.of(parse(name, libraryFile));
     }
+    return classFileOf(name).map(classFile -> parse(name, classFile));
+  }
+
+  /** Reads a method's unwoven code, given its name and descriptor. Nothing of it is cached. */
+  public Optional<MethodNode> codeOf(String owner, String method) {
+    ClassNode node =
+        new ClassNode(ASM9) {
+          @Override
+          public @Nullable MethodVisitor visitMethod(
+              int access, String name, String descriptor, String signature, String[] thrown) {
+            return method.equals(name + descriptor)
+                ? super.visitMethod(access, name, descriptor, signature, thrown)
+                : null;
+          }
+        };
+    classFileOf(owner)
+        .ifPresent(file -> new ClassReader(file).accept(node, ClassReader.SKIP_DEBUG));
+    return node.methods.stream().findFirst();
+  }
+
+  private Optional<byte[]> classFileOf(String name) {
     ClassLoader source = name.startsWith("java/") ? ClassLoader.getPlatformClassLoader() : loader;
     try (InputStream in = source.getResourceAsStream(name + ".class")) {
-      return in == null ? Optional.empty() : Optional.of(parse(name, in.readAllBytes()));
+      return in == null ? Optional.empty() : Optional.of(in.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the class file of " + name, e);
     }

@@ -38,7 +38,7 @@ final class GuardWeaver {
   private final MethodNode method;
   private final InsnList code;
 
-  private GuardWeaver(MethodNode method) {
+  GuardWeaver(MethodNode method) {
     this.method = method;
     this.code = method.instructions;
   }
@@ -136,7 +136,8 @@ final class GuardWeaver {
     return guard;
   }
 
-  private void insertBefore(AbstractInsnNode instruction, InsnList guard) {
+  /** Before a {@code monitorenter}, the guard finds the monitor on top of the stack. */
+  void insertBefore(AbstractInsnNode instruction, InsnList guard) {
     AbstractInsnNode previous = instruction.getPrevious();
     if (instruction.getOpcode() == MONITORENTER && previous instanceof VarInsnNode access) {
       // The monitor's own pass needs the instructions that lead up to it to stay together.

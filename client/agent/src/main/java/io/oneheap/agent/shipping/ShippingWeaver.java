@@ -25,6 +25,7 @@ public final class ShippingWeaver {
   private final ClassNode node;
   private final Hierarchy hierarchy;
   private final Checks checks;
+  private final SealWeaver seals;
   private final Set<String> tooLarge;
 
   /** Takes the names and descriptors of the methods that have no room for offers and guards. */
@@ -32,6 +33,7 @@ public final class ShippingWeaver {
     this.node = node;
     this.hierarchy = hierarchy;
     this.checks = new Checks(node.name, hierarchy);
+    this.seals = new SealWeaver(node, checks, hierarchy);
     this.tooLarge = tooLarge;
     Initialisers.note(
         node.name, node.methods.stream().anyMatch(method -> method.name.equals(INITIALISER)));
@@ -76,11 +78,12 @@ public final class ShippingWeaver {
   /** Comes before the passes that replace calls and fields. */
   public void guard(MethodNode method) {
     if (method.name.equals(INITIALISER)) {
-      return;
+      seals.weaveInitialiser(method);
     } else if (method.name.startsWith("$SWITCH_TABLE$")) { // ecj's, for a switch on an enum.
       GuardWeaver.weaveClassUses(method, checks);
     } else if (hasRoom(method)) {
       GuardWeaver.weave(method, checks, hierarchy);
+      seals.weaveBlocks(method);
     } else {
       method.instructions.insert(GuardWeaver.trap("calls a method that is too large to guard"));
     }
@@ -97,6 +100,7 @@ public final class ShippingWeaver {
     } else if ((access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
       Site.Form form = delegated ? Site.Form.DELEGATED : Site.Form.METHOD;
       node.methods.add(MethodOutliner.weave(node.name, method, form));
+      seals.weaveEntry(method);
     }
   }
 

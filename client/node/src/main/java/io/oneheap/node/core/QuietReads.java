@@ -24,17 +24,10 @@ public final class QuietReads {
     checks = node.checks;
   }
 
-  /** Returns whether a rendering may read an object's volatile state, or must repeat this call. */
-  public boolean mayRender(Strand strand, Handle object) {
-    node.innerLocks.trap(strand, "renders volatile state");
-    return checks.finish(
-        strand, checks.mayGoOn(strand, object) && node.moments.mayLock(strand, object));
-  }
-
-  /** Precedes {@link #hasSounded}, outside a rendering. */
+  /** Precedes {@link #hasSounded}. */
   public void forgetSounding(Strand strand) {
     strand.restartMoment();
-    strand.viewpoint().freshness.expire();
+    strand.viewpoint().sounding = null;
   }
 
   /**
@@ -43,9 +36,6 @@ public final class QuietReads {
    */
   public boolean hasSounded(Strand strand, Handle lock) {
     boolean done = checks.mayGoOn(strand, lock) && node.moments.sound(strand, lock);
-    if (done) {
-      strand.viewpoint().freshness.expire(); // A later rendering must ask for itself.
-    }
     return checks.finish(strand, done);
   }
 

@@ -35,11 +35,4 @@ final class MomentFailures {
             + " changes, have each round sleep, take a lock or read a volatile field. If it is one"
             + " long computation, put it in heap.snapshot.");
   }
-
-  static HeapException wroteInRendering() {
-    return new HeapUnavailableException(
-        "A getter that a rendering or toString called took a shared lock, read the rendering's"
-            + " moment, and now writes. What it read has changed since, so the write is refused."
-            + " Hold that lock around the whole rendering, or move the write out of the getter.");
-  }
 }

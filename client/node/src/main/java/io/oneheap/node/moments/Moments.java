@@ -10,7 +10,6 @@ import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.ShownStripes;
@@ -63,10 +62,9 @@ public final class Moments {
     soundings.tick();
   }
 
-  /** Returns whether the strand may take a lock, which a rendering may only after a round trip. */
-  public boolean mayLock(Strand strand, Handle lock) {
-    long stripe = memberships.of(lock.id()).bit();
-    return !strand.viewpoint().freshness.mustSound(stripe) || soundings.sound(strand, stripe);
+  /** Returns whether the strand may read or lock. A rendering may need a round trip first. */
+  public boolean mayBegin(Strand strand, Handle first) {
+    return !strand.viewpoint().seal.isOpening() || soundings.mayOpen(strand, first);
   }
 
   /** See {@link Soundings#sound}. */
@@ -79,6 +77,7 @@ public final class Moments {
     Viewpoint view = strand.viewpoint();
     if (!view.inSnapshot) {
       strand.restartMoment();
+      view.seal.breakOpen();
       view.inSnapshot = true;
       view.isPinned = true;
       view.absent = 0;
@@ -110,7 +109,7 @@ public final class Moments {
     strand.fetched = null;
     cache.use(handle);
     copies.refresh(handle);
-    if (strand.viewpoint().freshness.isOpening() && !soundings.mayOpen(strand, handle)) {
+    if (!mayBegin(strand, handle)) {
       return null;
     }
     if (!strand.viewpoint().isInMoment()) {
@@ -161,9 +160,8 @@ public final class Moments {
         stripes |= view.shown.stripes();
       }
       memberships.haveReached(stripes, needed, strand.waiter);
-      owner.stampWaits.hasReached(view.needed(), strand.waiter);
     } else {
-      owner.stampWaits.ask(view.needed());
+      owner.stampWaits.ask(view.limit());
       copies.fetchFor(strand, handle);
     }
   }
@@ -193,19 +191,11 @@ public final class Moments {
     view.leasesChecked(stripes);
   }
 
-  /**
-   * Has a rendering that writes under a lock go on from what the lock guards now. Throws if it has
-   * read something else under that lock, since the write may rest on it.
-   */
+  /** Has a rendering that writes go on from the latest state. */
   public void beforeWrite(Strand strand) {
-    for (Hold hold : strand.holds.mayHaveKeptMoment()) {
-      if (hold.showedOld) {
-        strand.restartMoment();
-        throw checks.fail(strand, MomentFailures::wroteInRendering);
-      } else if (hold.keptMoment) {
-        hold.keptMoment = false;
-        strand.restartMoment();
-      }
+    strand.viewpoint().seal.breakOpen();
+    if (strand.isBehindLock()) {
+      strand.restartMoment();
     }
   }
 
@@ -365,18 +355,10 @@ public final class Moments {
     if (moveOn(strand) && view.awaitedStamp != 0 && view.awaitedStamp <= view.shown.lowest()) {
       view.pin(); // The object changes faster than the other stripes can catch up with it.
     }
-    if (view.freshness.isOverdue()) {
-      if (!isTooNew(view, handle)) {
-        return null;
-      }
-      view.giveWay();
-      return known(strand, handle);
-    }
     Slots past = view.isPinned ? past(strand, handle) : null;
     if (past == null) {
       return null;
     }
-    showedOld(strand);
     return withOverlays(strand, handle, strand.inherited.over(past, handle, view.stamp));
   }
 
@@ -384,14 +366,7 @@ public final class Moments {
     if (!strand.isBehindLock() || !handle.hasOverlays || saved == Slots.COLLECTED) {
       return copies.withOverlays(strand, handle, saved);
     }
-    showedOld(strand);
     return copies.overlays(handle).over(saved, strand.shownBatches());
-  }
-
-  /** Notes a read of something other than the latest, on which a fork's caller may build too. */
-  static void showedOld(Strand strand) {
-    strand.holds.showedOld();
-    strand.parents.strands().forEach(parent -> parent.holds.showedOld());
   }
 
   private boolean suits(Strand strand, Handle handle) {

@@ -40,8 +40,6 @@ public final class Scans {
     /** The moment that it asks about, or null for the latest state. */
     private @Nullable Moment moment;
 
-    private boolean isOld;
-
     /**
      * Several stripes answer as of different stamps. So a moment first moves on to the highest of
      * those, and then asks them all about that one.
@@ -103,7 +101,7 @@ public final class Scans {
       }
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
       if (view.isInMoment()) {
-        scan.moment = moments.moveOn(strand) ? null : pin(strand);
+        scan.moment = moments.moveOn(strand) ? null : moments.pin(strand);
         scan.asksOnlyForStamps = scan.moment == null && memberships.count() > 1;
       }
       byStrand.put(strand, scan);
@@ -114,7 +112,7 @@ public final class Scans {
           && memberships.haveReached(view.shown.stripes(), scan.latestStamp, strand.waiter)) {
         scan.asksOnlyForStamps = false;
         moments.moveOn(strand);
-        scan.moment = pin(strand);
+        scan.moment = moments.pin(strand);
         send(scan);
       }
     } else if (scan.page != null) {
@@ -122,9 +120,6 @@ public final class Scans {
       moments.excuseStall(strand);
       if (scan.moment == null) {
         view.afterWait();
-      }
-      if (scan.isOld) {
-        Moments.showedOld(strand);
       }
     }
     return scan.page;
@@ -140,15 +135,6 @@ public final class Scans {
       unsaved.wakeWhenSettled(strand.waiter);
     }
     return unsaved != null;
-  }
-
-  private Moment pin(Strand strand) {
-    Viewpoint view = strand.viewpoint();
-    view.pin();
-    if (view.freshness.isOverdue()) {
-      view.giveWay();
-    }
-    return moments.pin(strand);
   }
 
   public void stopWaiting(Strand strand) {
@@ -189,7 +175,7 @@ public final class Scans {
     if (scan.moment == null && scan.strand.viewpoint().isInMoment()) {
       // Nothing follows a page, so the moment must be this one, and can move no further.
       boolean suits = moments.moveOn(scan.strand);
-      scan.moment = pin(scan.strand);
+      scan.moment = moments.pin(scan.strand);
       if (!suits) {
         send(scan);
         return;
@@ -249,7 +235,6 @@ public final class Scans {
   }
 
   private void send(Scan scan) {
-    scan.isOld = scan.moment != null;
     scan.awaited = memberships.everyStripe();
     scan.entries = 0;
     scan.buckets.clear();

@@ -1,11 +1,14 @@
 package io.oneheap.node.moments;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Freshness;
 import io.oneheap.node.strand.Moment;
+import io.oneheap.node.strand.Seal;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Viewpoint;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,9 +16,9 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Learns the stripes' latest stamps for a rendering's {@link Freshness}, by opening a moment on
- * each and closing it again. It waits for no stripe whose lease has lapsed, unless a lock or a read
- * needs that one.
+ * Learns the stripes' latest stamps for a rendering's {@link Seal}, by opening a moment on each and
+ * closing it again. It waits for no stripe whose lease has lapsed, unless a lock or a read needs
+ * that one.
  */
 final class Soundings {
   private static final int HABITS = 1 << 10;
@@ -25,41 +28,36 @@ final class Soundings {
   private final Map<Long, Moment> unanswered = new LinkedHashMap<>();
 
   /** By type. Types that share a place only sound more often. */
-  private final Freshness.Habit[] habits = new Freshness.Habit[HABITS];
+  private final Seal.Habit[] habits = new Seal.Habit[HABITS];
 
   Soundings(Memberships memberships, LongSupplier numbers) {
     this.memberships = memberships;
     this.numbers = numbers;
-    Arrays.setAll(habits, place -> new Freshness.Habit());
+    Arrays.setAll(habits, place -> new Seal.Habit());
   }
 
   /** Returns whether a rendering may open its moment, and read its first object. */
   boolean mayOpen(Strand strand, Handle first) {
-    Freshness freshness = strand.viewpoint().freshness;
-    if (freshness.habit == null) {
-      freshness.habit = habits[first.type & (HABITS - 1)];
-      freshness.soundsFirst = freshness.habit.begin();
+    Viewpoint view = strand.viewpoint();
+    if (view.seal.isWorthAsking(habits[first.type & (HABITS - 1)]) && sound(strand, 0)) {
+      view.seal.heard(requireNonNull(view.sounding).heard == memberships.everyStripe());
     }
-    if (freshness.soundsFirst && sound(strand, 0)) {
-      freshness.soundsFirst = false;
-      freshness.settle(strand.viewpoint().floor());
-    }
-    return !freshness.soundsFirst;
+    return !view.seal.isOpening();
   }
 
   /**
    * Returns whether the strand's floor covers all that was saved when it first asked: on the {@code
-   * needed} set of stripes, and on the others that are not away.
+   * needed} set of stripes, and on the others that are not away. To ask anew, first clear {@link
+   * Viewpoint#sounding}.
    */
   boolean sound(Strand strand, long needed) {
-    Freshness freshness = strand.viewpoint().freshness;
-    Moment question = freshness.sounding;
+    Viewpoint view = strand.viewpoint();
+    Moment question = view.sounding;
     if (question == null || (needed & ~question.needed) != 0) {
-      freshness.expire();
       question = new Moment(numbers.getAsLong(), strand, 0);
       question.needed = needed;
       question.unheard = memberships.leased() | needed;
-      freshness.sounding = question;
+      view.sounding = question;
       unanswered.put(question.number, question);
       for (Membership member : memberships.all()) {
         ask(question, member);
@@ -67,8 +65,7 @@ final class Soundings {
     }
     if (question.unheard == 0) {
       unanswered.remove(question.number);
-      strand.viewpoint().raiseFloor(memberships.stamps.highest());
-      freshness.sounded(question.heard);
+      view.raiseFloor(memberships.stamps.highest());
     }
     return question.unheard == 0;
   }

@@ -27,11 +27,8 @@ public final class Hold {
   /** For a read-write lock that an atomic body writes under: the lock that writers also hold. */
   public @Nullable Handle writersGate;
 
-  /** Whether a rendering took the lock and stayed in its moment. */
-  public boolean keptMoment;
-
-  /** Whether that moment has since shown something other than what the lock guards now. */
-  public boolean showedOld;
+  /** Whether a sealed rendering counts the lock as taken at its moment. */
+  public boolean isBackdated;
 
   /** For a lock that shipped bodies took: the last run that used it, once that has left. */
   public @Nullable Batch keptFor;

@@ -29,7 +29,6 @@ public final class Holds {
   private final List<Hold> holds = new ArrayList<>(2);
   private int writeHolds;
   private long stripes;
-  private boolean anyKeptMoment;
 
   /** The write locks among the first {@link #chained} holds. */
   private @Nullable HeldLock chain;
@@ -90,7 +89,6 @@ public final class Holds {
   }
 
   public void add(Hold hold) {
-    anyKeptMoment &= !holds.isEmpty();
     stripes = stripes() | hold.stripes;
     holds.add(hold);
     writeHolds += hold.mode == Mode.WRITE ? 1 : 0;
@@ -132,30 +130,7 @@ public final class Holds {
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
   }
 
-  /** Notes that a rendering has taken this lock and stayed in its moment. */
-  public void keepMoment(Handle lock) {
-    require(lock).keptMoment = true;
-    anyKeptMoment = true;
-  }
-
-  /** Returns the holds, or none if it is sure that none has kept a moment. */
-  public List<Hold> mayHaveKeptMoment() {
-    return anyKeptMoment ? holds : List.of();
-  }
-
-  boolean keepsMoment() {
-    for (int i = 0; anyKeptMoment && i < holds.size(); i++) {
-      if (holds.get(i).keptMoment) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Notes a read of something other than the latest version. */
-  public void showedOld() {
-    for (Hold hold : holds) {
-      hold.showedOld = hold.keptMoment;
-    }
+  public boolean isAnyBackdated() {
+    return holds.stream().anyMatch(hold -> hold.isBackdated);
   }
 }

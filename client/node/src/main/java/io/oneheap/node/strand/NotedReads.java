@@ -16,6 +16,8 @@ public final class NotedReads {
   final boolean[] inCall = {false};
   final boolean[] inRendering = {false};
 
+  public final Seal seal = new Seal(inRendering);
+
   /** The id of the thread that uses this. The runtime sets it. */
   public long threadId;
 

@@ -79,6 +79,12 @@ public final class Strand {
     this.signals = new ReceivedSignals(viewpoint);
   }
 
+  /** Ends {@link #mayOnlyRead}, and forgets what was known of the lock's body. */
+  public void tookProgramsLock() {
+    mayOnlyRead = false;
+    viewpoint.seal.bodyOnlyReads = false;
+  }
+
   public boolean holdsWriteLock() {
     return holds.writeCount() > 0;
   }

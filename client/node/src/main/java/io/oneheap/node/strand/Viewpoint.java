@@ -73,8 +73,10 @@ public final class Viewpoint {
    */
   public @Nullable Dependencies shownBatches;
 
-  /** What a rendering's locks ask of its moment. */
-  public final Freshness freshness;
+  public final Seal seal;
+
+  /** The question for their latest stamps that the stripes are being asked, if any. */
+  public @Nullable Moment sounding;
 
   /** Rises when the moments so far become of no use to forks that have yet to start. */
   int generation;
@@ -90,7 +92,7 @@ public final class Viewpoint {
     this.shown = new ShownStripes(memberships.count());
     this.holds = holds;
     this.section = section;
-    freshness = new Freshness(this, holds);
+    seal = reads.noted.seal;
   }
 
   /** Returns the floor for whoever is ordered after this thread. */
@@ -155,8 +157,8 @@ public final class Viewpoint {
   }
 
   /**
-   * Like {@link #enterCall}, but neither a wait nor a lock ends a rendering's moment, unless {@link
-   * Freshness} demands it.
+   * Like {@link #enterCall}, but no wait ends a rendering's moment, and a lock does so only if it
+   * must show a later change. See {@link Seal}.
    */
   public boolean @Nullable [] enterRendering() {
     if (inRendering[0] || inSnapshot) {
@@ -165,7 +167,8 @@ public final class Viewpoint {
     if (!inCall[0]) {
       beginOutermost();
     }
-    freshness.reset();
+    sounding = null;
+    seal.begin(stamp == NOT_OPEN && !servesCalls);
     inRendering[0] = true;
     return inRendering;
   }
@@ -183,25 +186,7 @@ public final class Viewpoint {
     }
   }
 
-  /**
-   * Replaces a moment that {@link Freshness#isOverdue} with the oldest that is not. All that the
-   * rendering has read under a lock is a part of that one too.
-   */
-  public void giveWay() {
-    Dependencies batches = shownBatches;
-    long checked = leased;
-    restart();
-    shownBatches = batches;
-    leased = checked;
-    isPinned = true;
-    moveTo(freshness.due);
-  }
-
-  boolean isRendering() {
-    return inRendering[0] && !inSnapshot;
-  }
-
-  /** Returns whether even volatile state is read as of the moment, and so with no lock. */
+  /** Returns whether the thread is in a snapshot, or in a rendering that has opened its moment. */
   public boolean isFixed() {
     return inSnapshot || (inRendering[0] && stamp != NOT_OPEN);
   }
@@ -290,7 +275,7 @@ public final class Viewpoint {
     inCall[0] = other.inCall[0];
     inRendering[0] = other.inRendering[0];
     inSnapshot = other.inSnapshot;
-    freshness.copy(other.freshness);
+    seal.begin(false);
     openedNanos = other.openedNanos;
     leased = shared.leased;
     absent = other.absent;
@@ -304,7 +289,6 @@ public final class Viewpoint {
   public void leave(boolean backInCall) {
     inCall[0] = backInCall;
     inRendering[0] = false;
-    freshness.reset();
     inSnapshot = false;
     close();
   }
@@ -374,7 +358,7 @@ public final class Viewpoint {
    * through}. If so, its floor and its moment have risen to that copy.
    */
   public boolean admits(int stripe, long since, long through) {
-    if (Math.max(needed(), since) > through) {
+    if (Math.max(limit(), since) > through) {
       return false;
     } else if (!isInMoment()) {
       raiseFloor(since);
@@ -387,14 +371,6 @@ public final class Viewpoint {
     }
     shown.add(stripe, through);
     return true;
-  }
-
-  /**
-   * Returns the stamp that a copy's stripe must have reached. Under a lock that is at least the
-   * floor, or a copy whose invalidation is on its way would pass for the latest.
-   */
-  public long needed() {
-    return freshness.isUnderLock() ? floor : limit();
   }
 
   /** Returns the newest stamp that a read may show with no more ado. */
@@ -452,7 +428,7 @@ public final class Viewpoint {
       takeFloor();
       return hasLease(owner) ? through : NOT_OPEN;
     } else if (stamp == NOT_OPEN) {
-      if (freshness.isOpening() || hasSignals) {
+      if (seal.isOpening() || hasSignals) {
         return NOT_OPEN;
       }
       open();

@@ -6,8 +6,8 @@ import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.Seal;
 import io.oneheap.node.strand.Strand;
-import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import java.util.List;
@@ -31,11 +31,11 @@ public final class LookUps {
 
   /**
    * Returns the latest version of a map's bucket, as read under its read lock. A snapshot or a
-   * rendering takes no lock, and reads a moment that is as fresh as its locks would make it.
+   * sealed rendering takes no lock, and reads its moment.
    */
   public Slots lookUp(Strand strand, Handle map, long id) {
     if (strand.viewpoint().isFixed()) {
-      return readInMoment(strand, node.handle(id));
+      return readInMoment(strand, () -> core.bucketToRead(map, id), node.handle(id));
     }
     Slots quiet = core.quietReads.readIfQuiet(strand, id, null);
     return quiet != null
@@ -57,25 +57,18 @@ public final class LookUps {
   /** Reads as {@link #lookUp} does, under an object's guard. */
   public Slots readGuarded(Strand strand, Handle object) {
     if (strand.viewpoint().isFixed()) {
-      return readInMoment(strand, object);
+      return readInMoment(strand, () -> core.guardOf(object), object);
     }
     Slots quiet = core.quietReads.readIfQuiet(strand, Ids.guard(object.id()), object);
     return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
   }
 
-  private Slots readInMoment(Strand strand, Handle object) {
-    Viewpoint view = strand.viewpoint();
-    if (view.freshness.mustSound(core.memberships().of(object.id()).bit())) {
-      runner.blockUntil(() -> core.quietReads.mayRender(strand, object));
-    }
-    view.freshness.synchronizes();
-    boolean wasAsIfLocked = view.freshness.isAsIfLocked;
-    view.freshness.isAsIfLocked = true;
-    try {
-      return node.read(strand, object);
-    } finally {
-      view.freshness.isAsIfLocked = wasAsIfLocked;
-    }
+  private Slots readInMoment(Strand strand, Supplier<Handle> lock, Handle object) {
+    Seal seal = strand.viewpoint().seal;
+    seal.noteLock();
+    return strand.isInSnapshot() || seal.check()
+        ? node.read(strand, object)
+        : lockAndRead(strand, runner.call(lock), object);
   }
 
   /** Tells whether the strand is a task of an atomic body that has written under this lock. */
@@ -94,15 +87,19 @@ public final class LookUps {
       return version;
     }
     Handle lock = runner.call(locks);
+    return lockAndRead(strand, lock, objects.apply(lock));
+  }
+
+  private Slots lockAndRead(Strand strand, Handle lock, Handle object) {
     if (isKeptByParent(strand, lock)) {
       // An atomic body keeps the lock until it ends, and may be waiting for this task.
-      return node.read(strand, objects.apply(lock));
+      return node.read(strand, object);
     }
     if (!acquireToRead(strand, lock)) {
-      return node.read(strand, objects.apply(lock));
+      return node.read(strand, object);
     }
     try {
-      return runner.block(() -> core.read(strand, objects.apply(lock), Parents.NO_SLOT));
+      return runner.block(() -> core.read(strand, object, Parents.NO_SLOT));
     } finally {
       node.release(strand, lock);
     }
@@ -113,6 +110,7 @@ public final class LookUps {
    * no lock, so a writer's function may be waiting for this very thread.
    */
   public boolean acquireToRead(Strand strand, Handle lock) {
+    strand.viewpoint().seal.check();
     if (acquireUnlessKept(strand, lock, Mode.READ, PATIENCE_NANOS)) {
       return true;
     }

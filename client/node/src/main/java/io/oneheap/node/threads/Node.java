@@ -271,6 +271,9 @@ public final class Node implements AutoCloseable {
 
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
+    if (mode == Mode.READ) {
+      strand.viewpoint().seal.check();
+    }
     if (reentries.enter(strand, handle, mode)) {
       return;
     } else if (BodyLocks.mayBlock(strand)) {
@@ -285,13 +288,13 @@ public final class Node implements AutoCloseable {
     runner.blockUntil(() -> core.confirmHold(strand, handle));
   }
 
-  /** Does {@link #acquire} for a monitor, which a rendering takes without leaving its moment. */
+  /** Does {@link #acquire} for a monitor, which a rendering may take without leaving its moment. */
   public void acquireMonitor(Strand strand, Handle handle) {
     strand.mayOnlyRead = true;
     try {
       acquire(strand, handle, Mode.WRITE);
     } finally {
-      strand.mayOnlyRead = false;
+      strand.tookProgramsLock();
     }
   }
 

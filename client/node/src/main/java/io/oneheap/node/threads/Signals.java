@@ -179,7 +179,6 @@ public final class Signals {
       long shown = memberships.count() == 1 && !view.isPinned ? view.shown.lowest() : view.stamp;
       if (stamps.get(entryOf(place)) > shown || !before.containsAll(strand.signals.all())) {
         view.renew();
-        view.freshness.paused();
       }
     }
   }

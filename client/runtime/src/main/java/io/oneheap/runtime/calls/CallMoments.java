@@ -3,9 +3,10 @@ package io.oneheap.runtime.calls;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
-import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.concurrent.BlockingQueue;
@@ -41,8 +42,8 @@ public final class CallMoments {
   }
 
   /** Does {@link #enterCall} for {@code toString}, which is a rendering. */
-  public static boolean @Nullable [] enterToString(@Nullable Object state) {
-    return state instanceof Handle ? enterRendering() : null;
+  public static boolean @Nullable [] enterToString(@Nullable Object state, Object self) {
+    return state instanceof Handle ? enterRendering(self) : null;
   }
 
   /** Begins a method of an inner class, which also acts for the object that encloses it. */
@@ -65,9 +66,19 @@ public final class CallMoments {
   }
 
   /** Begins to write any object out, since an unshared one may hold shared ones. */
-  public static boolean @Nullable [] enterRendering() {
+  public static boolean @Nullable [] enterRendering(@Nullable Object top) {
     Node joined = node;
-    return joined == null ? null : joined.strand().viewpoint().enterRendering();
+    if (joined == null) {
+      return null;
+    }
+    Viewpoint view = joined.strand().viewpoint();
+    boolean[] cell = view.enterRendering();
+    if (cell != null) {
+      cell[0] = false; // Nobody would end the rendering if the next call overflowed the stack.
+      Seals.begin(view.seal, top);
+      cell[0] = true;
+    }
+    return cell;
   }
 
   /** Ends a call that returns. One that throws makes the same store by itself. */
@@ -101,23 +112,7 @@ public final class CallMoments {
   /** Precedes a sleep or a wait, after which even a rendering's locks must show what is new. */
   public static void pause() {
     renew();
-    meet();
-  }
-
-  /** Goes with input, or a look at what other threads write, which may tell of a saved change. */
-  public static void meet() {
-    Node joined = node;
-    if (joined != null && mayBeRendering()) {
-      joined.strand().viewpoint().freshness.paused();
-    }
-  }
-
-  static boolean mayBeRendering() {
-    if (node == null) {
-      return false;
-    }
-    NotedReads noted = ThreadReads.current();
-    return noted == null || noted.isInRendering();
+    Seals.breakOpen();
   }
 
   /** Does {@link #renew} if the thread is about to poll a concurrent queue, or to close a pool. */
@@ -127,9 +122,6 @@ public final class CallMoments {
         || receiver instanceof ConcurrentLinkedDeque
         || receiver instanceof ExecutorService) {
       renew();
-      if (Shared.handleOf(receiver) == null) {
-        meet();
-      }
     }
   }
 

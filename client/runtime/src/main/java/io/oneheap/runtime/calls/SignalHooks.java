@@ -46,7 +46,6 @@ public final class SignalHooks {
   /** Follows the application's read of such a thing, or taking such a lock. */
   public static void read(Object place) {
     hear(place);
-    meetIfUnshared(place);
   }
 
   /** Follows any thread's look at a future, a monitor or a task. */
@@ -63,7 +62,6 @@ public final class SignalHooks {
     if (signals != null && signals.mayTell() && monitor != null && isUnshared(monitor)) {
       signals.enter(System.identityHashCode(monitor), Thread.holdsLock(monitor));
     }
-    meetIfUnshared(monitor);
   }
 
   /** Follows leaving an unshared monitor for good. */
@@ -103,12 +101,6 @@ public final class SignalHooks {
     if (mayBeInMoment || !signals.isQuiet()) {
       signals.hearEntry(placeOf(collection, hashOf(key, ANY_WRITE)));
       signals.hearEntry(placeOf(collection, WRITE_OF_ALL));
-    }
-  }
-
-  private static void meetIfUnshared(@Nullable Object place) {
-    if (CallMoments.mayBeRendering() && isUnshared(place)) {
-      CallMoments.meet();
     }
   }
 

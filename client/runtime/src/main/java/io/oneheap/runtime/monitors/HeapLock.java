@@ -109,7 +109,7 @@ public final class HeapLock {
     try {
       return acquire(strand, mode, attempt);
     } finally {
-      strand.mayOnlyRead = false;
+      strand.tookProgramsLock();
     }
   }
 

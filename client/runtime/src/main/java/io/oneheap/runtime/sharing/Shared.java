@@ -256,6 +256,7 @@ public final class Shared {
     if (section != null) {
       section.reaching(instance);
     }
+    Seals.reaching(instance);
     return instance;
   }
 

@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.spi.ExecutorThread;
+import io.oneheap.runtime.types.UnguardedCode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -13,6 +13,7 @@ import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.RegisteredValue;
 import io.oneheap.runtime.types.StableHash;
+import io.oneheap.runtime.types.UnguardedCode;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;

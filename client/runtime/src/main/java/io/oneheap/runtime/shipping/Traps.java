@@ -4,8 +4,10 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.ConstantFields;
+import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
+import io.oneheap.runtime.types.UnguardedCode;
 import io.oneheap.runtime.types.WovenFields;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The guards that woven code calls before it uses anything that may be local to a node. Each does
  * nothing, unless the thread is running a shipped section. Those on classes also stop a delegated
- * call. Not for programs.
+ * call, and those on what may bring news break a rendering's {@link Seals seal}. Not for programs.
  */
 public final class Traps {
   private Traps() {}
@@ -25,6 +27,7 @@ public final class Traps {
     if (body != null) {
       throw body.trap(cause);
     }
+    Seals.breakOpen();
   }
 
   /** Precedes a read of a static final field, or of an enum's final one. */
@@ -36,6 +39,16 @@ public final class Traps {
       } catch (RuntimeException e) { // As when another loader has another version of the class.
         throw body.trap("cannot check " + field + ": " + e);
       }
+    } else if (Seals.unbroken() != null && !isImmutable(field)) {
+      Seals.breakOpen();
+    }
+  }
+
+  private static boolean isImmutable(String field) {
+    try {
+      return FinalField.named(field).hash() != null;
+    } catch (RuntimeException ofAnotherLoader) {
+      return false;
     }
   }
 
@@ -44,6 +57,10 @@ public final class Traps {
     ServedBody body = ServedBody.ofAnyCall();
     if (body != null && operand instanceof Class<?> type) {
       body.using(type);
+    } else if (Seals.unbroken() != null
+        && operand instanceof Class<?> type
+        && UnguardedCode.isIn(type)) {
+      Seals.breakOpen();
     }
   }
 
@@ -71,6 +88,7 @@ public final class Traps {
     if (body != null) {
       body.trapIfLate();
     }
+    Seals.breakOpen();
   }
 
   public static void locking(@Nullable Object monitor) {
@@ -78,6 +96,7 @@ public final class Traps {
     if (body != null && monitor != null && Shared.handleOf(monitor) == null) {
       throw body.trap("locks an unshared " + monitor.getClass().getTypeName());
     }
+    Seals.locking(monitor);
   }
 
   /** Precedes {@code ==}. Whether two equal values are one instance depends on the node. */

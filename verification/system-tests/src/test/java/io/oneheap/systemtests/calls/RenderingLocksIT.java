@@ -1,27 +1,42 @@
 package io.oneheap.systemtests.calls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.PrintWriter;
 import java.io.Serializable;
+import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.Vector;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A rendering reads the free seats, and then waits for the lock under which one is sold. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -40,6 +55,10 @@ class RenderingLocksIT {
 
     abstract int readSold();
 
+    synchronized void whileLocked(Runnable sale) {
+      sale.run();
+    }
+
     @JsonValue
     public String text() {
       return free.value + " " + readSold();
@@ -55,6 +74,30 @@ class RenderingLocksIT {
     @Override
     synchronized int readSold() {
       return sold.value;
+    }
+  }
+
+  static final class ReadLocked extends Show {
+    private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+
+    @Override
+    int readSold() {
+      lock.readLock().lock();
+      try {
+        return sold.value;
+      } finally {
+        lock.readLock().unlock();
+      }
+    }
+
+    @Override
+    synchronized void whileLocked(Runnable sale) {
+      lock.writeLock().lock();
+      try {
+        sale.run();
+      } finally {
+        lock.writeLock().unlock();
+      }
     }
   }
 
@@ -106,6 +149,102 @@ class RenderingLocksIT {
     }
   }
 
+  /** Its getter only reads, in each way that the agent can follow. */
+  static class Computed extends Show {
+    private final Object lock = new Object();
+    private final List<Stock.Count> counts = new ArrayList<>(List.of(sold));
+    private final AtomicInteger returned = new AtomicInteger();
+
+    record Line(String count) {}
+
+    @Override
+    int readSold() {
+      return Integer.parseInt(line().count);
+    }
+
+    synchronized Line line() {
+      synchronized (lock) {
+        return new Line("%d".formatted(sum() * counts.size() - returned.get()));
+      }
+    }
+
+    int sum() {
+      int sum = 0;
+      for (Stock.Count count : counts) {
+        sum += count.value;
+      }
+      return sum;
+    }
+  }
+
+  static final class Remembering extends Computed {
+    int last;
+
+    @Override
+    int sum() {
+      return last = super.sum();
+    }
+  }
+
+  /** An unshared top object, whose last part is the locked one. */
+  record Response(int status, Object body) {}
+
+  /** Lets a renderer come upon something between the plain read and the lock. */
+  @JsonPropertyOrder({"free", "between", "sold"})
+  record Page(@JsonIgnore Show show, Object between) {
+    public int getFree() {
+      return show.free.value;
+    }
+
+    public int getSold() {
+      synchronized (show) {
+        return show.sold.value;
+      }
+    }
+  }
+
+  static final class Flag {
+    public volatile boolean isSet;
+  }
+
+  static final class Mailbox {
+    public synchronized boolean isFull() {
+      return false;
+    }
+  }
+
+  static final class Timed {
+    public boolean isLate() {
+      return System.currentTimeMillis() < 0;
+    }
+  }
+
+  static final class Global {
+    private static final List<String> NEWS = new Vector<>();
+
+    public boolean isQuiet() {
+      return NEWS.isEmpty();
+    }
+  }
+
+  /** Each could tell a rendering of the sale. */
+  enum Channel {
+    VECTOR(Vector::new),
+    CONCURRENT_MAP(ConcurrentHashMap::new),
+    ATOMIC(AtomicBoolean::new),
+    LIBRARYS_GETTER(CompletableFuture::new),
+    VOLATILE_FIELD(Flag::new),
+    UNSHARED_MONITOR(Mailbox::new),
+    CLOCK(Timed::new),
+    STATIC_FIELD(Global::new);
+
+    final Supplier<Object> maker;
+
+    Channel(Supplier<Object> maker) {
+      this.maker = maker;
+    }
+  }
+
   interface Renderer extends Serializable {
     String render(Show show) throws Exception;
   }
@@ -118,36 +257,78 @@ class RenderingLocksIT {
   @Test
   void aRenderingThatNothingCanTellKeepsItsMomentUnderTheLock() {
     assertThat(besideASale(Plain::new, Show::toString)).isEqualTo(BEFORE_THE_SALE);
+    assertThat(besideASale(ReadLocked::new, Show::toString)).isEqualTo(BEFORE_THE_SALE);
     assertThat(besideASale(Plain::new, show -> show.asList.toString())).contains(BEFORE_THE_SALE);
     assertThat(besideASale(Plain::new, show -> new ObjectMapper().writeValueAsString(show)))
         .contains(BEFORE_THE_SALE);
   }
 
   @Test
+  void soDoesOneWithAnUnsharedTopObject() {
+    Renderer jackson2 = show -> new ObjectMapper().writeValueAsString(response(show));
+    Renderer jackson3 =
+        show -> new String(new JsonMapper().writeValueAsBytes(response(show)), UTF_8);
+    for (Renderer renderer : List.of(jackson2, jackson3)) {
+      assertThat(besideASale(Plain::new, renderer)).contains("\"free\":100", "\"sold\":0");
+    }
+    assertThat(besideASale(Plain::new, show -> List.of(show).toString())).contains(BEFORE_THE_SALE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRenderingThatMayHaveBeenToldSeesTheSaleUnderTheLock(Channel channel) {
+    Renderer renderer =
+        show -> new ObjectMapper().writeValueAsString(new Page(show, channel.maker.get()));
+
+    assertThat(besideASale(Plain::new, renderer)).contains("\"free\":100", "\"sold\":1");
+  }
+
+  @Test
+  void soDoesOneWhoseOutputMayHaveWaited() {
+    Renderer renderer =
+        show -> {
+          StringWriter text = new StringWriter();
+          new ObjectMapper().writeValue(new PrintWriter(text), new Page(show, " ".repeat(10_000)));
+          return text.toString();
+        };
+
+    assertThat(besideASale(Plain::new, renderer)).contains("\"sold\":1");
+  }
+
+  @Test
+  void aGetterThatOnlyReadsKeepsTheMomentThroughItsCalls() {
+    assertThat(besideASale(Computed::new, Show::toString)).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @Test
+  void itSeesTheSaleIfAnOverrideWrites() {
+    assertThat(besideASale(Remembering::new, Show::toString)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @Test
   void aGetterMayFormatADateUnderItsLock() {
-    assertThat(besideASale(Dated::new, Show::toString)).isIn(BEFORE_THE_SALE, "100 10");
+    assertThat(besideASale(Dated::new, Show::toString)).isEqualTo("100 10");
   }
 
   @Test
   void aGetterMayBeTheFirstToUseAnEnum() {
-    assertThat(besideASale(Labelled::new, Show::toString)).isIn(BEFORE_THE_SALE, "100 4");
+    assertThat(besideASale(Labelled::new, Show::toString)).isEqualTo("100 4");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rendering-misses-saved-change: only reads under the lock move the moment",
-      withExceptions = AssertionError.class)
   void aRenderingThatHasPausedSeesTheSaleAfterTheLock() {
     assertThat(besideASale(ReadsAfterTheLock::new, Show::toString)).isEqualTo(SOLD_IS_NEW);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rendering-misses-saved-change: the lock counts as taken before the sale",
-      withExceptions = AssertionError.class)
   void noOldValueReachesACacheThatTheLockGuards() {
     besideASale(Cached::new, Show::toString);
     assertThat(node.<Integer>call(heap -> Cached.cache)).isOne();
+  }
+
+  private static Response response(Show show) {
+    Page page = new Page(show, Map.of("price", BigDecimal.TEN));
+    return new Response(200, new ArrayList<>(List.of(page)));
   }
 
   interface Maker extends Supplier<Show>, Serializable {}
@@ -165,20 +346,21 @@ class RenderingLocksIT {
           FutureTask<String> text = new FutureTask<>(rendering);
           Thread reader = new Thread(text);
           reader.start();
-          synchronized (show) {
-            isLocked.countDown();
-            while (!isAwaitingTheLock(reader)) {
-              Thread.yield();
-            }
-            show.free.value--;
-            show.sold.value++;
-          }
+          show.whileLocked(
+              () -> {
+                isLocked.countDown();
+                while (!isAwaitingTheLock(reader)) {
+                  Thread.yield();
+                }
+                show.free.value--;
+                show.sold.value++;
+              });
           return text.get();
         });
   }
 
   private static boolean isAwaitingTheLock(Thread reader) {
     return Arrays.stream(reader.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals("acquireMonitor"));
+        .anyMatch(frame -> frame.toString().contains(".Node.acquire"));
   }
 }

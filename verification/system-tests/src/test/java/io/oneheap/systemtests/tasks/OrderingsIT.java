@@ -386,10 +386,7 @@ class OrderingsIT {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      // A library's queue is no pause, as its monitor is not in the next test.
-      names = {"DERIVED_FUTURE", "FAILED_FUTURE", "LIBRARYS_POOL"},
-      mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource
   void aRenderingThatIsToldOfAChangeSeesItUnderTheLock(Way way) {
     node.run(
         heap -> {
@@ -406,9 +403,6 @@ class OrderingsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rendering-misses-saved-change: a library's monitor does not count as telling",
-      withExceptions = AssertionError.class)
   void soDoesARenderingThatIsToldThroughALibrarysMonitor() {
     node.run(
         heap -> {
@@ -425,7 +419,7 @@ class OrderingsIT {
   }
 
   @Test
-  void aRenderingThatNothingTellsKeepsItsMomentUnderTheLock() {
+  void soDoesOneThatIsToldOnlyByAThreadsState() {
     node.run(
         heap -> {
           Order order = heap.root("untold", Order::new);
@@ -435,12 +429,12 @@ class OrderingsIT {
                 behindItsBack(order::pay, () -> {});
                 return paid + " " + order.centsNow();
               };
-          assertThat(render(text)).isEqualTo("[0 0]");
+          assertThat(render(text)).isEqualTo("[0 1]");
         });
   }
 
   @Test
-  void itIsRefusedIfItWouldWriteOverAChangeThere() {
+  void itsWriteBuildsOnTheChange() {
     node.run(
         heap -> {
           Order order = heap.root("refused", Order::new);
@@ -451,16 +445,12 @@ class OrderingsIT {
                 order.pay();
                 return paid;
               };
-          assertThatThrownBy(() -> render(text))
-              .hasMessageContaining("Hold that lock around the whole rendering");
-          assertThat(List.of(order.paid, order.centsNow())).containsOnly(1);
+          assertThat(render(text)).isEqualTo("[0]");
+          assertThat(List.of(order.paid, order.centsNow())).containsOnly(2);
         });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rendering-misses-saved-change: only a known signal renews volatile state",
-      withExceptions = AssertionError.class)
   void andSeesItInAnAtomic() {
     node.run(
         heap -> {

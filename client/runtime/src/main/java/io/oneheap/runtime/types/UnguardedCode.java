@@ -1,9 +1,8 @@
-package io.oneheap.runtime.shipping;
+package io.oneheap.runtime.types;
 
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
-import io.oneheap.runtime.types.Kinds;
-import io.oneheap.runtime.types.RegisteredValue;
+import io.oneheap.runtime.spi.Shareable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -16,19 +15,42 @@ import org.objectweb.asm.Type;
  * that they inherit from a library. It also finds the registered values of other packages. A call
  * through an interface could reach it unnoticed.
  */
-final class UnguardedCode {
+public final class UnguardedCode {
   private static final ClassValue<Boolean> FOUND =
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-          return isNamed(type) ? isInOrAbove(type) : Kinds.of(type) instanceof RegisteredValue;
+          return isNamed(type) ? mayHaveAny(type) : Kinds.of(type) instanceof RegisteredValue;
         }
       };
 
+  private static volatile boolean mayBeInHeap;
+
   private UnguardedCode() {}
 
-  static boolean isIn(Class<?> type) {
+  /** Returns false while this node knows no such class whose instances can be shared. */
+  public static boolean mayBeInHeap() {
+    return mayBeInHeap;
+  }
+
+  /** Notes a class that is about to have its kind. */
+  static void note(Class<?> type, boolean isRegisteredValue) {
+    if (isRegisteredValue || (Shareable.class.isAssignableFrom(type) && mayHaveAny(type))) {
+      mayBeInHeap = true;
+    }
+  }
+
+  public static boolean isIn(Class<?> type) {
     return FOUND.get(type);
+  }
+
+  /** Listing methods loads the classes that they name, and a program may lack some of those. */
+  private static boolean mayHaveAny(Class<?> type) {
+    try {
+      return isInOrAbove(type);
+    } catch (LinkageError missing) {
+      return true;
+    }
   }
 
   private static boolean isInOrAbove(@Nullable Class<?> type) {

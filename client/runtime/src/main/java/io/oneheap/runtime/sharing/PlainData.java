@@ -1,0 +1,142 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.UnguardedCode;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.ConcurrentModificationException;
+import java.util.Date;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether an unshared object leads only to plain data: shared objects, values, arrays, the
+ * JDK's unsynchronized collections, and the application's objects with no volatile field. No other
+ * thread can signal through those, and all their other code has guards.
+ */
+final class PlainData {
+  private static final Set<Class<?>> CONTAINERS =
+      Set.of(
+          ArrayDeque.class,
+          ArrayList.class,
+          Arrays.asList().getClass(),
+          EnumMap.class,
+          HashMap.class,
+          HashSet.class,
+          LinkedHashMap.class,
+          LinkedHashSet.class,
+          LinkedList.class,
+          TreeMap.class,
+          TreeSet.class);
+
+  /** The packages of what stands behind a shared collection, and of its views. */
+  private static final Set<String> VIEWS =
+      Set.of(
+          Packages.RUNTIME_PREFIX + "collections.buckets",
+          Packages.RUNTIME_PREFIX + "collections.lists",
+          Packages.RUNTIME_PREFIX + "collections.maps");
+
+  private PlainData() {}
+
+  static boolean isAllThatIsIn(Object top) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Deque<Object> due = new ArrayDeque<>(List.of(top)); !due.isEmpty(); ) {
+      try {
+        Collection<?> parts = partsOf(due.pop());
+        if (parts == null) {
+          return false;
+        }
+        for (Object part : parts) {
+          if (!Shared.isSlotValue(part) && seen.add(part)) {
+            due.add(part);
+          }
+        }
+      } catch (ConcurrentModificationException changing) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns null unless the object itself is plain. */
+  private static @Nullable Collection<?> partsOf(Object object) {
+    Class<?> type = object.getClass();
+    if (UnguardedCode.isIn(type)) {
+      return null;
+    } else if (Shared.handleOf(object) != null || hasNoParts(object)) {
+      return List.of();
+    } else if (object instanceof Object[] array) {
+      return Arrays.asList(array);
+    } else if (type.isHidden()) {
+      return null; // A method reference may lead anywhere, with no guard.
+    } else if (isNamed(type)) {
+      return fieldsOf(object);
+    } else if (CONTAINERS.contains(object instanceof Shareable ? type.getSuperclass() : type)) {
+      return object instanceof Map<?, ?> map ? entriesOf(map) : (Collection<?>) object;
+    }
+    @Nullable Object[] parts = Shared.partsOfValue(object);
+    return parts == null ? null : Arrays.asList(parts);
+  }
+
+  private static boolean hasNoParts(Object object) {
+    Class<?> type = object.getClass();
+    return Shared.isSlotValue(object)
+        || object instanceof Enum
+        || object instanceof EnumSet
+        || type == Date.class
+        || (type.isArray() && type.getComponentType().isPrimitive())
+        || VIEWS.contains(type.getPackageName());
+  }
+
+  private static List<?> entriesOf(Map<?, ?> map) {
+    List<@Nullable Object> parts = new ArrayList<>();
+    map.forEach(
+        (key, value) -> {
+          parts.add(key);
+          parts.add(value);
+        });
+    return parts;
+  }
+
+  private static @Nullable List<?> fieldsOf(Object object) {
+    List<@Nullable Object> parts = new ArrayList<>();
+    Class<?> type = object.getClass();
+    for (; isNamed(type); type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers()) || field.getName().equals(Woven.STATE_FIELD)) {
+          continue;
+        } else if (Modifier.isVolatile(field.getModifiers())) {
+          return null;
+        }
+        parts.add(JdkInternals.get(object, field));
+      }
+    }
+    return type == Object.class || type == Record.class ? parts : null;
+  }
+
+  private static boolean isNamed(Class<?> type) {
+    return Installation.get().packages().contain(type);
+  }
+}

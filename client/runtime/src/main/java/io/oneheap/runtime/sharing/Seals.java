@@ -1,0 +1,119 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.node.strand.NotedReads;
+import io.oneheap.node.strand.Seal;
+import io.oneheap.runtime.types.UnguardedCode;
+import java.io.ByteArrayOutputStream;
+import java.io.CharArrayWriter;
+import java.io.ObjectOutputStream;
+import java.io.StringWriter;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Breaks a rendering's {@link Seal} before any code that could tell it of a change. Woven code
+ * calls this, mostly through shipping's guards. Not for programs.
+ */
+public final class Seals {
+  /** Parts of the names of Jackson's and Gson's classes, which a shaded copy's have too. */
+  private static final List<String> RENDERERS =
+      List.of(
+          "/jackson/core/",
+          "/jackson/databind/",
+          "/jackson/dataformat/",
+          "/jackson/datatype/",
+          "/jackson/module/",
+          "/gson/");
+
+  private static final Set<Class<?>> BUFFERS =
+      Set.of(
+          ByteArrayOutputStream.class,
+          CharArrayWriter.class,
+          StringBuilder.class,
+          StringWriter.class);
+
+  /** For a thread that {@link ThreadReads} does not know. A guard must not make it a strand. */
+  private static final ThreadLocal<@Nullable Seal> LATEST = new ThreadLocal<>();
+
+  /** A thread needs to see only its own write of this. */
+  private static boolean hasAnyBegun;
+
+  private Seals() {}
+
+  /** Begins the current thread's rendering of an object. */
+  public static void begin(Seal seal, @Nullable Object top) {
+    if (!hasAnyBegun) {
+      hasAnyBegun = true;
+    }
+    LATEST.set(seal);
+    if (top instanceof ObjectOutputStream) {
+      seal.breakOpen(); // Nothing guards the code that Java serialization runs.
+    } else if (top != null && Shared.handleOf(top) != null) {
+      if (UnguardedCode.isIn(top.getClass())) {
+        seal.breakOpen();
+      }
+    } else if (top != null) {
+      WeakReference<Object> weak = new WeakReference<>(top); // The seal outlives the rendering.
+      seal.require(
+          () -> {
+            Object same = weak.get();
+            return same != null && PlainData.isAllThatIsIn(same);
+          });
+    }
+  }
+
+  /** Returns the current thread's seal, if it is in a rendering that has not broken it. */
+  public static @Nullable Seal unbroken() {
+    if (!hasAnyBegun) {
+      return null;
+    }
+    NotedReads noted = ThreadReads.current();
+    Seal seal = noted != null ? noted.seal : LATEST.get();
+    return seal != null && seal.isUnbroken() ? seal : null;
+  }
+
+  public static void breakOpen() {
+    Seal seal = unbroken();
+    if (seal != null) {
+      seal.breakOpen();
+    }
+  }
+
+  /** Precedes the application's {@code synchronized}. */
+  public static void locking(@Nullable Object monitor) {
+    if (unbroken() != null && Shared.handleOf(monitor) == null) {
+      breakOpen();
+    }
+  }
+
+  /** Precedes a renderer's output, which may wait for whoever reads it. */
+  public static void writingTo(@Nullable Object target) {
+    if (target != null
+        && unbroken() != null
+        && !BUFFERS.contains(target.getClass())
+        && !isRenderer(target.getClass().getName().replace('.', '/'))) {
+      breakOpen();
+    }
+  }
+
+  /** Follows a load from the heap. */
+  static void reaching(Object instance) {
+    if (UnguardedCode.mayBeInHeap()
+        && unbroken() != null
+        && UnguardedCode.isIn(instance.getClass())) {
+      breakOpen();
+    }
+  }
+
+  /** Tells whether a class is Jackson's or Gson's own. The agent asks this as classes load. */
+  public static boolean isRenderer(String internalName) {
+    for (String part : RENDERERS) {
+      if (internalName.contains(part)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
