@@ -2,7 +2,7 @@
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
-Open. One fix was built, and failed. No fix can remove the half, and none is left to try.
+`inner-write-splits-block` is fixed for an addition whose result is unused: see the last section. For any other inner write it is a limit.
 
 **How it shows.** `synchronized (bank) { from -= 10; numbers.incrementAndGet(); to += 10; }`, and the node dies after the increment. The next holder finds 90 of 100.
 
@@ -24,3 +24,26 @@ so a seat map's lock inside a session's was spared. The case passed, and a run o
 
 Throwing at every later holder would end the silence, but would close a whole seat map for good over a death that may have harmed nothing.
 The active logs the lock and the call site, and `heap.atomically` saves all or nothing for each of the three kinds of write.
+
+## Additions that wait
+
+The argument above covers a block that signals or waits after its write. It was a wrong guess that it covered every block: most only count, or queue a receipt, and go on.
+Such an addition commutes with the block's plain writes, and nobody can tell when it was made until the thread signals.
+
+| Option | Result |
+|---|---|
+| Make every inner write at once, and hold its lock and its draft to the outer release | Built. A death left no half, but ticket 1 was given out twice, and two blocks that counted two keys in opposite orders deadlocked |
+| Put off the call itself, if its result is unused, and hold nothing | Chosen. The release makes the call, which saves the block's writes with it |
+
+| Question | Answer | Not chosen |
+|---|---|---|
+| When is it saved sooner? | Before any call that is not known to be quiet. That is shipping's allow-list without its concurrent classes, plus clocks, random numbers and formats. Behind an interface, the receiver's class decides | A list of signals, since a missing entry would break Java's ordering. A missing quiet call only splits a block, as before |
+| Who keeps the time limit of 1 s? | The thread itself, at a sleep, a clock or a loop that waits. Every other wait saves first | A timer's thread would have to publish drafts that their owner is writing with no lock |
+| What if a library has called back? | No hook sees what it does next. So a walk of the stack, up to a method that locks, must find only quiet code, or the addition is saved at once | Hooks in every library |
+| Several additions? | One after another, so a death between them leaves the block's fields whole, and the first few additions | One batch would hold all their locks at once, and could deadlock with an atomic body |
+
+`Runtime.halt` counts as quiet, since it is a death. An unshared monitor that an exception leaves saves only at the next hook, since a call in its handler could loop on a full stack.
+
+**Cost.** One test of a static field before each interface call and each call that is not quiet. One test of the strand at each lock and release.
+
+**Test.** `DeferredAdditionsIT`. Its `anyOtherInnerWriteSavesTheBlocksEarlierWrites` shows the limit.

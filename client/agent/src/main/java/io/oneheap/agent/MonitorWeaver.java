@@ -18,6 +18,7 @@ import io.oneheap.runtime.coordination.QueuedThreads;
 import io.oneheap.runtime.monitors.EmptyBlock;
 import io.oneheap.runtime.monitors.Monitors;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.Additions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -164,6 +165,13 @@ final class MonitorWeaver {
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
     AbstractInsnNode exception = exceptionLoads.get(exit);
+    if (exception == null) { // In a handler, a call that overflowed the stack would loop.
+      code.insertBefore(
+          exit.getPrevious(),
+          Code.listOf(
+              new VarInsnNode(ALOAD, monitor),
+              Code.hook(Additions.class, "leaving", VOID_TYPE, OBJECT)));
+    }
     code.insert(
         exit,
         exception == null

@@ -1,7 +1,6 @@
 package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
-import static org.objectweb.asm.Opcodes.ACC_VOLATILE;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
@@ -10,17 +9,13 @@ import static org.objectweb.asm.Opcodes.MONITORENTER;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
-import io.oneheap.agent.classfile.Outline;
-import io.oneheap.agent.classfile.Reach;
 import io.oneheap.runtime.calls.CallMoments;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
-import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -185,26 +180,13 @@ final class PauseWeaver {
     }
     return instruction instanceof FieldInsnNode read
         && (read.getOpcode() == GETFIELD || read.getOpcode() == GETSTATIC)
-        && declarerIfVolatile(read, hierarchy) != null;
+        && hierarchy.declarerIfVolatile(read) != null;
   }
 
   /** Tells whether a call asks, without waiting, what another thread has done. */
   static boolean polls(MethodInsnNode call, Hierarchy hierarchy) {
     String declarer = POLLS.contains(call.name) ? declarerOf(call, hierarchy) : "";
     return declarer.startsWith(CONCURRENT) || declarer.equals(THREAD);
-  }
-
-  static @Nullable Outline declarerIfVolatile(FieldInsnNode access, Hierarchy hierarchy) {
-    if (Reach.isNeverWoven(access.owner)) {
-      return null;
-    }
-    for (Outline outline : hierarchy.lineage(access.owner)) {
-      FieldNode field = outline.field(access.name, access.desc);
-      if (field != null) {
-        return (field.access & ACC_VOLATILE) != 0 ? outline : null;
-      }
-    }
-    return null;
   }
 
   private static MethodInsnNode renewal() {

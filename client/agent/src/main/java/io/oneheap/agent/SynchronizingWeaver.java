@@ -94,7 +94,7 @@ final class SynchronizingWeaver {
 
   /** An object stands for all its volatile fields, and a name for one that is never shared. */
   private static void weaveField(MethodNode method, FieldInsnNode access, Hierarchy hierarchy) {
-    Outline declarer = PauseWeaver.declarerIfVolatile(access, hierarchy);
+    Outline declarer = hierarchy.declarerIfVolatile(access);
     int opcode = access.getOpcode();
     if (declarer == null || (opcode == PUTFIELD && method.name.equals("<init>"))) {
       return;

@@ -4,6 +4,7 @@ import io.oneheap.agent.classfile.Checksum;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.agent.shipping.AdditionWeaver;
 import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.shipping.LoadedClasses;
@@ -107,7 +108,10 @@ final class Weaver {
     return woven != null ? woven : guarded;
   }
 
-  /** A method reference initialises its class when it is first called, wherever it was made. */
+  /**
+   * A method reference initialises its class when it is first called, wherever it was made. It may
+   * also be an addition, or a signal.
+   */
   private byte @Nullable [] guardLambda(
       @Nullable ClassLoader loader, String name, byte[] classFile) {
     if (loader == null || !Reach.of(packages, name, classFile).includes(Reach.CODE)) {
@@ -116,8 +120,10 @@ final class Weaver {
     ClassNode node = new ClassNode();
     new ClassReader(classFile).accept(node, ClassReader.EXPAND_FRAMES);
     Hierarchy hierarchy = hierarchy(loader, Reach.CODE, true);
+    AdditionWeaver additions = new AdditionWeaver(node, hierarchy);
     boolean guarded = false;
     for (MethodNode method : node.methods) {
+      guarded |= packages.contain(name) && additions.weave(method);
       guarded |= ShippingWeaver.guardOutsider(node, method, hierarchy);
     }
     if (!guarded) {

@@ -1,6 +1,7 @@
 package io.oneheap.agent.classfile;
 
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_VOLATILE;
 import static org.objectweb.asm.Opcodes.ASM9;
 
 import io.oneheap.runtime.jvm.Packages;
@@ -20,6 +21,8 @@ import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -138,6 +141,19 @@ public final class Hierarchy {
       return isNamed(call.owner) ? Optional.empty() : Optional.of(call.owner);
     }
     return declarer.filter(each -> !each.weaves(method)).map(Outline::name);
+  }
+
+  public @Nullable Outline declarerIfVolatile(FieldInsnNode access) {
+    if (Reach.isNeverWoven(access.owner)) {
+      return null;
+    }
+    for (Outline outline : lineage(access.owner)) {
+      FieldNode field = outline.field(access.name, access.desc);
+      if (field != null) {
+        return (field.access & ACC_VOLATILE) != 0 ? outline : null;
+      }
+    }
+    return null;
   }
 
   /** Tells whether a call goes to native code that is not the JDK's. */

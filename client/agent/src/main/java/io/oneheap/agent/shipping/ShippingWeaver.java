@@ -26,6 +26,7 @@ public final class ShippingWeaver {
   private final Hierarchy hierarchy;
   private final Checks checks;
   private final SealWeaver seals;
+  private final AdditionWeaver additions;
   private final Set<String> tooLarge;
 
   /** Takes the names and descriptors of the methods that have no room for offers and guards. */
@@ -34,6 +35,7 @@ public final class ShippingWeaver {
     this.hierarchy = hierarchy;
     this.checks = new Checks(node.name, hierarchy);
     this.seals = new SealWeaver(node, checks, hierarchy);
+    this.additions = new AdditionWeaver(node, hierarchy);
     this.tooLarge = tooLarge;
     Initialisers.note(
         node.name, node.methods.stream().anyMatch(method -> method.name.equals(INITIALISER)));
@@ -77,6 +79,11 @@ public final class ShippingWeaver {
 
   /** Comes before the passes that replace calls and fields. */
   public void guard(MethodNode method) {
+    if (hasRoom(method)) {
+      additions.weave(method);
+    } else {
+      additions.weaveWithoutRoom(method);
+    }
     if (method.name.equals(INITIALISER)) {
       seals.weaveInitialiser(method);
     } else if (method.name.startsWith("$SWITCH_TABLE$")) { // ecj's, for a switch on an enum.

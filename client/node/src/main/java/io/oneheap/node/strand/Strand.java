@@ -27,6 +27,7 @@ public final class Strand {
   public final Section section = new Section();
   public final Reads reads;
   public final Drafts drafts = new Drafts();
+  public final DeferredAdditions additions = new DeferredAdditions();
   public final Parents parents = new Parents(this);
   public final ReceivedSignals signals;
   public final Borrowings borrowings = new Borrowings();

@@ -276,7 +276,9 @@ public final class Node implements AutoCloseable {
     }
     if (reentries.enter(strand, handle, mode)) {
       return;
-    } else if (BodyLocks.mayBlock(strand)) {
+    }
+    strand.additions.save();
+    if (BodyLocks.mayBlock(strand)) {
       BodyLocks.acquire(runner, strand, handle, mode);
     } else {
       runner.blockUntil(() -> core.acquire(strand, handle, mode), strand);
@@ -435,6 +437,9 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#release}. */
   public void release(Strand strand, Handle handle) {
     try {
+      if (!strand.additions.isEmpty() && strand.depth(handle) == 1) {
+        strand.additions.saveBeforeUnlock();
+      }
       guests.beforeRelease(strand, handle);
       PartlySaved.locate(strand, handle);
       if (!reentries.leave(strand, handle)) {

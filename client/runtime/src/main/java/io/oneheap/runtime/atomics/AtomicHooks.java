@@ -6,8 +6,10 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.Optional;
 import java.util.Set;
@@ -64,13 +66,19 @@ public final class AtomicHooks {
               .formatted(method, kind.name()));
     }
     Handle handle = requireNonNull(Shared.handleByIdentity(atomic));
-    if (kind.onlyReads(method)) {
-      return kind.call(handle, method, call[3], call[4]);
+    if (!kind.onlyReads(method) && Additions.mayDefer(handle)) {
+      Additions.defer(() -> write(() -> kind.call(handle, method, call[3], call[4])));
+      return 0;
     }
-    return DroppedFrames.watch(
-            () ->
-                Carriers.keeping(
-                    () -> Optional.ofNullable(kind.call(handle, method, call[3], call[4]))))
+    Additions.save();
+    return kind.onlyReads(method)
+        ? kind.call(handle, method, call[3], call[4])
+        : write(() -> kind.call(handle, method, call[3], call[4]));
+  }
+
+  private static @Nullable Object write(Supplier<@Nullable Object> call) {
+    Seals.breakOpen(); // Even a compare-and-set that fails must see the latest value.
+    return DroppedFrames.watch(() -> Carriers.keeping(() -> Optional.ofNullable(call.get())))
         .orElse(null);
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.runtime.spi.Shareable;
@@ -113,6 +114,7 @@ public final class CallMoments {
   public static void pause() {
     renew();
     Seals.breakOpen();
+    Additions.saveIfDue();
   }
 
   /** Does {@link #renew} if the thread is about to poll a concurrent queue, or to close a pool. */

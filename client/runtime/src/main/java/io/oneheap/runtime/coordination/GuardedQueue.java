@@ -6,6 +6,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
 import io.oneheap.runtime.coordination.ChunkedDeque.Place;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Places;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Every blocking and concurrent queue: a shareable collection under a {@link Gauge}. A bulk call is
  * one batch, and an iterator walks the elements as they were when it was made.
  */
-final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
+final class GuardedQueue<E> extends QueueEnds<E> {
   /** The object that the program holds, which forwards to this. */
   private final Object substitute;
 
@@ -218,6 +219,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   void catchUp() {
+    Additions.save();
     sweeps.catchUp();
   }
 

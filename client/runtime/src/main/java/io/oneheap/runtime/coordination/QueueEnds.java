@@ -2,9 +2,13 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
 import io.oneheap.runtime.monitors.Waiters;
+import io.oneheap.runtime.sharing.Additions;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.AbstractQueue;
 import java.util.Deque;
 import java.util.NoSuchElementException;
@@ -17,7 +21,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of a {@link GuardedQueue} that move one element. */
-abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E> {
+abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>, Assembly {
   final Gauge gauge;
   final Queue<E> elements;
   final int capacity;
@@ -61,7 +65,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     return gauge.read(body);
   }
 
-  /** Makes the removals that this thread has put off. */
+  /** Makes the additions and removals that this thread has put off. */
   abstract void catchUp();
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
@@ -103,6 +107,9 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   }
 
   private @Nullable Boolean insert(E element, BiPredicate<Queue<E>, E> atEnd) {
+    if (defers(element, atEnd)) {
+      return true;
+    }
     handOver(requireNonNull(element));
     return change(
         () -> capacity == Integer.MAX_VALUE || elements.size() < capacity,
@@ -111,6 +118,21 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
           return atEnd.test(elements, element);
         },
         true);
+  }
+
+  /** Puts off an insertion that cannot fail, if {@link Additions} allows it. */
+  private boolean defers(E element, BiPredicate<Queue<E>, E> atEnd) {
+    Handle handle = oneheapHandle();
+    if (handle == null
+        || capacity != Integer.MAX_VALUE
+        || elements instanceof BinaryHeap // Its comparisons may throw.
+        || !Additions.mayDefer(handle)) {
+      return false;
+    }
+    // A bad element is refused here, where the program expects it.
+    Shared.encode(requireNonNull(element), Ids.partition(handle.id()), "a queue's element");
+    Additions.defer(() -> insert(element, atEnd));
+    return true;
   }
 
   /** Lets an element's taker see this thread's drafts. A shared queue publishes them instead. */

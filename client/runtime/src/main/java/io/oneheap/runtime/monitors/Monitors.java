@@ -8,6 +8,7 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
@@ -39,6 +40,9 @@ public final class Monitors {
     }
 
     void release() {
+      if (!strand.additions.isEmpty() && outer() == null) {
+        strand.additions.saveBeforeUnlock(); // The lock may stay held, by code that has no hooks.
+      }
       if (!close()) {
         throw node.skippedReleases().found();
       } else if (strand.holds(handle) || strand.isInSnapshot()) {
@@ -56,6 +60,7 @@ public final class Monitors {
     Handle handle = Shared.handleOf(object);
     if (object == null || handle == null || HeldMonitors.current().contains(object)) {
       StackRoom.forStep(); // So that entered() and exited() both fit.
+      Additions.save();
       if (object != null && handle != null) {
         confirmHold(object, handle);
       }

@@ -10,6 +10,7 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.monitors.HotLockAdvice;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExclusiveLock;
@@ -80,6 +81,7 @@ public final class Offers {
    */
   public static @Nullable Locals offer(Handle lock, Class<?> owner, String twin, Locals inputs)
       throws Throwable {
+    Additions.save();
     Site site = Site.of(owner, twin);
     if (site.form == Site.Form.DELEGATED) {
       return Delegation.call(lock, site, inputs);

@@ -411,7 +411,7 @@ class WholeBlocksIT {
   private static void payFee(Ledger ledger, Runnable meanwhile) {
     synchronized (ledger) {
       ledger.from -= 10;
-      ledger.attempts.incrementAndGet();
+      ledger.attempts.set(1);
       meanwhile.run();
       ledger.to += 10;
     }

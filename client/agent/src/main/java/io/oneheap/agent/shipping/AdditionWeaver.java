@@ -1,0 +1,184 @@
+package io.oneheap.agent.shipping;
+
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.MONITORENTER;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.POP2;
+import static org.objectweb.asm.Opcodes.RETURN;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.runtime.sharing.Additions;
+import io.oneheap.runtime.sharing.QuietCode;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Tells {@link Additions} of each addition in one class whose result is unused, and of all that
+ * must come after such an addition is saved.
+ */
+public final class AdditionWeaver {
+  private static final String CONCURRENT = "java/util/concurrent/";
+  private static final String TIME_UNIT = Type.getInternalName(TimeUnit.class);
+
+  private static final Pattern ADDITIONS =
+      Pattern.compile(
+          "java/util/(concurrent/atomic/(LongAdder\\.(add|increment|decrement)|Atomic(Integer|Long)"
+              + "\\.(getAnd(Add|Increment|Decrement)|(add|increment|decrement)AndGet))"
+              + "|(Collection|Queue|Deque|concurrent/\\w+(Queue|Deque))"
+              + "\\.(push|(add|offer|put)(First|Last)?))");
+
+  /**
+   * Beyond the {@link AllowList}, the calls that neither signal another thread nor wait for one.
+   */
+  private static final Pattern QUIET =
+      Pattern.compile(
+          "java/(time|text|util/regex)/.*|kotlin/(collections|ranges|text)/.*"
+              + "|java/util/(Date|Random|concurrent/ThreadLocalRandom)\\..*"
+              + "|java/lang/(Math\\.random|System\\.nanoTime|Thread\\.(currentThread|getName)"
+              + "|ThreadLocal\\..*|Runtime\\.(getRuntime|halt))");
+
+  private final String className;
+  private final Checks checks;
+  private final Hierarchy hierarchy;
+  private final Set<AbstractInsnNode> unused = new HashSet<>();
+
+  /** Reads the class before any pass has put code between a call and the use of its result. */
+  public AdditionWeaver(ClassNode node, Hierarchy hierarchy) {
+    this.className = node.name.replace('/', '.');
+    this.checks = new Checks(node.name, hierarchy);
+    this.hierarchy = hierarchy;
+    for (MethodNode method : node.methods) {
+      if ((method.access & ACC_SYNCHRONIZED) != 0) {
+        QuietCode.Methods.synchronizes(className, method.name);
+      }
+      for (AbstractInsnNode instruction : method.instructions) {
+        if (instruction.getOpcode() == MONITORENTER) {
+          QuietCode.Methods.synchronizes(className, method.name);
+        } else if (unlocks(instruction)) {
+          QuietCode.Methods.unlocks(className, method.name);
+        } else if (instruction instanceof MethodInsnNode call && isUnusedAddition(call)) {
+          unused.add(call);
+        }
+      }
+    }
+  }
+
+  private static boolean isUnusedAddition(MethodInsnNode call) {
+    int next = call.getNext().getOpcode();
+    return (next == POP || next == POP2 || next == RETURN || call.desc.endsWith(")V"))
+        && call.getOpcode() != INVOKESPECIAL
+        && call.owner.startsWith("java/util/")
+        && !call.desc.contains(TIME_UNIT)
+        && ADDITIONS.matcher(call.owner + "." + call.name).matches();
+  }
+
+  private static boolean unlocks(AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode call
+        && call.owner.startsWith(CONCURRENT)
+        && (call.name.startsWith("unlock") || call.name.equals("release"));
+  }
+
+  /** Comes before the passes that replace calls and fields. Returns whether it added a hook. */
+  public boolean weave(MethodNode method) {
+    AbstractInsnNode[] all = method.instructions.toArray();
+    boolean unlocks = Arrays.stream(all).anyMatch(AdditionWeaver::unlocks);
+    int classLock = ACC_STATIC | ACC_SYNCHRONIZED;
+    boolean locksClass = (method.access & classLock) == classLock;
+    for (AbstractInsnNode instruction : all) {
+      boolean mustSave;
+      if (instruction instanceof MethodInsnNode call) {
+        mustSave = !call.owner.startsWith("io/oneheap/runtime/") && !weaveIfQuiet(method, call);
+      } else if (instruction instanceof FieldInsnNode access) {
+        mustSave = hierarchy.declarerIfVolatile(access) != null;
+      } else {
+        mustSave =
+            locksClass && instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN;
+      }
+      if (mustSave) {
+        boolean mayThrow =
+            !method.name.equals("<clinit>") && (!unlocks || isBeforeFinally(method, instruction));
+        method.instructions.insertBefore(instruction, hook(mayThrow ? "save" : "saveBeforeUnlock"));
+      }
+    }
+    return method.instructions.size() != all.length;
+  }
+
+  /** For a method that is too large for the hooks, sees to it that nothing waits while it runs. */
+  void weaveWithoutRoom(MethodNode method) {
+    method.instructions.insert(hook("saveBeforeUnlock"));
+    QuietCode.Methods.lacksHooks(className, method.name);
+  }
+
+  /** Returns false if additions never wait past this call. Otherwise it adds any test for that. */
+  private boolean weaveIfQuiet(MethodNode method, MethodInsnNode call) {
+    String name = call.owner + "." + call.name;
+    if (unused.contains(call)) {
+      Code.withReceiver(method, call, Code.listOf(hook("adding", Code.OBJECT)));
+      return true;
+    } else if (call.desc.equals("(J)V") && call.name.equals("sleep")) {
+      return weaveIfSleep(method, call);
+    }
+    Check check = checks.of(call);
+    String declarer =
+        hierarchy.isNamed(call.owner) ? hierarchy.unwovenDeclarer(call).orElse("") : call.owner;
+    boolean isConcurrent = declarer.startsWith(CONCURRENT) && !declarer.equals(TIME_UNIT);
+    if (check instanceof Check.Clock || name.equals("java/lang/System.nanoTime")) {
+      method.instructions.insertBefore(call, hook("saveIfDue"));
+    } else if (check instanceof Check.Trap || (isConcurrent && !call.name.equals("<init>"))) {
+      return QUIET.matcher(name).matches();
+    } else if (call.getOpcode() == INVOKEINTERFACE) {
+      Code.withReceiver(method, call, Code.listOf(hook("calling", Code.OBJECT)));
+    }
+    return true;
+  }
+
+  private static boolean weaveIfSleep(MethodNode method, MethodInsnNode call) {
+    InsnList code = method.instructions;
+    if (call.owner.equals("java/lang/Thread")) {
+      code.insertBefore(call, Code.listOf(new InsnNode(DUP2), hook("sleeping", Type.LONG_TYPE)));
+      return true;
+    } else if (call.owner.equals(TIME_UNIT)) {
+      Temporary time = Temporary.in(method, Type.LONG_TYPE);
+      MethodInsnNode hook = hook("sleeping", Type.getObjectType(TIME_UNIT), Type.LONG_TYPE);
+      code.insertBefore(
+          call, Code.listOf(time.store(), new InsnNode(DUP), time.load(), hook, time.load()));
+      return true;
+    }
+    return false;
+  }
+
+  /** Tells whether an exception at an instruction would still reach the method's unlock. */
+  private static boolean isBeforeFinally(MethodNode method, AbstractInsnNode instruction) {
+    InsnList code = method.instructions;
+    int index = code.indexOf(instruction);
+    return !unlocks(instruction)
+        && !(instruction instanceof MethodInsnNode call && call.owner.contains("/locks/"))
+        && method.tryCatchBlocks.stream()
+            .filter(range -> range.type == null)
+            .anyMatch(
+                range -> code.indexOf(range.start) < index && index < code.indexOf(range.end));
+  }
+
+  private static MethodInsnNode hook(String name, Type... parameters) {
+    return Code.hook(Additions.class, name, Type.VOID_TYPE, parameters);
+  }
+}

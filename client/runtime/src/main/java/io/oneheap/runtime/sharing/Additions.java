@@ -1,0 +1,131 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.DeferredAdditions;
+import io.oneheap.node.strand.MonitorBlock;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.StackRoom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts off an addition whose result is unused, so that it does not split the block around it. Woven
+ * code has it saved before anything through which another thread could find it missing. Not for
+ * programs.
+ */
+public final class Additions {
+  /** What a thread knows without its strand, which a hook must not make for it. */
+  private static final class Notes {
+    /** The id of the object whose next call has an unused result, or 0. */
+    long unusedOn;
+
+    boolean hasDeferred;
+  }
+
+  private static final ThreadLocal<Notes> NOTES = ThreadLocal.withInitial(Notes::new);
+
+  private Additions() {}
+
+  /** Precedes a call that may be an addition, and whose result is unused. */
+  public static void adding(@Nullable Object target) {
+    Handle handle = Shared.handleOf(target);
+    if (target != null && handle != null && !QuietCode.isAllOf(target.getClass())) {
+      NOTES.get().unusedOn = handle.id();
+    } else {
+      calling(target);
+    }
+  }
+
+  /** Returns whether the addition that is being made to an object should be {@link #defer}red. */
+  public static boolean mayDefer(Handle target) {
+    Notes notes = NOTES.get();
+    boolean isUnused = notes.unusedOn == target.id();
+    notes.unusedOn = 0;
+    Strand strand = Shared.node().strand();
+    // With no earlier write there is nothing to split. These bodies are one batch in any case.
+    return isUnused
+        && strand.hasDrafts()
+        && strand.isUntroubled()
+        && !strand.isAtomic()
+        && strand.additions.nanosLeft(System.nanoTime()) > 0
+        && QuietCode.leadsBackToLock(strand.holds.innermostBlock != null);
+  }
+
+  public static void defer(Runnable addition) {
+    StackRoom.forOperation();
+    Strand strand = Shared.node().strand();
+    NOTES.get().hasDeferred = true;
+    strand.additions.add(() -> make(strand, addition), System.nanoTime());
+  }
+
+  /** The program takes the addition for done. So if it fails, no more of the section is saved. */
+  private static void make(Strand strand, Runnable addition) {
+    try {
+      if (strand.holdsWriteLock()) { // Otherwise its section has been dropped.
+        addition.run();
+      }
+    } catch (HeapException e) {
+      throw strand.section.failure != null ? e : Shared.node().fail(strand, e);
+    } catch (RuntimeException | VirtualMachineError e) {
+      String message = "An addition that had waited for the end of its block failed with " + e;
+      throw Shared.node().fail(strand, new HeapUnavailableException(message));
+    }
+  }
+
+  /** Precedes whatever may signal another thread, or wait for one. */
+  public static void save() {
+    if (DeferredAdditions.mayExist()) {
+      saveIfDueIn(Long.MAX_VALUE);
+    }
+  }
+
+  /** Does {@link #save} where an exception would skip an unlock. */
+  public static void saveBeforeUnlock() {
+    if (DeferredAdditions.mayExist() && NOTES.get().hasDeferred) {
+      Shared.node().strand().additions.saveBeforeUnlock();
+    }
+  }
+
+  /** Precedes a call through an interface, which may lead to any code. */
+  public static void calling(@Nullable Object receiver) {
+    if (DeferredAdditions.mayExist()
+        && receiver != null
+        && !QuietCode.isAllOf(receiver.getClass())) {
+      saveBeforeUnlock();
+    }
+  }
+
+  /** Precedes leaving what {@code Monitors.monitorFor} gave. A shared lock's release saves too. */
+  public static void leaving(Object monitor) {
+    if (!(monitor instanceof MonitorBlock)) {
+      saveBeforeUnlock();
+    }
+  }
+
+  /** Precedes a look at a clock, and each round of a loop that waits. */
+  public static void saveIfDue() {
+    sleeping(0);
+  }
+
+  /** A sleep orders nothing, so only the time limit counts. */
+  public static void sleeping(long millis) {
+    sleeping(TimeUnit.MILLISECONDS, millis);
+  }
+
+  public static void sleeping(TimeUnit unit, long time) {
+    if (DeferredAdditions.mayExist()) {
+      saveIfDueIn(unit.toNanos(time));
+    }
+  }
+
+  private static void saveIfDueIn(long nanos) {
+    if (NOTES.get().hasDeferred) {
+      DeferredAdditions additions = Shared.node().strand().additions;
+      if (!additions.isEmpty() && additions.nanosLeft(System.nanoTime()) <= nanos) {
+        additions.save();
+      }
+    }
+  }
+}

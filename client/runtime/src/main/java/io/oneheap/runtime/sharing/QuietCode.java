@@ -1,0 +1,109 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.types.UnguardedCode;
+import java.lang.StackWalker.StackFrame;
+import java.lang.reflect.Proxy;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * Knows the classes whose code may run while {@link Additions} wait. Either it has their hooks, or
+ * it neither signals another thread nor waits for one. Not for programs.
+ */
+public final class QuietCode {
+  private static final Pattern QUIET =
+      Pattern.compile(
+          "java\\.(util\\.(stream\\.|function\\.)?[A-Z].*|(math|time)\\..*"
+              + "|lang\\.(Iterable|String|StringBuilder|Integer|Long|Double))"
+              + "|io\\.oneheap\\.runtime\\.collections\\..*");
+
+  private static final Pattern EXCEPT =
+      Pattern.compile(
+          ".*(Synchronized|Locking|Bucket|Concurrent|Vector|Stack|Hashtable|Properties|Scanner"
+              + "|\\.Formatter|Timer).*");
+
+  private static final ClassValue<Boolean> IS_QUIET =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          Class<?> parent = type.getSuperclass();
+          if (Proxy.isProxyClass(type)) {
+            return false;
+          } else if (isNamed(type)) {
+            return !UnguardedCode.isIn(type) && (parent == null || isQuietParent(parent));
+          }
+          // A substitute goes by the JDK's class that it extends.
+          String name =
+              (Shareable.class.isAssignableFrom(type) && parent != null ? parent : type).getName();
+          return QUIET.matcher(name).matches() && !EXCEPT.matcher(name).matches();
+        }
+      };
+
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  private QuietCode() {}
+
+  static boolean isAllOf(Class<?> type) {
+    return IS_QUIET.get(type);
+  }
+
+  /**
+   * Tells whether only such code lies between an addition and a method that locks. If a library has
+   * called back, nothing shows what that does after the return.
+   */
+  static boolean leadsBackToLock(boolean isInSharedMonitor) {
+    return STACK.walk(
+        frames ->
+            frames
+                .dropWhile(frame -> !isNamed(frame.getDeclaringClass()))
+                .takeWhile(QuietCode::isQuiet)
+                .map(frame -> frame.getClassName() + "." + frame.getMethodName())
+                .takeWhile(method -> !Methods.UNHOOKED.contains(method))
+                .anyMatch(
+                    method ->
+                        Methods.UNLOCKING.contains(method)
+                            || (isInSharedMonitor && Methods.SYNCHRONIZING.contains(method))));
+  }
+
+  private static boolean isQuiet(StackFrame frame) {
+    Class<?> type = frame.getDeclaringClass();
+    return isNamed(type) || type.getName().startsWith(Packages.RUNTIME_PREFIX) || isAllOf(type);
+  }
+
+  private static boolean isQuietParent(Class<?> parent) {
+    return parent == Object.class
+        || parent == Record.class
+        || parent == Enum.class
+        || isAllOf(parent);
+  }
+
+  private static boolean isNamed(Class<?> type) {
+    return Installation.get().packages().contain(type);
+  }
+
+  /** What the agent says of the application's methods, as their classes load. */
+  public static final class Methods {
+    private static final Set<String> SYNCHRONIZING = ConcurrentHashMap.newKeySet();
+    private static final Set<String> UNLOCKING = ConcurrentHashMap.newKeySet();
+    private static final Set<String> UNHOOKED = ConcurrentHashMap.newKeySet();
+
+    private Methods() {}
+
+    public static void synchronizes(String className, String method) {
+      SYNCHRONIZING.add(className + "." + method);
+    }
+
+    public static void unlocks(String className, String method) {
+      UNLOCKING.add(className + "." + method);
+    }
+
+    public static void lacksHooks(String className, String method) {
+      UNHOOKED.add(className + "." + method);
+    }
+  }
+}

@@ -1,0 +1,311 @@
+package io.oneheap.systemtests.atomics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.Vector;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A block debits, adds to a counter or a queue, and credits. */
+class DeferredAdditionsIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  private static final PrintStream LOG = new PrintStream(OutputStream.nullOutputStream());
+  private static final List<Integer> VECTOR = new Vector<>();
+  private static final Map<Integer, Integer> CACHE = new ConcurrentHashMap<>();
+  private static final AtomicInteger LOCAL_COUNT = new AtomicInteger();
+  private static final Object LOCAL_MONITOR = new Object();
+
+  private static TestNode one;
+  private static TestNode other;
+
+  static final class Bank {
+    int from = 100;
+    int to;
+    Object note = "";
+    volatile boolean isUsed;
+    final AtomicLong count = new AtomicLong();
+    final LongAdder adder = new LongAdder();
+    final Queue<Object> queue = new ConcurrentLinkedQueue<>();
+    final BlockingDeque<Integer> deque = new LinkedBlockingDeque<>();
+    final Queue<Integer> bounded = new LinkedBlockingQueue<>(5);
+    final Map<String, Integer> receipts = new ConcurrentHashMap<>();
+    final List<Integer> amounts = new ArrayList<>(List.of(10));
+    final Lock lock = new ReentrantLock();
+
+    synchronized void countOne() {
+      count.incrementAndGet();
+    }
+
+    synchronized String state() {
+      return from + "+" + to + ", " + (count.get() + adder.sum() + queue.size() + deque.size());
+    }
+  }
+
+  interface Step extends Serializable {
+    void take(Bank bank) throws Exception;
+  }
+
+  /** Each adds one, and lets that wait. */
+  enum Addition {
+    ATOMIC(bank -> bank.count.incrementAndGet()),
+    ADDER(bank -> bank.adder.increment()),
+    QUEUE(bank -> bank.queue.add("paid")),
+    PUT(bank -> bank.deque.put(1)),
+    PUSH(bank -> bank.deque.push(1)),
+    UNDER_THE_SAME_LOCK(Bank::countOne),
+    IN_A_LAMBDA(bank -> bank.amounts.forEach(amount -> bank.count.addAndGet(1))),
+    BY_A_METHOD_REFERENCE(bank -> bank.amounts.forEach(bank.deque::add)),
+    BEFORE_PLAIN_WORK(
+        bank -> {
+          bank.count.getAndIncrement();
+          bank.amounts.add(bank.amounts.stream().mapToInt(amount -> amount).sum());
+          bank.note = "at " + System.currentTimeMillis();
+          Thread.sleep(1);
+        });
+
+    final Step step;
+
+    Addition(Step step) {
+      this.step = step;
+    }
+  }
+
+  /** After each, Java lets another thread rely on an earlier addition. */
+  enum Signal {
+    VOLATILE_READ(bank -> bank.note = bank.isUsed),
+    UNSHARED_ATOMIC(bank -> LOCAL_COUNT.incrementAndGet()),
+    UNSHARED_MAP(bank -> CACHE.put(1, 1)),
+    SHARED_MAP(bank -> bank.note = bank.receipts.containsKey("first")),
+    VECTOR_BEHIND_A_LIST(bank -> VECTOR.add(1)),
+    PRINTED_COUNTER(bank -> bank.note = "count " + bank.count),
+    COPIED_QUEUE(bank -> bank.note = List.copyOf(bank.queue)),
+    OUTPUT(bank -> LOG.println("paid")),
+    OUTPUT_BY_A_METHOD_REFERENCE(bank -> bank.amounts.forEach(LOG::println)),
+    HAND_OVER(bank -> CompletableFuture.runAsync(() -> {}).join()),
+    LONG_SLEEP(bank -> Thread.sleep(1001)),
+    SHARED_MONITOR(bank -> pass(bank.amounts)),
+    UNSHARED_MONITOR(bank -> pass(LOCAL_MONITOR));
+
+    final Step step;
+
+    Signal(Step step) {
+      this.step = step;
+    }
+  }
+
+  /** A limit: none of these can wait. */
+  enum OtherWrite {
+    VOLATILE_FIELD(bank -> bank.isUsed = true),
+    CONCURRENT_MAP(bank -> bank.receipts.put("first", 10)),
+    USED_RESULT(bank -> bank.note = bank.count.incrementAndGet()),
+    BOUNDED_QUEUE(bank -> bank.bounded.add(1));
+
+    final Step step;
+
+    OtherWrite(Step step) {
+      this.step = step;
+    }
+  }
+
+  @BeforeAll
+  static void startNodes() {
+    one = CLUSTER.node();
+    other = CLUSTER.node();
+  }
+
+  @Test
+  void aNodeThatDiesAfterItsAdditionsLeavesNothingOfTheBlock() {
+    TestNode dying = CLUSTER.node();
+    dying.run(heap -> heap.root("halted", Bank::new).countOne());
+
+    assertThatThrownBy(
+        () ->
+            dying.run(
+                heap -> {
+                  Bank bank = heap.root("halted", Bank::new);
+                  synchronized (bank) {
+                    bank.from -= 10;
+                    bank.count.incrementAndGet();
+                    bank.adder.increment();
+                    bank.queue.add("paid");
+                    Runtime.getRuntime().halt(0);
+                  }
+                }));
+
+    assertThat(stateOf("halted")).isEqualTo("100+0, 1");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAdditionIsSavedWithTheWholeBlockOrNotAtAll(Addition addition) {
+    String name = UUID.randomUUID().toString();
+    one.run(heap -> cutShort(heap.root(name, Bank::new), addition.step));
+    assertThat(stateOf(name)).isEqualTo("100+0, 0");
+
+    one.run(heap -> transfer(heap.root(name, Bank::new), addition.step));
+    assertThat(stateOf(name)).isEqualTo("90+10, 1");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itIsSavedBeforeASignal(Signal signal) {
+    String name = UUID.randomUUID().toString();
+    one.run(heap -> cutShort(heap.root(name, Bank::new), Bank::countOne, signal.step));
+
+    assertThat(stateOf(name)).isEqualTo("90+0, 1");
+  }
+
+  @Test
+  void itIsSavedBeforeAnInnerLockIsLeft() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("inner", Bank::new);
+          for (Object monitor : List.of(LOCAL_MONITOR, bank.amounts)) {
+            cutShort(
+                bank,
+                same -> {
+                  synchronized (monitor) {
+                    same.countOne();
+                  }
+                });
+          }
+        });
+
+    assertThat(stateOf("inner")).isEqualTo("80+0, 2");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anyOtherInnerWriteSavesTheBlocksEarlierWrites(OtherWrite write) {
+    String name = UUID.randomUUID().toString();
+    one.run(heap -> cutShort(heap.root(name, Bank::new), write.step));
+
+    assertThat(stateOf(name)).startsWith("90+0");
+  }
+
+  @Test
+  void underAnExplicitLockItIsOneBatchWithTheBlock() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("explicit", Bank::new);
+          long batches = heap.statistics().batches();
+          bank.lock.lock();
+          try {
+            bank.from -= 10;
+            bank.count.incrementAndGet();
+            bank.to += 10;
+          } finally {
+            bank.lock.unlock();
+          }
+          assertThat(heap.statistics().batches()).isEqualTo(batches + 1);
+        });
+
+    assertThat(stateOf("explicit")).isEqualTo("90+10, 1");
+  }
+
+  @Test
+  void oneInAMapsFunctionIsSavedWithThatKey() {
+    Step compute =
+        bank ->
+            bank.receipts.computeIfAbsent(
+                "first",
+                key -> {
+                  bank.count.incrementAndGet();
+                  return 10;
+                });
+    one.run(heap -> cutShort(heap.root("computed", Bank::new), compute));
+
+    assertThat(stateOf("computed")).isEqualTo("90+0, 1");
+  }
+
+  @Test
+  void anElementThatCannotBeSharedIsRefusedAtItsCall() {
+    one.run(
+        heap ->
+            transfer(
+                heap.root("refused", Bank::new),
+                bank -> {
+                  try {
+                    bank.queue.add(Thread.currentThread());
+                  } catch (UnshareableException e) {
+                    bank.count.addAndGet(7);
+                  }
+                }));
+
+    assertThat(stateOf("refused")).isEqualTo("90+10, 7");
+  }
+
+  @Test
+  void blocksThatCountInOppositeOrdersLoseNothing() {
+    var first = one.start(heap -> countBoth(heap.root("a", Bank::new), heap.root("b", Bank::new)));
+    other.run(heap -> countBoth(heap.root("b", Bank::new), heap.root("a", Bank::new)));
+    first.get();
+
+    assertThat(List.of(stateOf("a"), stateOf("b"))).containsOnly("-900+1000, 200");
+  }
+
+  private static void countBoth(Bank own, Bank theirs) throws Exception {
+    for (int i = 0; i < 100; i++) {
+      transfer(own, Bank::countOne, same -> theirs.count.incrementAndGet());
+    }
+  }
+
+  private static void transfer(Bank bank, Step... steps) throws Exception {
+    synchronized (bank) {
+      bank.from -= 10;
+      for (Step step : steps) {
+        step.take(bank);
+      }
+      bank.to += 10;
+    }
+  }
+
+  /** A refusal that unwinds the block drops what is unsaved, as a death would. */
+  private static void cutShort(Bank bank, Step... steps) {
+    Step refused =
+        same -> {
+          for (Step step : steps) {
+            step.take(same);
+          }
+          same.note = Thread.currentThread();
+        };
+    assertThatThrownBy(() -> transfer(bank, refused)).isInstanceOf(UnshareableException.class);
+  }
+
+  private static int pass(Object monitor) {
+    synchronized (monitor) {
+      return 0;
+    }
+  }
+
+  private static String stateOf(String name) {
+    return other.call(heap -> heap.root(name, Bank::new).state());
+  }
+}
