@@ -1,6 +1,7 @@
 # Updates under a service's own monitor were lost on two nodes
 
 Fixed for locks, but for writes that rest on other data, and together with `early-read-of-old-version`. Where threads are kept apart with no lock, no fix is possible.
+[A later rule](rule-unshared-locks.md) covers executors with one thread, atomic bodies and every spelling of a limit.
 
 **How it showed.** `synchronized void sell() { show.setSold(show.getSold() + 1); }` in a singleton is exact on one JVM. On two nodes, 400 calls returned and the heap had about 300.
 Volatile fields, atomics and concurrent maps did the same.
@@ -26,7 +27,7 @@ No object holds the size of a concurrent hash map, so a thread that has counted 
 
 **What no check can see.** Threads may be kept apart with no lock: by one executor thread, or by a protocol of their own, such as a spin on a flag or a coroutine's mutex. And a write may rest on a read of some other place.
 A thread that calls `getSold()` and then `setSold(5)` is right on two nodes, and the heap sees the very same calls from one that has worked out the 5. Under a lock we refuse both, since the lock says that the read matters.
-With no such sign, refusing would fail every request that overwrites what its pool thread once read. `anUpdateOnEachNodesOnlySellingThreadIsRefused` is expected to fail.
+With no such sign, refusing would fail every request that overwrites what its pool thread once read.
 
 **A function that ignores the old value.** Under an unshared lock, `n = count.get(); count.updateAndGet(x -> n + 1)` lost updates, and so did such a `compute` or `merge`.
 The agent now marks a lambda that never loads that parameter (`BlindFunctionWeaver`), and the call is judged as a `set` or a `put`.
@@ -38,17 +39,13 @@ The addition is refused if another node has moved the value out of it. A compari
 and one that is only compared is noted as such a range. Nor is a view that is made only to remove from. A size that leaves its method, or a walk, still counts:
 `save(list.size())` may number a ticket or feed a gauge, and whether the number matters is undecidable in general. Saving both would hand out one ticket twice.
 
-**Still open: other data.** The commit "Try refusing a write if any data read under its unshared lock has changed" built the check. It caught the staged case, but refused three right programs of `LocalLockIT`.
+**Other data.** The commit "Try refusing a write if any data read under its unshared lock has changed" built the check. It caught the staged case, but refused three right programs of `LocalLockIT`.
 And in a tight race of `if (a + b < limit)`, with one node adding to each, both still passed in 102 of 200 rounds, since neither had heard of the other's write yet.
 
-A check by the servers would close that race, but no check can spare the right programs. `aWriteThatRestsOnOtherDataIsRefused` and `aWriteThatRestsOnASettingIsNotRefusedAsThatChanges` differ only in what the number means: a count of sales, or a switch that closes them.
+A check by the servers would close that race, but no check can spare the right programs. `aWriteThatRestsOnOtherDataIsSavedIfItOutlastsTheKeptGrant` and `aWriteThatRestsOnASettingIsNotRefusedAsThatChanges` differ only in what the number means: a count of sales, or a switch that closes them.
 Refusing both would fail a correct request whenever a setting changes. The same holds for `n = count.get(); count.addAndGet(-n)`, which is right beside other nodes' additions, and wrong beside another such drain.
 
 **Cost.** Under an unshared lock, each read of a field takes the node's mutex, and nothing ships. A write that ignores what the thread read may now be refused, if another node raced it.
 A `size()` that is compared or logged gains two or three static calls, which do nothing on an unshared collection. More library methods are woven, and each call on a JDK lock costs a thread-local look-up.
 
 **Tests.** `LocalLockIT`, `UsedNumbersIT`.
-
-**Left to try.** Nothing for threads that are kept apart with no lock, or for a write that rests on other data: as shown above, a right program makes the same calls.
-One fix is left for a map's last place inside `heap.atomically`. The body could take the turn to add as it ends, when it has all its keys, and count again there. That needs a check that can still undo the body, and has not been built.
-For a limit on an atomic, see `guard-depends-on-spelling`.

@@ -66,7 +66,7 @@ enum Bridge {
   FORK(Consumer.class),
   INVOKED(Runnable.class),
   BEGIN_TASK(Function.class),
-  RUN_IN_POOL(Consumer.class),
+  RUN_IN_POOL(BiConsumer.class),
   MARK_HOLDS(Supplier.class),
   TASK_ENDED(Consumer.class),
   TASK_THREW(BiConsumer.class),

@@ -27,7 +27,6 @@ import io.oneheap.agent.classfile.Uses.Use;
 import io.oneheap.runtime.sharing.UsedNumbers;
 import io.oneheap.runtime.types.Loggers;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,27 +35,20 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Tells {@link UsedNumbers} of a collection's size that a method only logs or compares, and of a
- * comparison of an atomic's value that decides whether the method adds to an atomic.
+ * Tells {@link UsedNumbers} of a collection's size or an atomic's number that a method only logs or
+ * compares. That only spares needless refusals: any use that it cannot follow is checked in full.
  */
 final class NumberWeaver {
-  private static final Set<String> ATOMICS =
-      Set.of("java/util/concurrent/atomic/AtomicInteger", "java/util/concurrent/atomic/AtomicLong");
-  private static final Set<String> ADDITIONS =
+  private static final Set<String> GETS =
       Set.of(
-          "incrementAndGet",
-          "decrementAndGet",
-          "addAndGet",
-          "getAndIncrement",
-          "getAndDecrement",
-          "getAndAdd");
-
+          "java/util/concurrent/atomic/AtomicInteger.get",
+          "java/util/concurrent/atomic/AtomicLong.get",
+          "java/util/concurrent/atomic/LongAdder.sum");
   private static final Set<String> VIEWS = Set.of("keySet", "values", "entrySet");
 
   /** What a view may be made for, with no walk that the program sees. */
@@ -75,7 +67,7 @@ final class NumberWeaver {
   private static final int MOST_STEPS = 16;
 
   /** A comparison, and the sides of its other operand on which the number makes it hold. */
-  private record Test(AbstractInsnNode at, JumpInsnNode jump, boolean isLeft, int holds) {}
+  private record Test(AbstractInsnNode at, boolean isLeft, int holds) {}
 
   private record Site(MethodInsnNode call, String hook, List<Test> tests) {}
 
@@ -94,7 +86,7 @@ final class NumberWeaver {
     for (AbstractInsnNode step : method.instructions) {
       if (step instanceof MethodInsnNode call && (isGet(call) || isSize(call) || isView(call))) {
         finder = finder == null ? new NumberWeaver(method) : finder;
-        Site site = isGet(call) ? finder.ofGet(call) : finder.ofQuestion(call);
+        Site site = finder.siteOf(call);
         if (site != null) {
           sites.add(site);
         }
@@ -104,7 +96,7 @@ final class NumberWeaver {
   }
 
   private static boolean isGet(MethodInsnNode call) {
-    return isOnObject(call) && ATOMICS.contains(call.owner) && call.name.equals("get");
+    return isOnObject(call) && GETS.contains(call.owner + "." + call.name);
   }
 
   private static boolean isSize(MethodInsnNode call) {
@@ -123,17 +115,18 @@ final class NumberWeaver {
     return call.getOpcode() == INVOKEVIRTUAL || call.getOpcode() == INVOKEINTERFACE;
   }
 
-  private @Nullable Site ofQuestion(MethodInsnNode call) {
+  private @Nullable Site siteOf(MethodInsnNode call) {
     List<Test> tests = new ArrayList<>();
     for (Use use : uses.of(call)) {
       Test test = testAt(use);
-      if (test != null && test.isLeft) { // On the right it mostly bounds a loop, which is a walk.
+      // A size on the right mostly bounds a loop, which is a walk.
+      if (test != null && (test.isLeft || isGet(call))) {
         tests.add(test);
-      } else if (!(isSize(call) ? isLogged(use, MOST_STEPS) : isRemovedFrom(use))) {
+      } else if (!(isView(call) ? isRemovedFrom(use) : isLogged(use, MOST_STEPS))) {
         return null;
       }
     }
-    return new Site(call, "beforeSize", tests);
+    return new Site(call, isGet(call) ? "beforeGet" : "beforeSize", tests);
   }
 
   private static boolean isRemovedFrom(Use use) {
@@ -181,50 +174,7 @@ final class NumberWeaver {
     int holds = JUMPS_IF.get((code - IFEQ) % JUMPS_IF.size());
     int mirrored =
         (holds & EQUAL) | ((holds & BELOW) != 0 ? ABOVE : 0) | ((holds & ABOVE) != 0 ? BELOW : 0);
-    return new Test(use.by(), (JumpInsnNode) jump, isLeft, isLeft ? holds : mirrored);
-  }
-
-  private @Nullable Site ofGet(MethodInsnNode call) {
-    List<Test> tests = new ArrayList<>();
-    for (Use use : uses.of(call)) {
-      Test test = testAt(use);
-      if (test != null) {
-        BitSet ifHolds = reachedFrom(flow.indexOf(test.jump.label), test);
-        BitSet ifNot = reachedFrom(flow.indexOf(test.jump) + 1, test);
-        if (alonePassesAddition(ifHolds, ifNot)) {
-          tests.add(test);
-        }
-        if (alonePassesAddition(ifNot, ifHolds)) {
-          tests.add(new Test(test.at, test.jump, test.isLeft, ~test.holds));
-        }
-      }
-    }
-    return tests.isEmpty() ? null : new Site(call, "beforeGet", tests);
-  }
-
-  private BitSet reachedFrom(int index, Test test) {
-    return flow.reachedFrom(index, step -> step == test.jump || isAddition(step));
-  }
-
-  private static boolean isAddition(AbstractInsnNode step) {
-    return step instanceof MethodInsnNode call
-        && ATOMICS.contains(call.owner)
-        && ADDITIONS.contains(call.name);
-  }
-
-  /** An addition whose result is compared is the program's own double check. */
-  private boolean alonePassesAddition(BitSet branch, BitSet other) {
-    return branch.stream()
-        .anyMatch(
-            index ->
-                !other.get(index)
-                    && isAddition(flow.code[index])
-                    && uses.of(flow.code[index]).stream()
-                        .noneMatch(use -> isComparison(use.by().getOpcode())));
-  }
-
-  private static boolean isComparison(int opcode) {
-    return opcode >= LCMP && opcode <= IF_ICMPLE;
+    return new Test(use.by(), isLeft, isLeft ? holds : mirrored);
   }
 
   private static void weave(MethodNode method, Site site) {

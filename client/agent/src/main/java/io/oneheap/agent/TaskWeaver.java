@@ -111,7 +111,7 @@ final class TaskWeaver {
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
     Bridge.INVOKED.set((Runnable) TaskHooks::invoked);
     Bridge.BEGIN_TASK.set((Function<Object, Runnable>) TaskHooks::begin);
-    Bridge.RUN_IN_POOL.set((Consumer<Runnable>) TaskHooks::runInPool);
+    Bridge.RUN_IN_POOL.set((BiConsumer<Runnable, Object>) TaskHooks::runInPool);
   }
 
   private static List<Class<?>> loadJdkClasses() {
@@ -294,8 +294,9 @@ final class TaskWeaver {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction instanceof MethodInsnNode call && call.name.equals("run")) {
         method.instructions.insertBefore(
-            call, Code.listOf(Bridge.RUN_IN_POOL.load(), new InsnNode(SWAP)));
-        method.instructions.set(call, accept());
+            call,
+            Code.listOf(Bridge.RUN_IN_POOL.load(), new InsnNode(SWAP), new VarInsnNode(ALOAD, 0)));
+        method.instructions.set(call, Bridge.RUN_IN_POOL.call());
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.oneheap.node.core;
 
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.locks.KeptGrants;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Lock;
 import io.oneheap.node.state.Slots;
@@ -46,6 +47,7 @@ public final class QuietReads {
   public @Nullable Slots tryReadLocked(Strand strand, Handle lock, Handle object) {
     boolean quiet =
         strand.isUntroubled()
+            && !KeptGrants.isKeptAfterRead(strand, lock)
             && checks.mayGoOn(strand, lock)
             && node.locks.isFreeFor(strand, lock, Mode.READ)
             && lock.lock != null
@@ -70,7 +72,7 @@ public final class QuietReads {
    */
   public @Nullable Slots readIfQuiet(Strand strand, long lockId, @Nullable Handle object) {
     Handle lock = node.cache.handles.quiet(lockId);
-    if (lock == null || !strand.isUntroubled()) {
+    if (lock == null || !strand.isUntroubled() || KeptGrants.isKeptAfterRead(strand, lock)) {
       return null;
     }
     node.cache.noted.note(lock);

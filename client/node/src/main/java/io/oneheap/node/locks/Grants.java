@@ -38,6 +38,7 @@ public final class Grants {
 
   private final Long2ObjectMap<Dependencies> unsettled = new Long2ObjectOpenHashMap<>();
   public final LastCalls lastCalls = new LastCalls();
+  public final KeptGrants kept = new KeptGrants(this);
   final Guesses guesses;
   private final Memberships memberships;
   private final Cache cache;
@@ -77,6 +78,7 @@ public final class Grants {
 
   public void tick() {
     guesses.tick();
+    kept.tick();
   }
 
   /** Hears that the stripe has made an offer into a request for the write grant. */
@@ -116,6 +118,7 @@ public final class Grants {
     Lock lock = find(id);
     if (lock != null) { // Otherwise the recall crossed a return.
       lock.recall(keep, clock.getAsLong());
+      kept.review(lock);
       advance(lock);
     }
   }
@@ -274,6 +277,9 @@ public final class Grants {
       giveBack(lock, Mode.NONE);
     }
     lock.wakeBlockedProbers();
+    if (lock.isKept()) {
+      lock.wakeKeepers();
+    }
     Waiter next = lock.next();
     if (next != null && lock.mayEnter(next, next.queuedFor)) {
       next.wake();

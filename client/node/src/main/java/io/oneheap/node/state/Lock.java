@@ -3,7 +3,9 @@ package io.oneheap.node.state;
 import io.oneheap.protocol.Mode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,9 @@ public final class Lock {
 
   /** The number of readers, or -1 for a writer. Never 0 while any strand holds the lock. */
   private int holders;
+
+  /** The threads that have read under it with an unshared lock, and for which the grant stays. */
+  private @Nullable List<Waiter> keepers;
 
   private int bypasses;
   private @Nullable ArrayDeque<Waiter> queue;
@@ -154,7 +159,45 @@ public final class Lock {
   }
 
   public boolean isInUse() {
-    return isHeld() || isPinned() || queue != null || requested() != Mode.NONE;
+    return isHeld() || isPinned() || queue != null || isKept() || requested() != Mode.NONE;
+  }
+
+  public boolean isKept() {
+    return keepers != null;
+  }
+
+  public boolean isKeptBy(Waiter waiter) {
+    return keepers != null && keepers.contains(waiter);
+  }
+
+  public List<Waiter> keepers() {
+    return keepers == null ? List.of() : List.copyOf(keepers);
+  }
+
+  public void keepFor(Waiter waiter) {
+    keepers = keepers == null ? new ArrayList<>(1) : keepers;
+    if (!keepers.contains(waiter)) {
+      keepers.add(waiter);
+    }
+  }
+
+  public void stopKeeping(Waiter waiter) {
+    if (keepers != null && keepers.remove(waiter) && keepers.isEmpty()) {
+      keepers = null;
+    }
+  }
+
+  /** Wakes the keepers that may pass the threads ahead of them. */
+  public void wakeKeepers() {
+    for (Waiter queued : waiters()) {
+      if (isKeptBy(queued) && mayEnter(queued, queued.queuedFor)) {
+        queued.wake();
+      }
+    }
+  }
+
+  public boolean isAwaitedBy(Waiter waiter, Mode mode) {
+    return waiter.queuedFor == mode && Objects.equals(waiter.awaited, handle);
   }
 
   private boolean isPinned() {
@@ -230,6 +273,8 @@ public final class Lock {
     boolean closed = mode == Mode.WRITE ? holders != 0 || isPinned() : holders < 0 || pins > 0;
     if (closed || !granted().covers(mode)) {
       return false;
+    } else if (isKeptBy(waiter) && isRecalled()) {
+      return true; // The grant stays for this thread alone.
     }
     return (queue == null || waiter == next() || (bypasses < MAX_BYPASSES && !handle.isFair))
         && (!isRecalled() || isAmongFirst(turnEntries, waiter));
@@ -329,7 +374,10 @@ public final class Lock {
     if (next == null || !granted().covers(next.queuedFor) || !inTime) {
       turnEntries = 0;
     }
-    return !isPinned() && turnEntries == 0 && (holders == 0 || (holders > 0 && keep() == Mode.READ))
+    return !isPinned()
+            && !isKept()
+            && turnEntries == 0
+            && (holders == 0 || (holders > 0 && keep() == Mode.READ))
         ? keep()
         : null;
   }

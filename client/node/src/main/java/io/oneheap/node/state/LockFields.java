@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handle} that makes it a shared lock. */
 public abstract class LockFields extends CacheFields {
+  /** After this many reads in a row with no write, a lock counts as only read. */
+  private static final byte READS_TO_FORGET = 16;
+
   /** Null until the lock is first granted or requested, and again once the handle is evicted. */
   public @Nullable Lock lock;
 
@@ -26,8 +29,35 @@ public abstract class LockFields extends CacheFields {
   /** The object whose guard this is, and whose copy should therefore come with the grant. */
   public @Nullable Handle guarded;
 
+  /** Positive while a write is likely to follow a read under an unshared lock, and 0 if unknown. */
+  private byte updateScore;
+
   LockFields(long id, Creation creation) {
     super(id, creation);
+  }
+
+  /**
+   * Returns whether such a read had better ask for the write grant. It is a hint, for any thread.
+   */
+  public boolean isReadToUpdate() {
+    return updateScore > 0;
+  }
+
+  public boolean isOnlyRead() {
+    return updateScore < 0;
+  }
+
+  /** Guesses that a write will follow the first such read. */
+  public void guessUpdate() {
+    updateScore = updateScore == 0 ? 1 : updateScore;
+  }
+
+  public void noteUpdate() {
+    updateScore = READS_TO_FORGET;
+  }
+
+  public void noteOnlyRead() {
+    updateScore = (byte) (updateScore > 1 ? updateScore - 1 : -1);
   }
 
   /**

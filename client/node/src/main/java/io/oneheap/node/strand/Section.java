@@ -2,11 +2,20 @@ package io.oneheap.node.strand;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Dependencies;
+import io.oneheap.node.state.Handle;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How one strand's work stands, from taking its first lock to releasing its last. */
 public final class Section {
+  /** What may refuse an atomic body as it ends, under a lock that stays until it has published. */
+  public record LastCheck(Handle lock, Runnable check) {}
+
+  /** Those of the atomic body that is running. */
+  public final List<LastCheck> lastChecks = new ArrayList<>(0);
+
   /** The node's count of expiries when the section was last known to have all its locks. */
   public long expiries;
 

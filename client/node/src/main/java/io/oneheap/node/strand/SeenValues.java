@@ -19,14 +19,13 @@ public final class SeenValues {
   /** The digest of a key that a map lacks. */
   public static final long ABSENT = -1;
 
-  /** The place of a collection's length, which the next addition may rest on. */
+  /**
+   * The place of a collection's length or an atomic's number, which the next addition may rest on.
+   */
   public static final long LENGTH = -2;
 
   /** The place of a list's answer that it lacks an element. */
   public static final long LACKS = -3;
-
-  /** The place of an atomic's values for which the thread has chosen to add to it. */
-  public static final long GUARD = -4;
 
   /**
    * The digests from {@code least} to {@code most} would have done as well. That is just the one

@@ -30,11 +30,29 @@ public final class UnsharedLocks {
     }
   }
 
+  /** An executor with one thread keeps its tasks apart, as a lock around each would. */
+  private enum SoleThread implements Held {
+    LOCK;
+
+    @Override
+    public Object lock() {
+      return this;
+    }
+
+    @Override
+    public boolean isLeft() {
+      return false;
+    }
+  }
+
   private static final ThreadLocal<UnsharedLocks> CURRENT =
       ThreadLocal.withInitial(UnsharedLocks::new);
 
   // Woven code ends a static synchronized method by clearing this, as it ends a call.
   private final boolean[] inClass = {false};
+
+  /** What to run, once, when the thread has left them all. Any thread may set it. */
+  public volatile @Nullable Runnable whenLeft;
 
   private final Thread owner = Thread.currentThread();
   private int count;
@@ -51,6 +69,30 @@ public final class UnsharedLocks {
 
   public static UnsharedLocks current() {
     return CURRENT.get();
+  }
+
+  /** Runs the task of an executor that has one thread. */
+  public void runAlone(Runnable task) {
+    took(SoleThread.LOCK);
+    try {
+      task.run();
+    } finally {
+      left(SoleThread.LOCK);
+    }
+  }
+
+  public long stretch() {
+    return stretch;
+  }
+
+  /** Tells whether the thread has no lock but that of {@link #runAlone}. */
+  public boolean isOnlyExecutor() {
+    Chain only = others;
+    return !inClass[0]
+        && count == 0
+        && only != null
+        && only.held == SoleThread.LOCK
+        && countOthers() == 1;
   }
 
   @Nullable LentLocks lent() {
@@ -152,6 +194,7 @@ public final class UnsharedLocks {
       remove(found);
     }
     dropLeft();
+    tellIfAllLeft();
     return found != null;
   }
 
@@ -182,6 +225,15 @@ public final class UnsharedLocks {
 
   public void exited() {
     count--;
+    tellIfAllLeft();
+  }
+
+  private void tellIfAllLeft() {
+    Runnable listener = whenLeft;
+    if (listener != null && !any()) {
+      whenLeft = null;
+      listener.run();
+    }
   }
 
   /** Returns the flag to clear when the method ends, or null if an outer one has it. */

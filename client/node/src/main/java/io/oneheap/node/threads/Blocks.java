@@ -6,6 +6,7 @@ import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
+import io.oneheap.node.strand.Section.LastCheck;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
@@ -38,6 +39,9 @@ public final class Blocks {
     StackRoom.forOperation();
     List<Handle> sorted = locks.stream().sorted(Comparator.comparingLong(Handle::id)).toList();
     int held = 0;
+    boolean isOutermost = !strand.isAtomic();
+    List<LastCheck> checks = strand.section.lastChecks;
+    int outerChecks = checks.size();
     boolean begun = false;
     boolean completed = false;
     try {
@@ -47,6 +51,9 @@ public final class Blocks {
       runner.run(() -> core.beginAtomic(strand));
       begun = true;
       T result = LooseHolders.run(sorted, body::get);
+      if (isOutermost) {
+        runLastChecks(strand);
+      }
       completed = true;
       return result;
     } catch (HeapException e) {
@@ -54,7 +61,21 @@ public final class Blocks {
           ? Failures.in(strand.section, e)
           : e; // A worker may save what the body has queued.
     } finally {
+      while (checks.size() > outerChecks && (isOutermost || !completed)) {
+        checks.remove(checks.size() - 1);
+      }
       endAtomically(strand, sorted, held, begun, completed);
+    }
+  }
+
+  /** Their locks come after all others, and in one order. The body keeps each that it leaves. */
+  private void runLastChecks(Strand strand) {
+    strand.section.lastChecks.sort(Comparator.comparingLong(each -> each.lock().id()));
+    for (LastCheck each : strand.section.lastChecks) {
+      node.acquire(strand, each.lock(), Mode.WRITE);
+
+      node.release(strand, each.lock());
+      each.check().run();
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -84,6 +85,17 @@ final class CoreRunner {
                 System::currentTimeMillis,
                 new SecureRandom(),
                 new JvmCollector()));
+    core.keptGrants().askForReview = this::reviewKeptGrants;
+  }
+
+  @SuppressWarnings("EmptyCatch")
+  private void reviewKeptGrants() {
+    try {
+      StackRoom.forCore();
+      sockets.loop().execute(() -> onLoop(core.keptGrants()::review));
+    } catch (StackOverflowError | RejectedExecutionException e) {
+      // Leaving an unshared lock must not throw. The next tick, if any, does the same.
+    }
   }
 
   NodeCore core() {

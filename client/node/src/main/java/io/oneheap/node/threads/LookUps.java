@@ -2,6 +2,7 @@ package io.oneheap.node.threads;
 
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.locks.KeptGrants;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -111,6 +112,7 @@ public final class LookUps {
    */
   public boolean acquireToRead(Strand strand, Handle lock) {
     strand.viewpoint().seal.check();
+    prepareToRead(strand, lock);
     if (acquireUnlessKept(strand, lock, Mode.READ, PATIENCE_NANOS)) {
       return true;
     }
@@ -118,6 +120,29 @@ public final class LookUps {
     runner.run(() -> core.quietReads.forgetSounding(strand));
     runner.blockUntil(() -> core.quietReads.hasSounded(strand, lock));
     return false;
+  }
+
+  /**
+   * Gets the write grant, if the thread will keep it and is likely to write. Of two nodes that had
+   * read at once, one would be refused.
+   */
+  public void prepareToRead(Strand strand, Handle lock) {
+    if (lock.isReadToUpdate()
+        && KeptGrants.isKeptAfterRead(strand, lock)
+        && !strand.holds(lock)
+        && !strand.viewpoint().keepsItsMoment()
+        && acquireUnlessKept(strand, lock, Mode.WRITE, PATIENCE_NANOS)) {
+      node.releaseUnchanged(strand, lock);
+    }
+  }
+
+  /**
+   * Precedes a wait for another node's change, which may need the grants that this thread keeps.
+   */
+  public void stopKeepingGrants(Strand strand) {
+    if (strand.reads.early.locks.any()) {
+      runner.run(() -> core.keptGrants().end(strand));
+    }
   }
 
   /** Takes a lock, unless that takes long while its stripe is serving. It ignores interrupts. */

@@ -218,12 +218,16 @@ public final class Tasks {
   }
 
   /** Runs a task on a pool's thread, which keeps nothing from whoever happened to start it. */
-  public void runInPool(Runnable task) {
+  public void runInPool(Runnable task, boolean isOnlyThread) {
     UnsharedLocks locks = UnsharedLocks.current();
     locks.giveBack();
     loans.begin(task);
     try {
-      runForParents(task);
+      if (isOnlyThread) {
+        locks.runAlone(() -> runForParents(task));
+      } else {
+        runForParents(task);
+      }
     } finally {
       locks.giveBack();
     }

@@ -2,8 +2,10 @@ package io.oneheap.runtime.atomics;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.node.conflicts.LocalLockCheck;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.SeenValues.Seen;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
@@ -11,11 +13,14 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.fields.Guard;
 import io.oneheap.runtime.sharing.DroppedFrames;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,10 +80,15 @@ final class AdderKind extends AtomicKind<LongAdder> {
   private void add(Handle adder, long amount) {
     StackRoom.forOperation(); // Claiming a cell, after the write, may take another lock.
     // An atomic body keeps its locks. If two kept a cell each and then summed, they would deadlock.
-    boolean mayUseCell = !Shared.node().strand().isAtomic();
+    // An addition that rests on a sum takes turns with the others that do.
+    Seen seen = Places.takeLength(adder.id());
+    boolean mayUseCell = seen == null && !Shared.node().strand().isAtomic();
     Handle cell = mayUseCell ? ownCell(Shared.read(adder)) : null;
     try (Guard guard = cell == null ? Guard.take(adder, name()) : new Guard(cell, cell, name())) {
       Slots version = guard.version();
+      if (seen != null && !seen.admits(sumOfOthers(version))) {
+        throw Shared.node().fail(Shared.node().strand(), LocalLockCheck.missed("a LongAdder"));
+      }
       guard.set(COUNT, number(version, COUNT) + amount);
       if (cell == null && mayUseCell && ownCell(version) == null) {
         claimCell(adder, guard, version);
@@ -114,33 +124,48 @@ final class AdderKind extends AtomicKind<LongAdder> {
     Node node = Shared.node();
     Strand strand = node.strand();
     Handle guard = node.guardOf(adder);
+    guard.guessUpdate();
+    node.lookUps.prepareToRead(strand, guard);
     node.acquire(strand, guard, Mode.READ);
     try {
       Slots version = node.read(strand, adder);
-      return number(version, COUNT) + sumOfCells(version);
+      if (!Places.areNoted()) {
+        return number(version, COUNT) + sumOfCells(version, cell -> true);
+      }
+      long others = sumOfOthers(version);
+      long own = sumOfCells(version, cell -> Objects.equals(cell, ownCell(version)));
+      Places.sawLength(adder.id(), others, -own, 1);
+      return others + own;
     } finally {
       node.release(strand, guard);
     }
+  }
+
+  /** Leaves out this node's cell, which its own locks answer for. */
+  private static long sumOfOthers(Slots adder) {
+    return number(adder, COUNT) + sumOfCells(adder, cell -> !Objects.equals(cell, ownCell(adder)));
   }
 
   /** Makes the base cancel the cells, so that they need no write. */
   private long sumThenReset(Handle adder) {
     try (Guard guard = Guard.take(adder, name())) {
       Slots version = guard.version();
-      long cells = sumOfCells(version);
+      long cells = sumOfCells(version, cell -> true);
+      Places.takeLength(adder.id());
       guard.set(COUNT, -cells);
       return number(version, COUNT) + cells;
     }
   }
 
   /** Holds all the cells at once, so the sum is of one moment. The caller holds the guard. */
-  private static long sumOfCells(Slots adder) {
+  private static long sumOfCells(Slots adder, Predicate<Handle> counts) {
     Node node = Shared.node();
     Strand strand = node.strand();
     List<Handle> cells = new ArrayList<>();
     for (int owner = FIRST_OWNER; owner < adder.length(); owner += 2) {
       cells.add(node.resolve(adder, owner + 1));
     }
+    cells.removeIf(counts.negate());
     if (!strand.isInSnapshot()) {
       cells.forEach(cell -> node.request(cell, Mode.READ));
     }

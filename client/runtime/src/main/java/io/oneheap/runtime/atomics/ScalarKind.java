@@ -13,6 +13,7 @@ import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StaticConstants;
+import io.oneheap.runtime.sharing.ThreadLocks;
 import io.oneheap.runtime.shipping.Locals;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Operations;
@@ -53,8 +54,33 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
   @Nullable Object call(
       Handle handle, String method, @Nullable Object first, @Nullable Object second) {
     if (onlyReads(method)) {
-      return Shared.get(seen(handle, Guard.read(handle)), VALUE);
+      return get(handle);
     }
+    try {
+      return write(handle, method, first, second);
+    } finally {
+      Places.takeLength(handle.id());
+    }
+  }
+
+  private @Nullable Object get(Handle handle) {
+    boolean mayGuardAddition = isNumber() && ThreadLocks.current().any();
+    if (mayGuardAddition) {
+      Shared.node().guardOf(handle).guessUpdate();
+    }
+    Object value = Shared.get(seen(handle, Guard.read(handle)), VALUE);
+    if (mayGuardAddition) {
+      Places.sawLength(handle.id(), longOf(value), 0, 1);
+    }
+    return value;
+  }
+
+  private boolean isNumber() {
+    return type == AtomicInteger.class || type == AtomicLong.class;
+  }
+
+  private @Nullable Object write(
+      Handle handle, String method, @Nullable Object first, @Nullable Object second) {
     return switch (method) {
       case "set", "lazySet", "setPlain", "setOpaque", "setRelease" -> {
         Guard.set(handle, VALUE, first, name());
@@ -152,7 +178,11 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
             Object updated = function.apply(old);
             try (Guard guard = new Guard(handle, lock, name())) {
               if (holds(noting.apply(guard.version()), old)) {
-                guard.set(VALUE, updated);
+                if (isNumber() && !isLikeSet) {
+                  Places.addTo(handle.id(), longOf(old), () -> guard.set(VALUE, updated));
+                } else {
+                  guard.set(VALUE, updated);
+                }
                 turn[0].passOn();
                 return returnsNew ? updated : old;
               }

@@ -3,6 +3,7 @@ package io.oneheap.runtime.calls;
 import io.oneheap.node.state.NodeThread;
 import io.oneheap.node.threads.Tasks;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
@@ -201,14 +202,17 @@ public final class TaskHooks {
   private static void nothing() {}
 
   /** Replaces the call with which a pool's thread runs its next task. */
-  public static void runInPool(Runnable task) {
+  public static void runInPool(Runnable task, Object pool) {
     Tasks tasks = joined;
-    if (tasks == null) {
+    boolean isOnlyThread = ThreadLocks.hasOneThread(pool);
+    if (tasks == null && isOnlyThread) {
+      ThreadLocks.current().runAlone(task); // It may be the one that joins the heap.
+    } else if (tasks == null) {
       task.run();
     } else {
       Errands.swap(Errands.of(task)); // The thread keeps nothing from whoever started it.
       try {
-        tasks.runInPool(task);
+        tasks.runInPool(task, isOnlyThread);
       } finally {
         Errands.swap(null);
       }

@@ -112,6 +112,14 @@ final class Gauge implements Assembly {
   /** A change that {@code onlyAdds} to a queue may go ahead during {@link #lendToAdders}. */
   <T> @Nullable T changeIf(
       BooleanSupplier possible, Supplier<? extends @Nullable T> change, boolean onlyAdds) {
+    // No later write rests on what this reads, so no grant need be kept for that.
+    return attached == null
+        ? tryChange(possible, change, onlyAdds)
+        : Places.<@Nullable T>unnoted(() -> tryChange(possible, change, onlyAdds));
+  }
+
+  private <T> @Nullable T tryChange(
+      BooleanSupplier possible, Supplier<? extends @Nullable T> change, boolean onlyAdds) {
     // Nodes that keep finding nothing to do can all keep a read grant, and atomically would hold
     // on to a write lock.
     Handle shared = handle;

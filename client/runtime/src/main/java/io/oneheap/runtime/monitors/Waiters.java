@@ -48,7 +48,7 @@ public final class Waiters {
     return new Waiters(object, MONITOR);
   }
 
-  /** Throws if nothing that this thread waited for could reach it. */
+  /** Precedes a wait. Throws if nothing that this thread waited for could reach it. */
   public static void requireAbleToWait() {
     Strand strand = Shared.node().strand();
     if (strand.body() != null) {
@@ -66,6 +66,7 @@ public final class Waiters {
                   : "a snapshot, in which nothing changes.")
               + " Wait before it starts.");
     }
+    Shared.node().lookUps.stopKeepingGrants(strand);
   }
 
   /** Counts this thread in, and returns its generation. Needs the lock. */

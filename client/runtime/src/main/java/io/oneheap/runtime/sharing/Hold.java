@@ -23,6 +23,9 @@ public class Hold implements AutoCloseable {
   public Hold(Handle lock, Mode mode) {
     this.lock = lock;
     onlyWriteLock = mode == Mode.WRITE && !strand.holdsWriteLock();
+    if (mode == Mode.READ) {
+      node.lookUps.prepareToRead(strand, lock);
+    }
     node.acquire(strand, lock, mode);
   }
 

@@ -5,7 +5,6 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.SeenValues;
 import io.oneheap.node.strand.Strand;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -121,14 +120,10 @@ public final class Places {
     }
   }
 
-  /** Makes the write that adds to an atomic, which {@link UsedNumbers a test} may have led to. */
+  /** Makes a write that works from an atomic's number. The last {@code get} may have led to it. */
   public static void addTo(long id, long present, Runnable write) {
-    if (areNoted() && values().get(id, SeenValues.GUARD) != null) {
-      try {
-        overwrite(id, SeenValues.GUARD, present, write);
-      } finally {
-        values().forget(id, SeenValues.GUARD);
-      }
+    if (areNoted() && values().get(id, SeenValues.LENGTH) != null) {
+      overwrite(id, SeenValues.LENGTH, present, write);
     } else {
       write.run();
     }
@@ -177,14 +172,13 @@ public final class Places {
     }
   }
 
-  /** Returns the most that the length may be, if it matters to the one addition that follows. */
-  public static OptionalLong takeLength(long id) {
+  /** Returns the length that the thread has seen, which matters to one addition only. */
+  public static SeenValues.@Nullable Seen takeLength(long id) {
     SeenValues.Seen seen = areNoted() ? values().get(id, SeenValues.LENGTH) : null;
-    if (seen == null) {
-      return OptionalLong.empty();
+    if (seen != null) {
+      values().forget(id, SeenValues.LENGTH);
     }
-    values().forget(id, SeenValues.LENGTH);
-    return seen.most() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(seen.most());
+    return seen;
   }
 
   /** Follows the answer that a collection is not empty, which no addition can falsify. */

@@ -21,20 +21,13 @@ public final class UsedNumbers {
 
   /** One call's answer. Woven code keeps it in a variable. */
   private static final class Answer {
-    /** The atomic's id, or 0 for a size. */
-    final long atomic;
-
-    /** Null for an atomic, or if no size was noted. */
+    /** Null if no number was noted. */
     @Nullable Count count;
 
     /** The note of the read itself. */
     @Nullable Seen read;
 
     long value;
-
-    Answer(long atomic) {
-      this.atomic = atomic;
-    }
   }
 
   private UsedNumbers() {}
@@ -45,10 +38,14 @@ public final class UsedNumbers {
         && shareable.oneheapHandle() != null
         && ThreadLocks.current().any()
         && isStandIn(collection.getClass())) {
-      Places.values().counted = null;
-      return new Answer(0);
+      return newAnswer();
     }
     return null;
+  }
+
+  private static Answer newAnswer() {
+    Places.values().counted = null;
+    return new Answer();
   }
 
   /** The program's own class may work its size out from any others. */
@@ -59,18 +56,16 @@ public final class UsedNumbers {
   /** Precedes an atomic's {@code get}, likewise. */
   public static @Nullable Object beforeGet(@Nullable Object atomic) {
     Handle handle = atomic == null ? null : Shared.handleByIdentity(atomic);
-    return handle != null && ThreadLocks.current().any() ? new Answer(handle.id()) : null;
+    return handle != null && ThreadLocks.current().any() ? newAnswer() : null;
   }
 
-  /** Follows that call. Nothing rests on a size but what {@link #compared} will tell. */
+  /** Follows that call. Nothing rests on its answer but what {@link #compared} will tell. */
   public static void answered(long value, @Nullable Object token) {
     if (token instanceof Answer answer) {
       SeenValues values = Places.values();
       Count count = values.counted;
       answer.value = value;
-      if (answer.atomic != 0) {
-        answer.read = values.get(answer.atomic, 0);
-      } else if (count != null) {
+      if (count != null) {
         answer.count = count;
         answer.read = values.get(count.id(), SeenValues.LENGTH);
         values.restore(count.id(), SeenValues.LENGTH, count.before());
@@ -78,7 +73,7 @@ public final class UsedNumbers {
     }
   }
 
-  /** Precedes a comparison. For an atomic, it is one that leads to an addition if it holds. */
+  /** Precedes a comparison. */
   public static void compared(long bound, int comparison, @Nullable Object token) {
     if (token instanceof Answer answer && answer.read != null && Places.areNoted()) {
       int side = answer.value < bound ? BELOW : answer.value == bound ? EQUAL : ABOVE;
@@ -92,28 +87,30 @@ public final class UsedNumbers {
       Count count = answer.count;
       if (count != null) {
         Seen needed = answer.read.between(lengthAt(count, least), lengthAt(count, most));
-        require(count.id(), SeenValues.LENGTH, lengthAt(count, answer.value), needed);
-      } else if (holds) {
-        require(answer.atomic, SeenValues.GUARD, answer.value, answer.read.between(least, most));
+        require(count.id(), lengthAt(count, answer.value), needed);
       }
     }
   }
 
   private static long lengthAt(Count count, long size) {
-    if (size < 0 || size > Integer.MAX_VALUE) {
-      return size < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    long unbounded = size < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    try {
+      return size == unbounded
+          ? size
+          : Math.addExact(count.whenEmpty(), Math.multiplyExact(size, count.perElement()));
+    } catch (ArithmeticException e) {
+      return unbounded;
     }
-    return count.whenEmpty() + size * count.perElement();
   }
 
   /** What earlier answers need is still needed, unless this one has shown it to be false. */
-  private static void require(long id, long place, long digest, Seen needed) {
-    Seen before = Places.values().get(id, place);
+  private static void require(long id, long digest, Seen needed) {
+    Seen before = Places.values().get(id, SeenValues.LENGTH);
     Seen all =
         before == null || !before.admits(digest)
             ? needed
             : needed.between(
                 Math.max(before.least(), needed.least()), Math.min(before.most(), needed.most()));
-    Places.values().put(id, place, all);
+    Places.values().put(id, SeenValues.LENGTH, all);
   }
 }

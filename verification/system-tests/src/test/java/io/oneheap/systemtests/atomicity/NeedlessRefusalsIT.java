@@ -1,5 +1,8 @@
 package io.oneheap.systemtests.atomicity;
 
+import io.oneheap.BatchRefusedException;
+import io.oneheap.cluster.Await;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
@@ -10,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that lose no update, and so should be saved. Each known refusal follows its control. */
 class NeedlessRefusalsIT extends RivalSales {
@@ -56,17 +58,53 @@ class NeedlessRefusalsIT extends RivalSales {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "unshared-lock-refuses-right-lock: any earlier read counts, whatever it was for",
-      withExceptions = AssertionError.class)
-  void norIfOneIsHeld() {
+  void underOne_itDoesIfTheThreadOutlastsItsKeptGrant() {
     assertThat(stage(other, NeedlessRefusalsIT::gaugeAndAdd, show -> show.list.add(2)))
-        .isEqualTo(SAVED);
+        .contains(REFUSED);
   }
 
   private static void gaugeAndAdd(Show show, Runnable between) {
     GAUGE.set(show.list.size());
     between.run();
     show.list.add(1);
+  }
+
+
+  /** With no kept grant, about half would be refused. A first race or a long pause still may be. */
+  @Test
+  void nodesThatRaceFromAReadToAnAdditionTakeTurns() {
+    List<Sale> sales =
+        List.of(
+            NeedlessRefusalsIT::gaugeAndAdd,
+            (show, between) -> {
+              GAUGE.set(show.atomic.get());
+              between.run();
+              show.atomic.incrementAndGet();
+            },
+            (show, between) -> {
+              int sold = show.getSold();
+              between.run();
+              show.setSold(sold + 1);
+            });
+    for (Sale sale : sales) {
+      String name = unique();
+      var here = one.submit(heap -> refusalsOf(sale, heap.root(name, Show::new)));
+      long there = other.call(heap -> refusalsOf(sale, heap.root(name, Show::new)));
+      assertThat(here.get() + there).isLessThan(10);
+    }
+  }
+
+  private static long refusalsOf(Sale sale, Show show) {
+    long refusals = 0;
+    for (int i = 0; i < 50; i++) {
+      try {
+        synchronized (SERVICE) {
+          sale.accept(show, () -> Await.sleep(Duration.ofMillis(3)));
+        }
+      } catch (BatchRefusedException e) {
+        refusals++;
+      }
+    }
+    return refusals;
   }
 }

@@ -30,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
@@ -73,6 +74,7 @@ abstract class RivalSales {
     final Set<String> tree = new TreeSet<>();
     final Queue<String> priorities = new PriorityQueue<>();
     final AtomicLong left = new AtomicLong(2);
+    final LongAdder adder = new LongAdder();
     final Set<String> skipping = new ConcurrentSkipListSet<>();
     final Set<String> copyingSet = new CopyOnWriteArraySet<>();
     final List<Integer> wrapped = Arrays.asList(0, 0);

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under an unshared lock, an addition is judged by what the program did with a number. */
 class UsedNumbersIT extends RivalSales {
@@ -152,9 +151,6 @@ class UsedNumbersIT extends RivalSales {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "singleton-monitor-two-nodes: an atomic body takes no turn to add",
-      withExceptions = AssertionError.class)
   void anAtomicBodyAndAnotherNodeNeverBothTakeAMapsLastPlace() {
     assertThat(stage(other, addsTwoBelow(1), addsBelow(1, "z"))).contains(REFUSED);
   }
@@ -241,9 +237,6 @@ class UsedNumbersIT extends RivalSales {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "singleton-monitor-two-nodes: only a plain comparison that branches is followed",
-      withExceptions = AssertionError.class)
   void soItIsIfTheTestIsASumOrIsKeptInAVariable() {
     Sale sale =
         (show, between) -> {
@@ -257,26 +250,47 @@ class UsedNumbersIT extends RivalSales {
   }
 
   @Test
-  void anAdditionToAnAtomicThatIsTestedAgainOrMadeEitherWayIsNotRefused() {
-    Sale testsAgain =
+  void aComparisonExcusesNoOtherUseOfTheSameNumber() {
+    Sale sale =
         (show, between) -> {
-          if (show.atomic.get() < 1) {
+          int sold = show.atomic.get();
+          if (sold < 100 && sold + 1 <= 1) {
             between.run();
-            if (show.atomic.incrementAndGet() > 1) {
-              show.atomic.decrementAndGet();
-            }
+            show.atomic.updateAndGet(old -> old + 1);
           }
         };
-    Sale eitherWay =
+    assertThat(stage(other, sale, show -> show.atomic.set(1))).contains(REFUSED);
+  }
+
+  @Test
+  void anAddersSumGuardsItsNextAdditionToo() {
+    Sale sale =
         (show, between) -> {
-          if (show.atomic.get() < 1) {
-            LOG.fine("The first");
+          if (show.adder.sum() < 2) {
+            between.run();
+            show.adder.increment();
           }
+        };
+    assertThat(stage(other, sale, show -> show.adder.add(1))).isEqualTo(SAVED);
+    assertThat(stage(other, sale, show -> show.adder.add(2))).contains(REFUSED);
+  }
+
+  @Test
+  void anAdditionToAnAtomicIsNotRefusedOverANumberThatWasOnlyLoggedOrAlreadyUsed() {
+    Sale logs =
+        (show, between) -> {
+          LOG.fine("Sold " + show.atomic.get());
           between.run();
           show.atomic.incrementAndGet();
         };
-    for (Sale sale : List.of(testsAgain, eitherWay)) {
-      assertThat(stage(other, sale, show -> show.atomic.set(1))).isEqualTo(SAVED);
+    Sale addsTwice =
+        (show, between) -> {
+          show.atomic.addAndGet(show.atomic.get() + 1);
+          between.run();
+          show.atomic.incrementAndGet();
+        };
+    for (Sale sale : List.of(logs, addsTwice)) {
+      assertThat(stage(other, sale, show -> show.atomic.set(5))).isEqualTo(SAVED);
     }
   }
 }

@@ -2,6 +2,8 @@ package io.oneheap.runtime.collections.buckets;
 
 import io.oneheap.node.conflicts.LocalLockCheck;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Section;
+import io.oneheap.node.strand.SeenValues.Seen;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
@@ -10,7 +12,6 @@ import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -113,28 +114,31 @@ final class CountedAdditions {
 
     /** Makes writes that may rest on the count. */
     void afterCheck(Strand strand, Runnable writes) {
-      OptionalLong seen = Places.takeLength(map.id());
-      if (seen.isEmpty()) {
+      Seen seen = Places.takeLength(map.id());
+      if (seen == null || seen.most() == Long.MAX_VALUE) {
         writes.run();
         return;
       }
-      Runnable checked =
+      Runnable check =
           () -> {
-            if (CallMoments.call(() -> table.count(strand)) - begun.get() > seen.getAsLong()) {
+            if (CallMoments.call(() -> table.count(strand)) - begun.get() > seen.most()) {
               throw node.fail(strand, LocalLockCheck.missed("the size of a concurrent map"));
             }
-            writes.run();
           };
+      Handle turn = table.bucket("the turn to add");
       if (strand.isAtomic()) {
-        checked.run(); // It would keep the turn, and deadlock with a thread that has its next key.
+        // Taken now, the turn would be kept, and deadlock with a thread that has the next key.
+        strand.section.lastChecks.add(new Section.LastCheck(turn, check));
+        writes.run();
       } else {
         Unwinding.locked(
             node,
             strand,
-            table.bucket("the turn to add"),
+            turn,
             Mode.WRITE,
             () -> {
-              checked.run();
+              check.run();
+              writes.run();
               return true;
             });
       }
