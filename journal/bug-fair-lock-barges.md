@@ -2,7 +2,9 @@
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
-Fixed among the threads of one node. A fix between nodes was built, and taken out again.
+`fair-lock-barges` and `fair-semaphore-starves-node` are fixed by one line for all nodes, in the last section.
+
+## First: on one node
 
 - **Showed:** the thread that unlocked and locked again was served before eight that waited. A reader passed a writer that waited behind another writer.
 - **Cause:** a node lets a running thread pass sleeping ones, and did not know that the lock was fair. A second writer waits at the gate, where readers did not see it.
@@ -17,6 +19,21 @@ The commit "Put all nodes' waiters for a fair lock in one line" passes that test
 then made 207, 371 and 538 locked writes a second, against 2,674, 3,589 and 3,766 without it (three rounds of 3 s each, on a very busy machine). That is the collapse which turns and shipping exist to prevent, and worse than the bug.
 
 A leaner line, kept by the stripe, would save some messages, and an idle lock could skip it. Neither would end the collapse. Threads of different nodes arrive interleaved, so one order moves the lock at nearly every
-acquisition, and each move waits for a save. So no fix is left to try that keeps a hot fair lock usable.
+acquisition, and each move waits for a save. So it was taken out again.
 
-No thread starves meanwhile. `getQueueLength` and `hasQueuedThread` throw, so a program can tell the order of two nodes' waiters only by the time, or by a thread's state.
+## Chosen: one line (`FairLine`)
+
+That was the wrong trade. A program that asks for fairness has chosen order over speed, and only fair locks pay. A fair semaphore also *starved*: a thread that wanted all 100 permits had no turn in 20 s,
+while another node's threads took single ones.
+
+The first line stored only its last place, and each waiter waited for the one before. That had two faults:
+
+| Fault | Remedy |
+|---|---|
+| A waiter that timed out or died freed its place, and its successor passed all who were ahead | The line is a list. A waiter goes on to the next place that is in use, and removes the free ones |
+| Every acquisition saved a batch, even a reader's with no writer about | A thread that finds the list empty and the lock unused just takes it. A reader passes waiting readers, so their line dies out |
+
+Being served, giving up and dying all just free the place, so none needs a write, and a timed call can leave in an outage.
+The handle's flag for fairness and the readers' pass through the gate are gone. A stored lock or semaphore is unchanged: the list is in a bucket of its own.
+
+**Tests:** `FairnessAndClocksIT`.

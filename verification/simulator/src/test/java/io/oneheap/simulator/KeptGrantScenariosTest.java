@@ -2,6 +2,7 @@ package io.oneheap.simulator;
 
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;

@@ -276,7 +276,7 @@ public final class Lock {
     } else if (isKeptBy(waiter) && isRecalled()) {
       return true; // The grant stays for this thread alone.
     }
-    return (queue == null || waiter == next() || (bypasses < MAX_BYPASSES && !handle.isFair))
+    return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
         && (!isRecalled() || isAmongFirst(turnEntries, waiter));
   }
 

@@ -14,9 +14,6 @@ public abstract class LockFields extends CacheFields {
   /** Scores how likely this node is to use the lock next. It outlasts the grant. */
   public byte affinity;
 
-  /** Whether the program asked that no thread pass one that is waiting. */
-  public boolean isFair;
-
   /** Whether this node is serving calls on the lock. */
   public boolean isServed;
 

@@ -48,6 +48,11 @@ public final class Patience {
     return new Patience(strand, stripes, 0, Long.MIN_VALUE, outer != null && outer.interruptible);
   }
 
+  /** Returns the same for another strand of the thread, which does a part of the call. */
+  public Patience on(Strand other) {
+    return new Patience(other, stripes, startNanos, limitNanos, interruptible);
+  }
+
   public void interrupt() {
     interrupted = interruptible;
   }

@@ -261,7 +261,8 @@ final class Gauge implements Assembly {
     }
   }
 
-  private Handle settle() {
+  /** Returns the handle of a gauge that is being shared, once that is complete. */
+  Handle settle() {
     Handle shared = handle;
     if (shared == null) {
       Sharing.awaitHandles();

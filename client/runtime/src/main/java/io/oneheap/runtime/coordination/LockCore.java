@@ -104,10 +104,12 @@ final class LockCore implements Assembly, Holdable {
     return lock == null || plainHolds() > 0 ? null : lock;
   }
 
-  /** Returns the first shared lock that a writer takes, unless the thread has a hold already. */
+  /**
+   * Returns the first shared lock that a writer takes, or null if its section must not be shipped.
+   */
   @Nullable Handle outermostLock() {
     HeapLock lock = inUse();
-    return lock == null || (readWrite != null && lock.holds(Mode.READ) > 0)
+    return lock == null || isFair() || (readWrite != null && lock.holds(Mode.READ) > 0)
         ? null
         : lock.outermost();
   }
@@ -245,6 +247,9 @@ final class LockCore implements Assembly, Holdable {
       }
       plain.unlock();
     }
+    if (isFair()) {
+      Traps.trap("takes a fair lock");
+    }
     HeapLock lock = requireNonNull(shared);
     boolean taken =
         limit == null
@@ -358,10 +363,7 @@ final class LockCore implements Assembly, Holdable {
 
   @Override
   public void oneheapHandle(@Nullable Handle handle) {
-    HeapLock lock = new HeapLock(requireNonNull(handle), readWrite != null);
-    if (isFair()) {
-      lock.makeFair();
-    }
+    HeapLock lock = new HeapLock(requireNonNull(handle), readWrite != null, isFair());
     Lock plain = plain(Mode.WRITE);
     Handover prepared = PREPARED.remove(handle);
     if (prepared == null && plainHolds() == 0 && plain.tryLock()) {

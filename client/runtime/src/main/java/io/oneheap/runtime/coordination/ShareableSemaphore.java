@@ -34,8 +34,15 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
     return permits.changeIf(() -> permits.value() >= count, () -> permits.add(-count));
   }
 
+  private boolean await(int count, long limitNanos) throws InterruptedException {
+    return noted(
+        isFair()
+            ? line.awaitInTurn(() -> take(count), limitNanos)
+            : line.await(() -> take(count), limitNanos));
+  }
+
   /** Follows a try for permits, and returns whether it has got them. */
-  private boolean noted(@Nullable Long taken) {
+  private boolean noted(@Nullable Object taken) {
     if (taken != null && handle == null) {
       TaskHooks.hear(this);
     }
@@ -56,7 +63,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   @Override
   public void acquire(int count) throws InterruptedException {
     requireNotNegative(count);
-    noted(line.await(() -> take(count), Waiters.FOREVER));
+    await(count, Waiters.FOREVER);
   }
 
   @Override
@@ -101,7 +108,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   @Override
   public boolean tryAcquire(int count, long time, TimeUnit unit) throws InterruptedException {
     requireNotNegative(count);
-    return noted(line.await(() -> take(count), unit.toNanos(time)));
+    return await(count, unit.toNanos(time));
   }
 
   @Override

@@ -1,8 +1,12 @@
 package io.oneheap.runtime.coordination;
 
+import io.oneheap.node.state.Handle;
 import io.oneheap.node.threads.TimedCalls;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.monitors.FairLine;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Traps;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * does so once it has stalled.
  */
 final class WaitingLine {
+  /** Ends a wait that began before the gauge was shared. */
+  private static final Object SHARED = new Object();
+
   private final Gauge gauge;
   private final ReentrantLock front;
   private final AtomicInteger waitingApart = new AtomicInteger();
@@ -67,6 +74,53 @@ final class WaitingLine {
       front.unlock();
     }
     return result != null || limit.leftNanos() <= 0 ? result : watchApart(attempt, limit);
+  }
+
+  /** Does {@link #await} in one order with the threads of all nodes, once the gauge is shared. */
+  @Nullable Object awaitInTurn(Supplier<@Nullable Object> attempt, long limitNanos)
+      throws InterruptedException {
+    TimeLimit limit = TimeLimit.of(limitNanos);
+    if (gauge.oneheapHandle() == null) {
+      Object local =
+          this.<Object>await(
+              () -> gauge.oneheapHandle() == null ? attempt.get() : SHARED, limitNanos);
+      if (local != SHARED) {
+        return local;
+      }
+    }
+    throwIfInterrupted();
+    Traps.trap("waits its turn at a fair semaphore");
+    Handle shared = gauge.settle();
+    Object result =
+        limit.run(
+            Shared.node().strand(), shared, () -> awaitIn(new FairLine(shared), attempt, limit));
+    if (result == null) {
+      throwIfInterrupted();
+    }
+    return result;
+  }
+
+  private @Nullable Object awaitIn(
+      FairLine line, Supplier<@Nullable Object> attempt, TimeLimit limit)
+      throws InterruptedException {
+    Object result =
+        !line.mustQueue() || line.isEmptyFor(Mode.WRITE) ? gauge.attempt(attempt, limit) : null;
+    if (result != null || isOver(limit)) {
+      return result;
+    }
+    Waiters.requireAbleToWait();
+    try (FairLine.Place place = line.newPlace(Mode.WRITE)) {
+      if (place.awaitTurn(
+          (node, strand, ahead, mode) -> node.acquire(strand, ahead, mode, limit.leftNanos()))) {
+        result = watch(attempt, limit, true);
+      }
+    }
+    return result != null || isOver(limit) ? result : watchApart(attempt, limit);
+  }
+
+  private static boolean isOver(TimeLimit limit) throws InterruptedException {
+    throwIfInterrupted();
+    return limit.leftNanos() <= 0;
   }
 
   private boolean mayStall() {

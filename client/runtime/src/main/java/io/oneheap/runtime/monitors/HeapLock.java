@@ -8,6 +8,7 @@ import io.oneheap.node.strand.Section;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
+import io.oneheap.node.threads.TimedCalls;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * for programs.
  *
  * <p>A read-write lock's writers first take a <i>gate</i>, which tells their write holds from the
- * read holds that they take on top. A fair lock's readers pass through it, to queue among them.
+ * read holds that they take on top.
  */
 public final class HeapLock {
   /** One way to ask the node for a lock. */
@@ -56,8 +57,10 @@ public final class HeapLock {
   private final Node node = Shared.node();
   private final Handle handle;
   private final @Nullable Handle gate;
+  private final @Nullable FairLine line;
 
-  public HeapLock(Handle handle, boolean hasReaders) {
+  public HeapLock(Handle handle, boolean hasReaders, boolean isFair) {
+    this.line = isFair ? new FairLine(handle) : null;
     this.handle = handle;
     this.gate = hasReaders ? node.guardOf(handle) : null;
   }
@@ -69,13 +72,7 @@ public final class HeapLock {
   }
 
   public static HeapLock monitorOf(Handle object) {
-    return new HeapLock(object, false);
-  }
-
-  /** Has this node's threads served in the order in which they ask. */
-  public void makeFair() {
-    handle.isFair = true;
-    outermost().isFair = true;
+    return new HeapLock(object, false, false);
   }
 
   public Handle handle() {
@@ -107,7 +104,9 @@ public final class HeapLock {
     Strand strand = node.strand();
     strand.mayOnlyRead = true;
     try {
-      return acquire(strand, mode, attempt);
+      return (line != null && line.mustQueue())
+          ? acquireInTurn(line, strand, mode, attempt)
+          : acquire(strand, mode, attempt);
     } finally {
       strand.tookProgramsLock();
     }
@@ -115,9 +114,7 @@ public final class HeapLock {
 
   private <E extends Exception> boolean acquire(Strand strand, Mode mode, Attempt<E> attempt)
       throws E {
-    if (gate != null && mode == Mode.READ && mustQueueAtGate(strand, attempt)) {
-      return readThrough(strand, gate, attempt);
-    } else if (gate == null || mode == Mode.READ) {
+    if (gate == null || mode == Mode.READ) {
       return attempt.take(node, strand, handle, mode);
     } else if (isOnlyReading()) {
       throw cannotUpgrade();
@@ -132,31 +129,24 @@ public final class HeapLock {
     }
   }
 
-  /** As in the JDK, a try and a thread that has the lock already need not wait their turn. */
-  private boolean mustQueueAtGate(Strand strand, Attempt<?> attempt) {
-    return handle.isFair
-        && !UNLESS_USED.equals(attempt)
-        && strand.depth(handle) == 0
-        && strand.shipped == null
-        && !(strand.isAtomic() || strand.isInSnapshot()); // They would not let go of the gate.
-  }
-
-  private <E extends Exception> boolean readThrough(Strand strand, Handle first, Attempt<E> attempt)
-      throws E {
-    if (!attempt.take(node, strand, first, Mode.READ)) {
-      return false;
+  /** As in the JDK, only a try with no time passes those that wait. */
+  private <E extends Exception> boolean acquireInTurn(
+      FairLine waiting, Strand strand, Mode mode, Attempt<E> attempt) throws E {
+    if (UNLESS_USED.equals(attempt)) {
+      boolean isTimed = strand.stall.patience != null && strand.stall.patience.isTimed();
+      return (!isTimed || waiting.isEmptyFor(mode)) && acquire(strand, mode, attempt);
+    } else if (waiting.isEmptyFor(mode) && acquire(strand, mode, UNLESS_USED)) {
+      return true;
     }
-    boolean taken = false;
-    try {
-      taken = attempt.take(node, strand, handle, Mode.READ);
-      return taken;
-    } finally {
-      if (taken) {
-        node.releaseUnchanged(strand, first);
-      } else {
-        node.release(strand, first);
+    Boolean taken;
+    try (FairLine.Place place = waiting.newPlace(mode)) {
+      if (!place.awaitTurn(attempt)) {
+        return false;
       }
+      taken = TimedCalls.<Boolean, E>unlessStalled(strand, () -> acquire(strand, mode, attempt));
     }
+    // A thread that an outage of its own locks has stalled gives its place up.
+    return taken != null ? taken : acquire(strand, mode, attempt);
   }
 
   /**
@@ -188,7 +178,7 @@ public final class HeapLock {
       return taken;
     } finally {
       if (!taken) {
-        node.release(strand, first);
+        node.releaseUnchanged(strand, first); // An atomic body must not keep it.
       }
     }
   }

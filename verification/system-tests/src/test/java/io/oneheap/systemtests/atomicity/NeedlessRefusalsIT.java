@@ -1,12 +1,12 @@
 package io.oneheap.systemtests.atomicity;
 
-import io.oneheap.BatchRefusedException;
-import io.oneheap.cluster.Await;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
 import io.oneheap.systemtests.atomicity.LentLocksIT.Runner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +68,6 @@ class NeedlessRefusalsIT extends RivalSales {
     between.run();
     show.list.add(1);
   }
-
 
   /** With no kept grant, about half would be refused. A first race or a long pause still may be. */
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -19,7 +21,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks and queues keep the order that they promise. */
 class FairnessAndClocksIT extends TwoNodes {
@@ -68,9 +69,6 @@ class FairnessAndClocksIT extends TwoNodes {
 
   /** Alice queues two threads before Bob's, while a third node has the lock. */
   @Test
-  @ExpectedToFail(
-      value = "The stripe queues nodes, not threads",
-      withExceptions = AssertionError.class)
   void aFairLockServesTheThreadsOfAllNodesInOneOrder() throws InterruptedException {
     Root<Counter> root = share(Counter::new);
     TestNode carol = CLUSTER.node();
@@ -93,6 +91,60 @@ class FairnessAndClocksIT extends TwoNodes {
     root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2));
   }
 
+  @Test
+  void aWaiterThatGivesUpLetsNobodyPassThoseBeforeIt() {
+    share(() -> new Semaphore(1, true))
+        .on(
+            alice,
+            permits -> {
+              Thread large = queue(() -> permits.acquireUninterruptibly(2));
+              Thread quitter = queue(new FutureTask<>(() -> permits.tryAcquire(1, TimeUnit.HOURS)));
+              var last = new FutureTask<>(() -> permits.tryAcquire(1, TimeUnit.SECONDS));
+              queue(last);
+              quitter.interrupt();
+
+              assertThat(last.get()).isFalse();
+              permits.release();
+              large.join();
+            });
+  }
+
+  @Test
+  void aFairSemaphoreKeepsItsPermitsForAnotherNodesWaiter_untilThatNodeDies() {
+    Root<Semaphore> root = share(() -> new Semaphore(1, true));
+    TestNode carol = CLUSTER.node();
+    root.on(carol, permits -> queue(() -> permits.acquireUninterruptibly(2)));
+    root.on(
+        alice,
+        permits -> {
+          assertThat(permits.tryAcquire(0, TimeUnit.SECONDS)).isFalse();
+          assertThat(permits.tryAcquire(50, TimeUnit.MILLISECONDS)).isFalse();
+        });
+
+    carol.process().kill();
+
+    root.on(bob, permits -> assertThat(permits.tryAcquire(1, TimeUnit.MINUTES)).isTrue());
+  }
+
+  @Test
+  void aFairLockThatNobodyWaitsForSavesNothing() {
+    share(() -> new ReentrantLock(true))
+        .on(
+            alice,
+            lock -> {
+              List<Integer> served = new ArrayList<>();
+              lock.lock();
+              Thread waiter = queue(lock, served, 0);
+              lock.unlock();
+              waiter.join();
+              serve(lock, served, 1); // It takes the waiter's place off the list.
+
+              long batches = Heap.connect().statistics().batches();
+              serve(lock, served, 2);
+              assertThat(Heap.connect().statistics().batches()).isEqualTo(batches);
+            });
+  }
+
   private static void holdUntilTold(Counter counter) throws InterruptedException {
     Semaphore held = new Semaphore(0);
     new Thread(
@@ -108,9 +160,13 @@ class FairnessAndClocksIT extends TwoNodes {
 
   private static Thread queue(Lock lock, List<Integer> served, int place)
       throws InterruptedException {
-    Thread thread = new Thread(() -> serve(lock, served, place));
+    return queue(() -> serve(lock, served, place));
+  }
+
+  private static Thread queue(Runnable wait) throws InterruptedException {
+    Thread thread = new Thread(wait);
     thread.start();
-    while (!isQueued(thread)) {
+    while (thread.isAlive() && !isQueued(thread)) {
       Thread.sleep(5);
     }
     return thread;
