@@ -275,6 +275,8 @@ public final class Lock {
       return false;
     } else if (isKeptBy(waiter) && isRecalled()) {
       return true; // The grant stays for this thread alone.
+    } else if (holders > 0 && handle.isOnlyTried) {
+      return true;
     }
     return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
         && (!isRecalled() || isAmongFirst(turnEntries, waiter));

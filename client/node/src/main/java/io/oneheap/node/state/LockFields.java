@@ -14,6 +14,9 @@ public abstract class LockFields extends CacheFields {
   /** Scores how likely this node is to use the lock next. It outlasts the grant. */
   public byte affinity;
 
+  /** Whether writers only try the lock, so that readers who join others can starve nobody. */
+  public boolean isOnlyTried;
+
   /** Whether this node is serving calls on the lock. */
   public boolean isServed;
 

@@ -93,6 +93,16 @@ public final class Blocks {
     }
   }
 
+  /** Lets go of a read lock that the body has left and kept, if it has, so that it can write. */
+  public void releaseKeptReadLock(Strand strand, Handle lock) {
+    Hold hold = strand.holds.on(lock);
+    if (hold != null
+        && hold.mode == Mode.READ
+        && runner.call(() -> strand.holds.kept.remove(lock))) {
+      node.releaseUnchanged(strand, lock);
+    }
+  }
+
   /** A body keeps a write lock that it leaves. If the thread still reads, only that part stays. */
   private void downgradeLeftWriteLocks(Strand strand) {
     for (Hold hold : List.copyOf(strand.holds.all())) {

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -19,19 +23,24 @@ class FullStoreIT {
           spec -> spec.withStripes(1).withSize(1).withArguments(any -> List.of("--capacity=4m")));
 
   @Test
-  void aFullStoreLetsAQueueBeCleared() {
+  void aFullStoreLetsAQueueOrAMapBeEmptied() {
     cluster
         .node()
         .run(
             heap -> {
-              Queue<String> backlog =
+              BlockingQueue<String> backlog =
                   heap.root(
                       "backlog", () -> new LinkedBlockingQueue<>(Collections.nCopies(1500, "job")));
               Queue<byte[]> ballast = heap.root("ballast", () -> new LinkedBlockingQueue<>());
+              Map<String, Integer> cache = heap.root("cache", () -> new ConcurrentHashMap<>());
+              cache.computeIfAbsent("fare", key -> 10);
               ballast.add(new byte[6 << 20]);
               assertThatThrownBy(() -> ballast.add(new byte[100]))
                   .isInstanceOf(BatchRefusedException.class);
 
+              cache.clear();
+              assertThat(cache).isEmpty();
+              assertThat(backlog.drainTo(new HashSet<>(), 10)).isEqualTo(10);
               backlog.clear();
               assertThat(backlog).isEmpty();
             });

@@ -1,6 +1,7 @@
 package io.oneheap.systemtests.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.junit.Pending;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,10 +22,12 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read that takes no lock in the JDK meets a writer whose function waits for the reader. */
 class ReadsBesideWritersIT {
+  private static final Semaphore LOADING = new Semaphore(0);
+  private static final Semaphore CLEARED = new Semaphore(0);
+
   @RegisterExtension static final TestCluster cluster = new TestCluster();
 
   static final class Session {
@@ -106,12 +110,12 @@ class ReadsBesideWritersIT {
   }
 
   @Test
-  void soDoesClear() {
+  void aClearLeavesNoEntryOfAFunctionThatBeganBeforeIt() {
     cluster.node().run(heap -> removeBesideLoad(session(heap, "clear").map, Map::clear));
   }
 
   @Test
-  void aClearThatWaitsKeepsNoOtherFunctionOut() {
+  void aClearBesideOneFunctionKeepsNoOtherOut() {
     cluster
         .node()
         .run(
@@ -125,7 +129,7 @@ class ReadsBesideWritersIT {
   }
 
   @Test
-  void aClearEndsItsWaitForAFunctionThatNeedsItsLock() {
+  void aClearOvertakesAFunctionThatNeedsItsLock() {
     cluster
         .node()
         .run(
@@ -140,15 +144,14 @@ class ReadsBesideWritersIT {
                 session.map.clear();
               }
               assertThat(loader.get()).isOne();
-              assertThat(session.map).containsOnlyKeys("fare");
+              assertThat(session.map).isEmpty();
+              assertThat(session.map.computeIfAbsent("fare", key -> 2)).isEqualTo(2);
+              assertThat(session.map).hasSize(1).containsOnlyKeys("fare");
             });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clear-passes-slow-load: under a shared lock the wait ends after a second",
-      withExceptions = AssertionError.class)
-  void aClearUnderALockWaitsForALongFunction() {
+  void aClearUnderALockOvertakesALongFunction() {
     cluster
         .node()
         .run(
@@ -164,6 +167,63 @@ class ReadsBesideWritersIT {
                     cleared.complete(true);
                   },
                   map -> cleared.completeOnTimeout(false, 30, TimeUnit.SECONDS).join());
+            });
+  }
+
+  @Test
+  void soDoesAClearOnAnotherNode() {
+    TestNode loader = cluster.node();
+    TestNode clearer = cluster.node();
+    for (String key : List.of("a", "b", "c", "d")) {
+      Pending<Integer> loaded =
+          loader.submit(
+              heap ->
+                  session(heap, "far")
+                      .map
+                      .computeIfAbsent(
+                          key,
+                          any -> {
+                            LOADING.release();
+                            CLEARED.acquireUninterruptibly();
+                            return 10;
+                          }));
+      loader.run(heap -> LOADING.acquire());
+      clearer.run(heap -> session(heap, "far").map.clear());
+      loader.run(heap -> session(heap, "far").map.computeIfAbsent("later", any -> 1));
+      loader.run(heap -> CLEARED.release());
+
+      assertThat(loaded.get()).isEqualTo(10);
+      clearer.run(
+          heap -> assertThat(session(heap, "far").map).hasSize(1).containsOnlyKeys("later"));
+    }
+  }
+
+  @Test
+  void aClearThatIsUndoneOvertakesNothing() {
+    cluster
+        .node()
+        .run(
+            heap -> {
+              Session session = session(heap, "undone");
+              var loading = new CompletableFuture<Boolean>();
+              var loaded = new CompletableFuture<Integer>();
+              Function<String, Integer> load = key -> loading.complete(true) ? loaded.join() : 0;
+              var loader = new FutureTask<>(() -> session.map.computeIfAbsent("fare", load));
+              new Thread(loader).start();
+              loading.join();
+              Runnable body =
+                  () -> {
+                    session.map.computeIfAbsent("own", key -> 1);
+                    session.map.clear();
+                    loaded.complete(10);
+                    session.map.put("fare", 20);
+                    throw new IllegalStateException("undone");
+                  };
+
+              assertThatThrownBy(() -> heap.atomically(List.of(session), body))
+                  .hasMessage("undone");
+              assertThat(loader.get()).isEqualTo(10);
+              assertThat(session.map).isEqualTo(Map.of("key", 1, "fare", 10));
             });
   }
 

@@ -44,7 +44,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   final CountedAdditions additions;
   final StoredKeys storedKeys;
   final KeyTexts texts;
-  private final Loads loads;
+  private final Clears clears;
   private final Node node;
   private final BulkWrites<K, V> bulk;
 
@@ -54,7 +54,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     table = new BucketTable(node, contents.handle());
     storedKeys = new StoredKeys(this);
     texts = new KeyTexts(this);
-    loads = new Loads(node, table);
+    clears = new Clears(node, contents.handle(), table);
     additions = new CountedAdditions(node, contents.handle(), table);
     bulk = new BulkWrites<>(this);
   }
@@ -310,10 +310,23 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       Predicate<@Nullable V> condition,
       UnaryOperator<@Nullable V> change,
       boolean isBlind) {
+    try (Clears.Load load = clears.newLoad(node.strand(), bucket)) {
+      Update<V> made = update(bucket, key, condition, change, isBlind, load);
+      UnaryOperator<@Nullable V> again = old -> old == null ? made.after : change.apply(old);
+      return load.mustStoreAfterAll() ? update(bucket, key, condition, again, isBlind, load) : made;
+    }
+  }
+
+  private Update<V> update(
+      Handle bucket,
+      Object key,
+      Predicate<@Nullable V> condition,
+      UnaryOperator<@Nullable V> change,
+      boolean isBlind,
+      Clears.Load load) {
     Strand strand = node.strand();
     try (CountedAdditions.Call adding = additions.open();
-        StoredKeys.NewKeys newKeys = storedKeys.newKeys(strand);
-        Loads.Load load = loads.open(strand)) {
+        StoredKeys.NewKeys newKeys = storedKeys.newKeys(strand)) {
       return table.write(
           strand,
           bucket,
@@ -326,13 +339,15 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
               return new Update<>(before, before, false);
             }
             if (before == null && change instanceof Loading) {
-              load.begin(bucket);
+              load.begin();
             }
             V after = change.apply(before);
             // The function may have written to this very bucket.
             Slots latest = node.read(strand, bucket);
             if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
               throw new IllegalStateException("Recursive update");
+            } else if (after != null && !load.mayStore()) {
+              return new Update<>(before, after, true);
             }
             int entry = find(latest, key);
             if (!isBlind) {
@@ -402,7 +417,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   @Override
   public void clear() {
-    loads.await(writer());
+    clears.overtakeLoads(writer());
     bulk.clear();
   }
 

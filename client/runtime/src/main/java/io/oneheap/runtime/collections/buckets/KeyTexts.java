@@ -308,11 +308,7 @@ final class KeyTexts {
   }
 
   private boolean makeOwner() {
-    if (header.get(KEY_TEXTS) == null) {
-      int partition = Ids.partition(contents.handle().id());
-      header.set(
-          KEY_TEXTS, requireNonNull(Shared.encode(new Object(), partition, contents.name())));
-    }
+    header.setToNewObjectIfNull(KEY_TEXTS);
     return true;
   }
 

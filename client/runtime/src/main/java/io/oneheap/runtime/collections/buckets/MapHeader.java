@@ -3,8 +3,10 @@ package io.oneheap.runtime.collections.buckets;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ record MapHeader(Node node, Handle map) {
 
   static final int CHECKED_WAYS = 1;
   static final int KEY_TEXTS = 2;
+
+  /** Null, or the owner of the counts of {@link Clears}. */
+  static final int CLEARS = 3;
 
   /** Returns the slots of a new map. */
   static Object[] image() {
@@ -46,5 +51,11 @@ record MapHeader(Node node, Handle map) {
 
   void set(int slot, @Nullable Object value) {
     node.set(node.strand(), map, slot, value);
+  }
+
+  void setToNewObjectIfNull(int slot) {
+    if (get(slot) == null) {
+      set(slot, Shared.encode(new Object(), Ids.partition(map.id()), "a concurrent map"));
+    }
   }
 }

@@ -1,0 +1,187 @@
+package io.oneheap.runtime.collections.buckets;
+
+import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
+import static io.oneheap.protocol.BucketLayout.KEY;
+import static io.oneheap.protocol.BucketLayout.VALUE;
+import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.Hold;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets {@code clear} overtake the <i>loads</i>: functions that are making values for absent keys,
+ * which no scan shows. An overtaken load takes effect just before the clear, so it returns its
+ * value and stores nothing. No clear waits for a function.
+ *
+ * <p>Each stripe has a count of clears, which a load reads before and after its function. It also
+ * has a lock that running loads share. A clear that finds that unused need not raise the count, and
+ * so works in a full store.
+ */
+final class Clears {
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The names of the buckets, by stripe. */
+  private record Names(List<String> running, List<String> counts) {}
+
+  private final Node node;
+  private final Handle map;
+  private final BucketTable table;
+  private volatile @Nullable Names names;
+
+  Clears(Node node, Handle map, BucketTable table) {
+    this.node = node;
+    this.map = map;
+    this.table = table;
+  }
+
+  private Names names() {
+    Names known = names;
+    if (known == null) {
+      known = new Names(table.namesByStripe("the loads"), table.namesByStripe("the clears"));
+      names = known;
+    }
+    return known;
+  }
+
+  private Handle running(int stripe) {
+    Handle lock = table.bucket(names().running.get(stripe));
+    lock.isOnlyTried = true;
+    return lock;
+  }
+
+  private Handle counter(int stripe) {
+    return table.bucket(names().counts.get(stripe));
+  }
+
+  /** Goes by the key alone, since only the stripe of the map itself knows the owner. */
+  private int entryIn(Slots counter) {
+    for (int entry = 0; entry < counter.length(); entry += ENTRY_SLOTS) {
+      if (Long.valueOf(map.id()).equals(counter.get(entry + KEY))) {
+        return entry;
+      }
+    }
+    return ABSENT;
+  }
+
+  private long countIn(Slots counter) {
+    return entryIn(counter) == ABSENT
+        ? 0
+        : (Long) requireNonNull(counter.get(entryIn(counter) + VALUE));
+  }
+
+  /** Precedes a {@code clear}. A shipped section need not: its scan will send it back. */
+  void overtakeLoads(Strand caller) {
+    for (int stripe = 0; stripe < node.stripes() && caller.shipped == null; stripe++) {
+      Handle running = running(stripe);
+      Handle counter = counter(stripe);
+      Strand probe = node.newStrand();
+      if (node.acquireUnlessUsed(probe, running, Mode.WRITE)) {
+        node.releaseSpent(probe, running);
+      } else if (caller.isAtomic()) {
+        node.blocks.releaseKeptReadLock(caller, counter); // What the body loaded is about to go.
+        raise(caller, counter); // If the body is undone, so is this.
+      } else {
+        node.apart(strand -> raise(strand, counter));
+      }
+    }
+  }
+
+  private boolean raise(Strand strand, Handle counter) {
+    return table.write(
+        strand,
+        counter,
+        version -> {
+          if (entryIn(version) == ABSENT) {
+            new BucketTable(node, ownerOfCounts()).append(strand, counter, map.id(), 1L);
+          } else {
+            table.replace(strand, counter, entryIn(version), countIn(version) + 1);
+          }
+          return true;
+        });
+  }
+
+  /** It keeps the counts for as long as the map lives, and out of the map's own entries. */
+  private Handle ownerOfCounts() {
+    MapHeader header = new MapHeader(node, map);
+    return header.locked(
+        Mode.WRITE,
+        () -> {
+          header.setToNewObjectIfNull(MapHeader.CLEARS);
+          return (Handle) requireNonNull(header.get(MapHeader.CLEARS));
+        });
+  }
+
+  Load newLoad(Strand strand, Handle bucket) {
+    return new Load(strand, node.stripeOf(bucket.id()));
+  }
+
+  /** One call, which may turn out to load. Close it once the key's bucket is released. */
+  final class Load implements AutoCloseable {
+    private final Strand strand;
+    private final int stripe;
+    private final List<Handle> held = new ArrayList<>(0);
+    private long countBefore;
+    private boolean isUndecided;
+
+    private Load(Strand strand, int stripe) {
+      this.strand = strand;
+      this.stripe = stripe;
+    }
+
+    /** Precedes the function. */
+    @SuppressWarnings("try") // The hold is only to be closed.
+    void begin() {
+      hold(running(stripe));
+      Handle counter = counter(stripe);
+      try (Hold unused = Hold.toReadUnlessKept(counter)) {
+        countBefore = countIn(node.read(strand, counter));
+      }
+    }
+
+    /** Follows the function. After a true, no clear begins until the entry is saved. */
+    boolean mayStore() {
+      if (held.isEmpty()) {
+        return true;
+      }
+      Handle counter = counter(stripe);
+      // An atomic body that has cleared keeps this lock, and may be waiting for the key's.
+      isUndecided = !node.lookUps.acquireUnlessKept(strand, counter, Mode.READ, PATIENCE_NANOS);
+      return !isUndecided && held.add(counter) && isCountAsBefore();
+    }
+
+    /**
+     * Follows the bucket's release. Returns whether a clear has stopped the store, and been undone.
+     */
+    boolean mustStoreAfterAll() {
+      if (isUndecided) {
+        hold(counter(stripe));
+      }
+      return isUndecided && isCountAsBefore();
+    }
+
+    private boolean isCountAsBefore() {
+      return countIn(node.read(strand, counter(stripe))) == countBefore;
+    }
+
+    private void hold(Handle lock) {
+      node.acquire(strand, lock, Mode.READ);
+      held.add(lock);
+    }
+
+    @Override
+    public void close() {
+      while (!held.isEmpty()) {
+        node.releaseBehindWrites(strand, held.remove(held.size() - 1));
+      }
+    }
+  }
+}
