@@ -1,5 +1,7 @@
 package io.oneheap.runtime.coordination;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Ids;
@@ -8,16 +10,22 @@ import io.oneheap.runtime.collections.ConcurrentKeySet;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Traps;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call of {@code drainTo}. Each element leaves the queue before the target gets it, so no batch
- * that the target's own lock publishes has it in both. An unshared queue is in no batch.
+ * One call of {@code drainTo}. Each element leaves the queue, or is counted by its {@link
+ * DrainLock}, before the target gets it, so no batch that the target's own lock publishes has it in
+ * both. An unshared queue is in no batch.
  */
 final class Drain<E> {
   private final GuardedQueue<E> source;
@@ -38,6 +46,8 @@ final class Drain<E> {
     try {
       if (queue != null) {
         Gauge.underBoth(source.gauge, queue.gauge, () -> change(null));
+      } else if (mustLetPutsPass()) {
+        moveUnder(requireNonNull(source.gauge.drainLock()));
       } else {
         change(source.oneheapHandle() == null ? null : locksForOneBatch());
       }
@@ -54,6 +64,57 @@ final class Drain<E> {
     return moved.size();
   }
 
+  /** A plain list never waits, and an atomic body would keep both locks anyway. */
+  private boolean mustLetPutsPass() {
+    boolean isPlain =
+        (target instanceof ArrayList
+                || target instanceof LinkedList
+                || target instanceof ArrayDeque)
+            && (target instanceof Shell || target.getClass().getClassLoader() == null);
+    return source.hasTwoLocks()
+        && source.oneheapHandle() != null
+        && !isPlain
+        && !Shared.node().strand().isAtomic();
+  }
+
+  private void moveUnder(DrainLock lock) {
+    Traps.trap("drains into a collection that may wait");
+    List<E> heads = new ArrayList<>();
+    try {
+      source.gauge.changeIf(
+          source::hasHeadToTake,
+          () -> {
+            for (Iterator<E> each = source.elements.iterator();
+                heads.size() < limit && each.hasNext(); ) {
+              heads.add(each.next());
+            }
+            lock.take();
+            return null; // Nothing is written yet.
+          });
+      if (!heads.isEmpty()) {
+        inOneBatch(locksForOneBatch(), () -> moveAll(heads, lock));
+      }
+    } finally {
+      if (!heads.isEmpty()) {
+        lock.release();
+      }
+    }
+  }
+
+  private boolean moveAll(List<E> heads, DrainLock lock) {
+    try {
+      for (E element : heads) {
+        lock.count(moved.size() + 1);
+        if (!add(element, () -> lock.count(moved.size()))) {
+          break;
+        }
+      }
+      return true;
+    } finally {
+      lock.removeDrained();
+    }
+  }
+
   /** Returns null unless the target is shared, and takes a lock of OneHeap's for each element. */
   private @Nullable List<Handle> locksForOneBatch() {
     Handle shared = Shared.handleOf(target);
@@ -67,14 +128,15 @@ final class Drain<E> {
     return target instanceof Shell || Proxy.isProxyClass(target.getClass()) ? List.of() : null;
   }
 
-  /** Given any list of locks, this keeps those and the target's until the end of one batch. */
   private @Nullable Boolean change(@Nullable List<Handle> locks) {
-    return source.change(
-        source::hasHeadToTake,
-        () ->
-            locks == null
-                ? move()
-                : Shared.node().blocks.atomically(Shared.node().strand(), locks, this::move));
+    return source.change(source::hasHeadToTake, () -> inOneBatch(locks, this::move));
+  }
+
+  /** Given any list of locks, this keeps those and the target's until the end of one batch. */
+  private static boolean inOneBatch(@Nullable List<Handle> locks, Supplier<Boolean> moves) {
+    return locks == null
+        ? moves.get()
+        : Shared.node().blocks.atomically(Shared.node().strand(), locks, moves);
   }
 
   /** As in the JDK, what the target took before it refused an element stays moved. */
@@ -86,23 +148,30 @@ final class Drain<E> {
     }
     while (moved.size() < limit && source.hasHeadToTake()) {
       Runnable undo = undoOfNextRemoval();
-      E element = source.elements.remove();
-      try {
-        target.add(element);
-      } catch (Throwable e) {
-        undo.run();
-        if (!(e instanceof RuntimeException refused)) {
-          throw e;
-        }
-        refusal = refused;
-        if (source.oneheapHandle() != null) {
-          Unwinding.beginCleanup(refused); // OneHeap's own exception may have cut the target short.
-        }
+      if (!add(source.elements.remove(), undo)) {
         break;
       }
-      moved.add(element);
-      TaskHooks.take(element, source);
     }
+    return true;
+  }
+
+  /** Returns false, after running {@code undo}, if the target refuses the element. */
+  private boolean add(E element, Runnable undo) {
+    try {
+      target.add(element);
+    } catch (Throwable e) {
+      undo.run();
+      if (!(e instanceof RuntimeException refused)) {
+        throw e;
+      }
+      refusal = refused;
+      if (source.oneheapHandle() != null) {
+        Unwinding.beginCleanup(refused); // OneHeap's own exception may have cut the target short.
+      }
+      return false;
+    }
+    moved.add(element);
+    TaskHooks.take(element, source);
     return true;
   }
 

@@ -15,6 +15,8 @@ import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.Sharing;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -46,6 +48,11 @@ final class Gauge implements Assembly {
 
   /** The thread that is in {@link #lendToAdders}, if any. */
   private @Nullable Thread lender;
+
+  /** The queue, if it has a {@link DrainLock} once it is shared. */
+  @Nullable QueueEnds<?> twoLockQueue;
+
+  private @Nullable DrainLock drainLock;
 
   Gauge(long value) {
     localValue = value;
@@ -98,6 +105,10 @@ final class Gauge implements Assembly {
   int glance(IntSupplier body) {
     return DroppedFrames.watch(
         () -> {
+          DrainLock drains = drainLock();
+          if (drains != null && drains.concerns(Mode.READ, false)) {
+            Places.unnoted(drains::endIfAbandoned);
+          }
           try (Hold unused = Hold.toReadUnlessKept(settle())) {
             return Places.unnoted(body::getAsInt);
           }
@@ -125,7 +136,7 @@ final class Gauge implements Assembly {
     Handle shared = handle;
     if (shared != null
         && (Shared.node().strand().isAtomic() || shared.clean() != null)
-        && !read(possible::getAsBoolean)) {
+        && !DroppedFrames.watch(() -> underSharedLock(Mode.READ, possible::getAsBoolean))) {
       return null;
     }
     return this.<@Nullable T>locked(
@@ -200,7 +211,35 @@ final class Gauge implements Assembly {
         local.unlock();
       }
     }
-    return DroppedFrames.watch(() -> underSharedLock(mode, body));
+    DrainLock drains = drainLock();
+    return DroppedFrames.watch(
+        () ->
+            drains != null && drains.concerns(mode, onlyAdds)
+                ? betweenDrains(drains, mode, body)
+                : underSharedLock(mode, body));
+  }
+
+  /** Only for a shared gauge. */
+  @Nullable DrainLock drainLock() {
+    DrainLock known = drainLock;
+    if (known == null && twoLockQueue != null) {
+      known = new DrainLock(twoLockQueue, settle());
+      drainLock = known;
+    }
+    return known;
+  }
+
+  private <T extends @Nullable Object> T betweenDrains(
+      DrainLock drains, Mode mode, Supplier<T> body) {
+    List<T> result = new ArrayList<>(1);
+    while (true) {
+      this.<@Nullable T>underSharedLock(
+          mode, () -> drains.isIdle() && result.add(body.get()) ? result.get(0) : null);
+      if (!result.isEmpty()) {
+        return result.get(0);
+      }
+      drains.awaitEnd();
+    }
   }
 
   private <T extends @Nullable Object> T underSharedLock(Mode mode, Supplier<T> body) {

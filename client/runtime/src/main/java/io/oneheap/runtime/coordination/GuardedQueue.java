@@ -41,6 +41,7 @@ final class GuardedQueue<E> extends QueueEnds<E> {
     super(gauge, elements, capacity, fair, substitute instanceof DelayQueue);
     this.substitute = substitute;
     this.fair = fair;
+    gauge.twoLockQueue = hasTwoLocks() ? this : null;
   }
 
   @Override

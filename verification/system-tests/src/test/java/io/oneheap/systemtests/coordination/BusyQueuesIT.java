@@ -2,27 +2,31 @@ package io.oneheap.systemtests.coordination;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import java.io.Serializable;
 import java.lang.management.LockInfo;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
+import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,7 +34,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One thread's call on a queue is held up in the program's code, and another uses the queue. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -62,11 +65,13 @@ class BusyQueuesIT {
     node = cluster.node();
   }
 
-  @Test
-  void aDrainHoldsUpNeitherTheLengthNorAPutOfAnUnsharedQueue() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainHoldsUpNeitherTheLengthNorAPut(boolean shared) {
     node.run(
         heap -> {
-          BlockingQueue<Integer> queue = new LinkedBlockingQueue<>(3);
+          BlockingQueue<Integer> queue =
+              shareIf(heap, shared, "drained", new LinkedBlockingQueue<>(3));
           queue.addAll(List.of(1, 2));
           List<Integer> batch = Collections.synchronizedList(new ArrayList<>());
           FutureTask<Integer> drain;
@@ -86,36 +91,77 @@ class BusyQueuesIT {
   }
 
   @Test
-  void norTheLengthOfASharedOne() {
-    besideASharedDrain("measured", queue -> assertThat(promptly(queue::size)).isEqualTo(2));
+  void norDoesOneThatWaitsForASharedTarget() {
+    node.run(
+        heap -> {
+          BlockingQueue<Integer> queue =
+              heap.root("source", () -> new LinkedBlockingQueue<>(List.of(1, 2)));
+          List<Integer> batch =
+              heap.root("target", () -> Collections.synchronizedList(new ArrayList<>()));
+          FutureTask<Integer> drain;
+          synchronized (batch) {
+            drain = start(() -> queue.drainTo(batch), thread -> isIn(thread, "add"));
+            queue.put(3);
+          }
+          assertThat(drain.get()).isEqualTo(2);
+          assertThat(batch).containsExactly(1, 2);
+          assertThat(queue).containsExactly(3);
+        });
+  }
+
+  private static boolean isIn(Thread thread, String method) {
+    return Stream.of(thread.getStackTrace())
+        .anyMatch(
+            frame ->
+                frame.getClassName().endsWith(".Drain") && frame.getMethodName().equals(method));
+  }
+
+  /** It saves each element by itself, and its node dies at the third. */
+  private static final class Doomed extends AbstractCollection<Integer> {
+    private final List<Integer> saved;
+
+    Doomed(List<Integer> saved) {
+      this.saved = saved;
+    }
+
+    @Override
+    public boolean add(Integer element) {
+      if (element == 3) {
+        Runtime.getRuntime().halt(0);
+      }
+      return saved.add(element);
+    }
+
+    @Override
+    public Iterator<Integer> iterator() {
+      return saved.iterator();
+    }
+
+    @Override
+    public int size() {
+      return saved.size();
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "shared-put-waits-for-drain: the drain is one batch under the queue's only lock",
-      withExceptions = AssertionError.class)
-  void norAPutInASharedOne() {
-    besideASharedDrain(
-        "filled", queue -> assertThat(started(() -> queue.offer(3))).succeedsWithin(2, SECONDS));
-  }
+  void afterADeathInMidDrain_eachElementIsInOnePlace() {
+    TestNode doomed = cluster.node();
+    assertThatThrownBy(() -> doomed.run(heap -> pending(heap).drainTo(new Doomed(running(heap)))))
+        .isInstanceOf(Throwable.class);
 
-  private interface Use extends Serializable {
-    void of(BlockingQueue<Integer> queue) throws Exception;
-  }
-
-  private static void besideASharedDrain(String name, Use use) {
     node.run(
         heap -> {
-          BlockingQueue<Integer> queue = heap.root(name, () -> new LinkedBlockingQueue<>());
-          queue.addAll(List.of(1, 2));
-          List<Integer> batch = Collections.synchronizedList(new ArrayList<>());
-          FutureTask<Integer> drain;
-          synchronized (batch) {
-            drain = blockedAt(batch, () -> queue.drainTo(batch, 2));
-            use.of(queue);
-          }
-          assertThat(drain.get()).isEqualTo(2);
+          assertThat(pending(heap)).hasSize(2).containsExactly(3, 4);
+          assertThat(running(heap)).containsExactly(1, 2);
         });
+  }
+
+  private static BlockingQueue<Integer> pending(Heap heap) {
+    return heap.root("pending", () -> new LinkedBlockingQueue<>(List.of(1, 2, 3, 4)));
+  }
+
+  private static List<Integer> running(Heap heap) {
+    return heap.root("running", () -> new CopyOnWriteArrayList<>());
   }
 
   @ParameterizedTest
