@@ -1,4 +1,6 @@
-# A loop over a new list in a copy broke at its first booking (fixed in part)
+# A loop over a new list in a copy broke at its first booking (fixed by a rule)
+
+[Attributes are shared or refused](rule-share-or-refuse.md) has the fix, and what is left. This page has the earlier attempts, and the tests of that time.
 
 - **Found** by a model acting as a tester of the clients. It is a regression.
 - **Showed:** a request gave a copied cart a new list of three lines, and booked each in a loop. One seat was sold, and then the iterator threw `ConcurrentModificationException`.

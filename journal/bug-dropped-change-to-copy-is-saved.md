@@ -1,4 +1,6 @@
-# A copy kept a change that the heap had dropped (partly fixed)
+# A copy kept a change that the heap had dropped (fixed by a rule)
+
+[Attributes are shared or refused](rule-share-or-refuse.md) has the fix, and what is left. This page has the earlier attempts, and the tests of that time.
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 

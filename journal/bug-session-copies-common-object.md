@@ -1,4 +1,6 @@
-# A session copies an object that sessions have in common, if it has transient data (open)
+# A session copies an object that sessions have in common, if it has transient data (fixed by a rule)
+
+[Attributes are shared or refused](rule-share-or-refuse.md) has the fix, and what is left. This page has the earlier attempts, and the tests of that time.
 
 - **Found** with [session-copies-mutable-constant](bug-session-copies-mutable-constant.md), and a regression in the same way. The release shared such an object, and lost its transient data on other nodes.
 - **Shows:** each session changes its own copy of the object. That is so for any `Serializable` object that cannot be shared, but transient data is a new reason.

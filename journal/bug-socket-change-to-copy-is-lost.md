@@ -1,4 +1,6 @@
-# A WebSocket handler's change to a copy was lost (partly fixed)
+# A WebSocket handler's change to a copy was lost (fixed by a rule)
+
+[Attributes are shared or refused](rule-share-or-refuse.md) has the fix, and what is left. This page has the earlier attempts, and the tests of that time.
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 

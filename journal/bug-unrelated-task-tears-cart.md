@@ -1,4 +1,6 @@
-# A task's failure saved half of its request's change (fixed, but the request still fails)
+# A task's failure saved half of its request's change (fixed by a rule)
+
+[Attributes are shared or refused](rule-share-or-refuse.md) has the fix, and what is left. This page has the earlier attempts, and the tests of that time.
 
 **Found** by a model acting as a tester of clients' requests. The fix for [tasks' dropped changes](bug-dropped-change-to-copy-is-saved.md) caused it, so 61f5d626 did not have it.
 

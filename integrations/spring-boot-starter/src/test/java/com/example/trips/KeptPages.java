@@ -7,6 +7,9 @@ import com.example.trips.Trip.Train;
 import io.oneheap.Heap;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.http.HttpSession;
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -21,10 +24,12 @@ import org.springframework.web.util.WebUtils;
 class KeptPages {
   private final Heap heap;
   private final OneHeapSessionRepository sessions;
-  private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Object> queue = new LinkedBlockingQueue<>();
 
   /** The node's own object, which carts copy. */
   private final StringBuilder product = new StringBuilder();
+
+  private volatile WeakReference<Trip> watched;
 
   KeptPages(Heap heap, OneHeapSessionRepository sessions) {
     this.heap = heap;
@@ -33,24 +38,73 @@ class KeptPages {
         new Thread(
             () -> {
               while (true) {
-                ThrowingSupplier.of(queue::take).get().run();
+                workIn(ThrowingSupplier.of(queue::take).get()).run();
               }
             });
     worker.setDaemon(true);
     worker.start();
   }
 
+  private record Job(Runnable work) {}
+
+  private static Runnable workIn(Object item) {
+    if (item instanceof Job job) {
+      return job.work;
+    }
+    return (Runnable) (item instanceof Optional<?> wrapper ? wrapper.orElseThrow() : item);
+  }
+
+  /** The worker takes a seat, for the trip that it is handed or else gets from the session. */
+  @GetMapping("/takeByWorker")
+  CompletableFuture<Void> takeByWorker(
+      HttpSession session, String gate, String as, boolean handed) {
+    Trip trip = Trip.of(session);
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Runnable work =
+        () -> {
+          take(handed ? trip : Trip.of(session), Trip.train(session), () -> {});
+          pause(gate);
+          done.complete(null);
+        };
+    queue.add(Map.of("task", work, "job", new Job(work), "other", Optional.of(work)).get(as));
+    return done;
+  }
+
+  @GetMapping("/watchTrip")
+  void watchTrip(HttpSession session) {
+    watched = new WeakReference<>(Trip.of(session));
+  }
+
+  @GetMapping("/isTripFreed")
+  boolean isTripFreed() {
+    System.gc();
+    return watched.refersTo(null);
+  }
+
+  @GetMapping("/beginLarge")
+  void beginLarge(HttpSession session) {
+    Trip trip = new Trip();
+    trip.seats.append(session.getId().repeat(10_000));
+    session.setAttribute("trip", trip);
+  }
+
+  @GetMapping("/end")
+  void end(HttpSession session) {
+    session.invalidate();
+  }
+
   private void later(String gate, Runnable work) {
     queue.add(
-        () -> {
-          pause(gate);
-          try {
-            work.run();
-            note("saved " + gate);
-          } catch (RuntimeException e) {
-            note("refused " + gate);
-          }
-        });
+        (Runnable)
+            () -> {
+              pause(gate);
+              try {
+                work.run();
+                note("saved " + gate);
+              } catch (RuntimeException e) {
+                note("refused " + gate);
+              }
+            });
   }
 
   private CharSequence savedSeats(String id) {

@@ -1,19 +1,23 @@
 package com.example.trips;
 
 import com.example.trips.Trip.Train;
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
 import jakarta.servlet.http.HttpSession;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
 /** Pages whose copies are packed in the midst of their work, or set again unchanged. */
 @RestController
 class LoopPages {
   private final Trip cached = new Trip();
 
-  /** It cannot be copied, so packing shares it. */
+  /** It is not {@code Serializable}, so a copy shares it once the request's work is done. */
   static final class Party {
     final List<String> seats = new ArrayList<>(List.of("1A", "1B", "1C"));
   }
@@ -36,6 +40,25 @@ class LoopPages {
     }
   }
 
+  @GetMapping("/loop/stream")
+  StreamingResponseBody stream(HttpSession session) {
+    return out -> {
+      Party party = new Party();
+      Trip.of(session).extra = party;
+      for (String seat : party.seats) {
+        out.write(seat.getBytes(StandardCharsets.UTF_8));
+        out.flush();
+      }
+    };
+  }
+
+  @GetMapping("/loop/party")
+  String party(HttpSession session) {
+    Party party = (Party) Trip.of(session).extra;
+    return party.seats
+        + (((FrameworkHooks) Heap.connect()).isShared(party) ? " shared" : " copied");
+  }
+
   @GetMapping("/loop/choose")
   void choose(HttpSession session, String seat) {
     cached.seats.append(seat == null ? "" : seat);
@@ -47,6 +70,19 @@ class LoopPages {
   void addChosen(HttpSession session) {
     Trip.of(session).extra = session.getAttribute("chosen");
     Trip.of(session).seats.append("+");
+  }
+
+  @GetMapping("/setUnsavable")
+  String setUnsavable(HttpSession session) {
+    Trip trip = Trip.of(session);
+    trip.extra = Thread.currentThread();
+    try {
+      session.setAttribute("trip", trip);
+      return "stored";
+    } catch (UnshareableException e) {
+      trip.extra = null;
+      return e.getMessage();
+    }
   }
 
   @GetMapping("/loop/unnamed")

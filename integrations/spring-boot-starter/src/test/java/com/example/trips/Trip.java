@@ -3,7 +3,7 @@ package com.example.trips;
 import jakarta.servlet.http.HttpSession;
 import java.io.Serializable;
 
-/** An attribute that its {@code StringBuilder} makes a copy. */
+/** An attribute that is shared, or a copy if a test lists it. */
 final class Trip implements Serializable {
   final StringBuilder seats = new StringBuilder();
   Object extra;

@@ -26,6 +26,9 @@ class UpgradeIT {
   /** Logged in, with a cart, a copied attribute and a timeout of 63 years. */
   private static final String LASTING = "a7064d0c-f798-4ed1-85d0-c996414369f4";
 
+  /** A stored copy stays one, though this release would share or refuse its attribute. */
+  private static final String NONE_LISTED = "--oneheap.session.copied-attributes=";
+
   /** Had 20 s left. */
   private static final String OVERDUE = "e00e1c08-fdf0-4dad-8301-b932629aa837";
 
@@ -34,7 +37,7 @@ class UpgradeIT {
     ClusterSpec spec = SiteNode.SERVERS.withSize(1);
     LocalCluster.restore(directory, spec, BACKUP, (done, total) -> {});
     try (LocalCluster servers = LocalCluster.start(directory, spec);
-        SiteNode node = SiteNode.launch(servers, SiteNode.JVM)) {
+        SiteNode node = SiteNode.launch(servers, SiteNode.JVM, NONE_LISTED)) {
       node.awaitServing();
       assertThat(Instant.parse(node.get("/accessed?id=" + LASTING)))
           .isBetween("2027-01-05T06:50:00Z", "2027-01-05T06:51:00Z");
@@ -65,7 +68,7 @@ class UpgradeIT {
     ClusterSpec spec = SiteNode.SERVERS.withSize(1).withStripes(3);
     LocalCluster.restore(directory, spec, backup, (done, total) -> {});
     try (LocalCluster servers = LocalCluster.start(directory, spec);
-        SiteNode node = SiteNode.launch(servers, SiteNode.JVM)) {
+        SiteNode node = SiteNode.launch(servers, SiteNode.JVM, NONE_LISTED)) {
       node.awaitServing();
       assertThat(node.get("/sessions?name=ada")).isEqualTo("[" + lasting + "]");
 

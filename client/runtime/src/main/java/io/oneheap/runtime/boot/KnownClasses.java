@@ -6,6 +6,7 @@ import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.sharing.StaticConstants;
+import io.oneheap.runtime.types.Kinds;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Collection;
@@ -48,6 +49,11 @@ final class KnownClasses implements FrameworkHooks.Classes {
       return WRAPPED_ARRAY.get(view);
     }
     return (view instanceof Map ? WRAPPED_MAP : WRAPPED_COLLECTION).get(view);
+  }
+
+  @Override
+  public boolean isShareable(Class<?> type) {
+    return !(Kinds.of(type) instanceof Kinds.Refusal);
   }
 
   @Override

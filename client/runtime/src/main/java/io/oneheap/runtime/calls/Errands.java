@@ -1,5 +1,7 @@
 package io.oneheap.runtime.calls;
 
+import io.oneheap.FrameworkHooks.Errand;
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
@@ -9,24 +11,31 @@ import org.jspecify.annotations.Nullable;
  * that. Thread-safe. Not for programs.
  */
 public final class Errands {
-  private static final WeakIdentityMap<Object> OF_TASKS = new WeakIdentityMap<>(gone -> {});
-  private static final ThreadLocal<@Nullable Object> CURRENT =
-      ThreadLocal.<@Nullable Object>withInitial(() -> OF_TASKS.get(Thread.currentThread()));
+  private static final WeakIdentityMap<Errand> OF_TASKS = new WeakIdentityMap<>(gone -> {});
+  private static final ThreadLocal<@Nullable Errand> CURRENT =
+      ThreadLocal.<@Nullable Errand>withInitial(() -> OF_TASKS.get(Thread.currentThread()));
+
+  /** That of the last item which the thread took from a queue, as a program's own worker does. */
+  private static final ThreadLocal<@Nullable Errand> TAKEN = new ThreadLocal<>();
 
   private static volatile boolean inUse;
 
   private Errands() {}
 
-  public static @Nullable Object current() {
-    return inUse ? CURRENT.get() : null;
+  public static @Nullable Errand current() {
+    if (!inUse) {
+      return null;
+    }
+    Errand own = CURRENT.get();
+    return own != null ? own : TAKEN.get();
   }
 
   /** Returns the errand that the thread had. */
-  public static @Nullable Object swap(@Nullable Object errand) {
+  public static @Nullable Errand swap(@Nullable Errand errand) {
     if (errand != null && !inUse) {
       inUse = true;
     }
-    Object outer = current();
+    Errand outer = inUse ? CURRENT.get() : null;
     if (inUse) {
       CURRENT.set(errand);
     }
@@ -35,28 +44,52 @@ public final class Errands {
 
   static void handOver(Object task) {
     if (inUse && (task instanceof Runnable || task instanceof ForkJoinTask)) {
-      Object errand = CURRENT.get();
-      OF_TASKS.remove(task);
-      if (errand != null) {
-        OF_TASKS.putIfAbsent(task, errand);
-      }
+      passOn(task);
+    }
+  }
+
+  static void put(Object item) {
+    if (inUse && isJob(item)) {
+      passOn(item);
+    }
+  }
+
+  static void take(Object item) {
+    if (inUse && item instanceof Runnable) {
+      TAKEN.set(of(item));
+    } else if (inUse && isJob(item)) {
+      TAKEN.set(of(item));
+      OF_TASKS.remove(item); // The errand may refer to it.
+    }
+  }
+
+  /** An item of a library's class is rather a pooled connection, or a line for the log. */
+  private static boolean isJob(Object item) {
+    return !(item instanceof Runnable) && Installation.get().packages().contain(item.getClass());
+  }
+
+  private static void passOn(Object task) {
+    Errand errand = current();
+    OF_TASKS.remove(task);
+    if (errand != null) {
+      OF_TASKS.putIfAbsent(task, errand.forTask());
     }
   }
 
   /** Returns what to run in place of {@code end}, when the task ends. */
   static Runnable begin(Object task, Runnable end) {
-    Object errand = of(task);
+    Errand errand = of(task);
     if (errand == null) {
       return end;
     }
-    Object outer = swap(errand);
+    Errand outer = swap(errand);
     return () -> {
       swap(outer);
       end.run();
     };
   }
 
-  static @Nullable Object of(Object task) {
+  static @Nullable Errand of(Object task) {
     return OF_TASKS.get(task);
   }
 }

@@ -39,6 +39,7 @@ public final class TaskHooks {
     if (tasks == null || item == null || servesOthers(item)) {
       return;
     }
+    Errands.put(item);
     if (Tasks.isWork(item)
         && !(tasks.signals.mayTell() && tasks.borrowings().hasTaken(queue, item))) {
       handOver(queue, item);
@@ -128,6 +129,7 @@ public final class TaskHooks {
         tasks.borrowings().took(queue, item);
       }
       tasks.take(item);
+      Errands.take(item);
     }
   }
 

@@ -20,6 +20,7 @@ import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.EnumKind;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.SessionValues;
 import io.oneheap.runtime.types.StableHash;
 import java.util.ArrayList;
 import java.util.List;
@@ -211,7 +212,10 @@ public final class Shared {
             + (node().tasks().helpsWriter()
                 ? " A task does not inherit the locks of the thread that handed it over. Have the"
                     + " task return a result for that thread to write."
-                : " Put the write in a synchronized block on a shared object."));
+                : " Put the write in a synchronized block on a shared object.")
+            + (SessionValues.INSTANCE.areInUse()
+                ? " If it is part of a web session's attribute, change it in OneHeapSessionRepository.withLock, or lock the attribute in all code that changes it."
+                : ""));
   }
 
   /** Tells whether a Java value goes into a slot as it is. */

@@ -112,6 +112,10 @@ final class Fields {
     return top;
   }
 
+  boolean hasTransients() {
+    return hasTransients;
+  }
+
   boolean areFinal() {
     return stored.values().stream().allMatch(field -> Modifier.isFinal(field.getModifiers()));
   }

@@ -225,7 +225,8 @@ final class Shapes {
         throw new IllegalArgumentException("Keep its data in a class of your own.");
       }
       return shape;
-    } else if (type.isHidden() || !Serializable.class.isAssignableFrom(type)) {
+    } else if (type.isHidden()
+        || !(Serializable.class.isAssignableFrom(type) || isPlainData(type))) {
       throw new IllegalArgumentException("Only named classes that are Serializable are copied.");
     } else if (!isJdk(type)) {
       requireAllowed(type.getName());
@@ -233,6 +234,11 @@ final class Shapes {
     return Enum.class.isAssignableFrom(type)
         ? constants(type)
         : new FieldShapes(type, classes).shape();
+  }
+
+  /** The heap itself would store just the same fields of such a class. */
+  private boolean isPlainData(Class<?> type) {
+    return classes.isShareable(type) && !new Fields(type, classes).hasTransients();
   }
 
   /** JSON parsers make such maps, for OpenID claims among others, and serialize them likewise. */

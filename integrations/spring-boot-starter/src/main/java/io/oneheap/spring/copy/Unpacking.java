@@ -55,6 +55,10 @@ final class Unpacking {
     doubtful.forEach(each -> requireNonNull(each.shape.refill()).accept(each.object, each.parts));
   }
 
+  Object root() {
+    return root;
+  }
+
   List<Built> built() {
     return built;
   }

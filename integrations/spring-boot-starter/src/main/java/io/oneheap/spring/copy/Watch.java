@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
@@ -111,9 +112,21 @@ public final class Watch {
     return objects.stream().anyMatch(seen -> seen.shape.canChange());
   }
 
+  /** Returns whether no object has any state that can change, not even a transient field. */
+  boolean isFixed() {
+    return !canChange()
+        && objects.stream()
+            .map(seen -> seen.shape.fields())
+            .noneMatch(fields -> fields != null && fields.hasTransients());
+  }
+
+  public boolean hasAny(Predicate<Object> match) {
+    return objects().anyMatch(match);
+  }
+
   /** Returns whether a change in place could show in both copies. */
   public boolean overlaps(Watch other) {
-    return objects().anyMatch(other::hasChangeable);
+    return hasAny(other::hasChangeable);
   }
 
   /** Returns the objects of this copy that {@code start} reaches and a program can change. */

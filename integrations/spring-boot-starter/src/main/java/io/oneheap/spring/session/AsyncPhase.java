@@ -139,6 +139,7 @@ final class AsyncPhase {
 
   /** Completes the request, as an error if it cannot be saved. */
   void complete(AsyncContext container, ResponseGate gate) {
+    visit.beginCompletion();
     try {
       gate.commit(
           () -> {

@@ -59,7 +59,7 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
       attributes.forEach(
           (name, value) -> {
             if (value != null
-                && !OneHeapSession.isSprings(name)
+                && !AttributeRule.isSprings(name)
                 && exchange.visit().hasChangeableCopy(value)) {
               throw refusal(name, value);
             }
@@ -70,9 +70,9 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
 
   private static UnshareableException refusal(String name, Object value) {
     return new UnshareableException(
-        ("A WebSocket cannot keep the %s in its attribute \"%s\". The session holds that as a copy,"
-                + " because some part of it cannot be shared, such as a list that Jackson made."
-                + " Make it shareable; or leave it out, as HttpSessionHandshakeInterceptor does"
+        ("A WebSocket cannot keep the %s in its attribute \"%s\". The session holds that as a copy."
+                + " Take it out of oneheap.session.copied-attributes, if it is there;"
+                + " or leave it out, as HttpSessionHandshakeInterceptor does"
                 + " when it is given names, and reach it with OneHeapSessionRepository.withLock.")
             .formatted(value.getClass().getTypeName(), name));
   }

@@ -1,7 +1,6 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.spring.stored.StoredSession;
-import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +11,9 @@ import org.apache.commons.logging.LogFactory;
  * Saves the changes that a program makes to {@link Leftovers}. Nothing tells of those, so this
  * looks: before the session's lock goes to another node, from time to time, and when the
  * application stops. Thread-safe.
+ *
+ * <p>An object is let go after a last look, once the node's cache has dropped its stored form. So
+ * the cache's size bounds these objects too, and they go with their session, wherever that ends.
  */
 final class LateChanges {
   private static final Log LOG = LogFactory.getLog(LateChanges.class);
@@ -30,8 +32,12 @@ final class LateChanges {
   /** Call it whenever objects have been left. */
   void watch(Store store, StoredSession session) {
     Leftovers left = store.locks().local(session).left;
-    if (left.canChange()) {
-      Lookout lookout = lookouts.computeIfAbsent(left, same -> new Lookout(store, session, left));
+    Lookout lookout =
+        lookouts.compute(
+            left,
+            (same, known) ->
+                known != null || left.all().isEmpty() ? known : new Lookout(store, session, left));
+    if (lookout != null && left.canChange()) {
       lookout.usedAtNanos = System.nanoTime();
       store.hooks().beforeRecall(session.lock(), lookout);
     }
@@ -39,22 +45,25 @@ final class LateChanges {
 
   private void lookAtDue(Chores chores) {
     long now = System.nanoTime();
-    lookouts.values().removeIf(lookout -> lookout.session.refersTo(null));
     for (Lookout lookout : lookouts.values()) {
-      if (lookout.isDue(now)) {
+      if (lookout.left.all().isEmpty()) {
+        lookouts.computeIfPresent(lookout.left, (left, same) -> left.all().isEmpty() ? null : same);
+      } else if (lookout.isDue(now)) {
         lookout.lookedAtNanos = now;
         if (lookout.hasWork()) {
           lookout.busy = true;
           chores.threads().execute(lookout);
+        } else {
+          lookout.forgetEvicted();
         }
       }
     }
   }
 
-  /** Watches one session, but does not keep it in the node's cache. */
+  /** Watches the objects of one session. */
   private static final class Lookout implements Runnable {
     private final Store store;
-    private final WeakReference<StoredSession> session;
+    private final StoredSession session;
     private final Leftovers left;
     private volatile long usedAtNanos = System.nanoTime();
     private volatile boolean busy;
@@ -62,7 +71,7 @@ final class LateChanges {
 
     Lookout(Store store, StoredSession session, Leftovers left) {
       this.store = store;
-      this.session = new WeakReference<>(session);
+      this.session = session;
       this.left = left;
     }
 
@@ -78,18 +87,24 @@ final class LateChanges {
       }
     }
 
+    void forgetEvicted() {
+      if (left.bodies.get() == 0) {
+        left.all().removeIf(loan -> store.hooks().isEvicted(loan.origin.version));
+      }
+    }
+
     @Override
     public void run() {
-      StoredSession stored = session.get();
       try {
-        if (stored != null && hasWork()) {
-          OneHeapSession view = store.view(stored, null);
+        if (hasWork()) {
+          OneHeapSession view = store.view(session, null);
           if (view == null) {
             left.all().clear();
           } else if (view.writeLeftovers()) {
             usedAtNanos = System.nanoTime();
           }
         }
+        forgetEvicted();
       } catch (RuntimeException e) {
         LOG.warn("A change to a copied session attribute, after its request, was not saved", e);
       } finally {

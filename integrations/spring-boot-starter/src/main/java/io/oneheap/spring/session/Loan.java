@@ -1,13 +1,17 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.copy.Watch;
+import io.oneheap.spring.stored.StoredCopy;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The object that a request has of one copied attribute. */
 final class Loan {
+  private final FrameworkHooks hooks;
   final Object value;
   final Origin origin;
   volatile Graph graph;
@@ -25,7 +29,8 @@ final class Loan {
 
   record State(Graph graph, Object version) {}
 
-  Loan(Object value, Origin origin, Graph graph) {
+  Loan(Object value, Origin origin, Graph graph, FrameworkHooks hooks) {
+    this.hooks = hooks;
     this.value = value;
     this.origin = origin;
     this.graph = graph;
@@ -35,13 +40,29 @@ final class Loan {
     return new State(graph, origin.version);
   }
 
+  /** An object that has become shared counts too: the copy must refer to it, to follow it. */
   boolean hasChanged() {
-    return graph.watch.hasChanged();
+    return graph.watch.hasAny(hooks::isShared) || graph.watch.hasChanged();
   }
 
   /** An early version must be packed again, to share what can be shared. */
   boolean needsSaving() {
     return hasChanged() || (graph.isEarly && isGood());
+  }
+
+  boolean wasSavedEarlyAs(Copier.Packed packed) {
+    return graph.isEarly && packed.hasTokens(StoredCopy.tokensOf(origin.version));
+  }
+
+  /** Returns whether an object of this copy leads to anything changeable, apart from a login. */
+  boolean canChangeFrom(Object object) {
+    Set<Object> changeable = graph.watch.changeableFrom(object);
+    for (Loan member : graph.loans) {
+      if (Copier.isSecuritys(member.value)) {
+        graph.watch.changeableFrom(member.value).forEach(changeable::remove);
+      }
+    }
+    return !changeable.isEmpty();
   }
 
   boolean isProgramsToChange() {

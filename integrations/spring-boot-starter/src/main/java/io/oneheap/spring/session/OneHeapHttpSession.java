@@ -142,9 +142,9 @@ class OneHeapHttpSession implements HttpSession {
    * not wait for that, since its holder may be waiting for the session.
    */
   private Object mutex() {
-    Object shared =
+    Object stored =
         session.copies().storedAs(MUTEX) == null ? session.readableAttribute(MUTEX) : null;
-    return shared != null ? shared : nodesMutex();
+    return stored != null && session.store().hooks().isShared(stored) ? stored : nodesMutex();
   }
 
   private Object nodesMutex() {

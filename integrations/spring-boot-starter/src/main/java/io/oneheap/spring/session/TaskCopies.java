@@ -2,9 +2,6 @@ package io.oneheap.spring.session;
 
 import io.oneheap.FrameworkHooks.Participant;
 import io.oneheap.UnshareableException;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /**
  * Watches a request's copies through one call of {@code heap.atomically} in a task that it has
@@ -13,17 +10,17 @@ import java.util.function.BooleanSupplier;
  */
 final class TaskCopies implements Participant {
   private final Visit visit;
-  private final Map<Copies, BooleanSupplier> tests = new HashMap<>();
+  private final CopyChanges changes;
 
   TaskCopies(Visit visit) {
     this.visit = visit;
-    visit.allSessions().forEach(it -> tests.put(it.copies(), it.copies().changedFromNow()));
-    tests.keySet().forEach(copies -> copies.left().bodies.incrementAndGet());
+    changes = CopyChanges.fromNow(visit);
+    changes.tests().keySet().forEach(copies -> copies.left().bodies.incrementAndGet());
   }
 
   @Override
   public void close() {
-    tests.keySet().forEach(copies -> copies.left().bodies.decrementAndGet());
+    changes.tests().keySet().forEach(copies -> copies.left().bodies.decrementAndGet());
   }
 
   /** The release does that. */
@@ -34,7 +31,7 @@ final class TaskCopies implements Participant {
   public void undo() {
     UnshareableException refusal = null;
     for (Copies copies : visit.allSessions().map(OneHeapSession::copies).toList()) {
-      if (tests.getOrDefault(copies, copies::haveChanged).getAsBoolean()) {
+      if (changes.areIn(copies)) {
         visit.spoilDispatch();
         copies.dropChanged();
         refusal =

@@ -1,6 +1,7 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.FrameworkHooks;
+import io.oneheap.FrameworkHooks.Errand;
 import io.oneheap.FrameworkHooks.Participant;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
@@ -17,6 +18,10 @@ final class Visits {
   @SuppressWarnings("ThreadLocalUsage") // One for each store, and emptied after each use.
   private final ThreadLocal<Visit> entered = new ThreadLocal<>();
 
+  /** Set on a thread that has got a copy through a request which did not start that thread. */
+  @SuppressWarnings("ThreadLocalUsage") // One for each store.
+  private final ThreadLocal<CopyChanges> served = new ThreadLocal<>();
+
   private final FrameworkHooks hooks;
 
   Visits(FrameworkHooks hooks) {
@@ -27,7 +32,7 @@ final class Visits {
   Runnable enter(Visit visit) {
     Visit outer = entered.get();
     entered.set(visit);
-    Object errand = hooks.swapErrand(visit);
+    Errand errand = hooks.swapErrand(CopyChanges.all(visit));
     return () -> {
       hooks.swapErrand(errand);
       if (outer == null) {
@@ -38,20 +43,39 @@ final class Visits {
     };
   }
 
-  /** Returns the {@link #current} request, or else the one that started this thread's task. */
-  @Nullable Visit currentOrParent() {
-    Visit visit = current();
-    if (visit == null && hooks.errand() instanceof Visit parent && parent.isIn(this)) {
-      return parent;
+  /** This thread is getting a copy of that request's, so it works for that while it is open. */
+  void serve(Visit visit) {
+    CopyChanges known = ownChanges();
+    if (known == null || !known.visit().equals(visit)) {
+      served.set(CopyChanges.fromNow(visit));
     }
-    return visit;
+  }
+
+  /**
+   * Returns the changes that this thread may have made. They are to the copies of the {@link
+   * #current} request, or else of the one that it serves, or that started its task.
+   */
+  @Nullable CopyChanges ownChanges() {
+    CopyChanges ofTask =
+        hooks.errand() instanceof CopyChanges it && it.visit().isIn(this) ? it : null;
+    Visit visit = current();
+    if (visit != null) {
+      return ofTask != null && ofTask.visit().equals(visit) ? ofTask : CopyChanges.all(visit);
+    }
+    CopyChanges ofServed = served.get();
+    if (ofServed == null || !ofServed.visit().isOpen()) {
+      served.remove();
+      return ofTask;
+    }
+    return ofTask != null && ofTask.visit().isOpen() ? ofTask : ofServed;
   }
 
   @Nullable Participant joinAtomically() {
-    Visit visit = currentOrParent();
-    if (visit == null) {
+    CopyChanges changes = ownChanges();
+    if (changes == null) {
       return null;
     }
+    Visit visit = changes.visit();
     return current() == null ? new TaskCopies(visit) : new AtomicCopies(visit);
   }
 

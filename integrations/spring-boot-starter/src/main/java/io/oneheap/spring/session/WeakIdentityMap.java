@@ -34,6 +34,7 @@ final class WeakIdentityMap<V> {
   }
 
   @Nullable V get(Object key) {
+    purge();
     return values.get(new Key(key, null));
   }
 
@@ -47,9 +48,13 @@ final class WeakIdentityMap<V> {
   }
 
   private Key keep(Object key) {
+    purge();
+    return new Key(key, collected);
+  }
+
+  private void purge() {
     for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
       values.remove((Key) gone);
     }
-    return new Key(key, collected);
   }
 }

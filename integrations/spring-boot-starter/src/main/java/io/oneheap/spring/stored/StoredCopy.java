@@ -1,5 +1,7 @@
 package io.oneheap.spring.stored;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /** An attribute that cannot be shared, as a copy. Its session's lock guards it. */
@@ -14,6 +16,11 @@ public final class StoredCopy {
 
   public void save(@Nullable Object[] version) {
     tokens = version;
+  }
+
+  /** Reads the tokens, which counts as a use for the node's cache. */
+  public void keepCached() {
+    requireNonNull(tokens[0]);
   }
 
   /** Returns the tokens of a version, in an array that is not shared. */

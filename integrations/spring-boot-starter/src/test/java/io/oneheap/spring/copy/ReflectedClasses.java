@@ -34,6 +34,11 @@ record ReflectedClasses(Map<String, String> renames) implements FrameworkHooks.C
   }
 
   @Override
+  public boolean isShareable(Class<?> type) {
+    return false; // Nothing is woven.
+  }
+
+  @Override
   public boolean keepsAccessOrder(Map<?, ?> linkedHashMap) {
     return (boolean) new DirectFieldAccessor(linkedHashMap).getPropertyValue("accessOrder");
   }
