@@ -46,6 +46,10 @@ class DraftWaitScenariosTest extends Story {
     succeeds(block.unlock(one.lock()));
 
     seesAtOnce(reader, one.field(), 0);
+    sim.world.runFor(SECOND);
+    succeeds(block.lock(one.lock()).write(one.field()));
+    waits(reader.read(one.field())); // The thread's next block has a second of its own.
+    succeeds(block.unlock(one.lock()), reader);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.tasks.TaskOrder;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Changes;
@@ -238,6 +239,7 @@ public final class Offers {
     if (receipt.isSaved()) {
       drafting.dropDrafts(strand);
       needs.onSaved(call.owner, written);
+      TaskOrder.saved(strand);
       PartlySaved.shipped(memberships, strand, call.lock, String.valueOf(section));
     }
   }

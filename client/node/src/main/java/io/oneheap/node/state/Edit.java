@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -297,16 +297,17 @@ public final class Edit {
   }
 
   /**
-   * Reports the slots that the first {@code count} steps set, and {@link #SHAPE} if they resize.
+   * Returns the slots that the first {@code count} steps set, and {@link #SHAPE} if they resize.
    */
-  public void forEachSlot(int count, IntConsumer action) {
-    for (Step step : steps.subList(0, Math.min(count, steps.size()))) {
-      action.accept(
-          step instanceof Write write
-                  && (scope == Scope.FIELDS || write.slot < write.basis.version.length())
-              ? write.slot
-              : SHAPE);
-    }
+  public IntStream slotsOfFirst(int count) {
+    return steps.stream()
+        .limit(count)
+        .mapToInt(
+            step ->
+                step instanceof Write write
+                        && (scope == Scope.FIELDS || write.slot < write.basis.version.length())
+                    ? write.slot
+                    : SHAPE);
   }
 
   private Write add(Write write) {

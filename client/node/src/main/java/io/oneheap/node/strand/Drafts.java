@@ -64,19 +64,26 @@ public final class Drafts {
     if (writes != null) {
       edits.forEach(writes::release);
     }
-    if (awaited != null) {
-      awaited.readers.forEach(Strand::wake);
-      awaited = null;
-    }
+    endWaits();
     edits.clear();
     forgetLast();
   }
 
-  /** Call this once all that the strand has signalled is saved or dropped. */
-  public void endSignalled() {
+  private void endWaits() {
+    if (awaited != null) {
+      awaited.readers.forEach(Strand::wake);
+      awaited = null;
+    }
+  }
+
+  /**
+   * Call this once all that the strand has signalled is saved or dropped. {@code ifParent} is the
+   * strand if it has tasks, which may signal its later writes and cannot start that record.
+   */
+  public void endSignalled(@Nullable Strand ifParent) {
     SignalledWrites writes = signalled;
     if (writes != null) {
-      signalled = null;
+      signalled = ifParent == null ? null : writes.next(ifParent);
       writes.end();
     }
   }
@@ -164,6 +171,9 @@ public final class Drafts {
       if (marked == null) {
         undrafted.accept(handle);
       }
+    }
+    if (edits.isEmpty()) {
+      endWaits();
     }
   }
 }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,34 +62,28 @@ public class SignalledWrites {
   public boolean isDraft(Handle handle, int slot) {
     Strand strand = writer;
     Edit draft = strand == null ? null : strand.drafts.get(handle);
-    if (draft == null || !draft.changes(slot)) {
-      return false;
-    }
-    IntSet slots = new IntOpenHashSet();
-    addSlots(handle, draft, slots);
-    return includes(slots, slot);
+    return draft != null
+        && draft.changes(slot)
+        && slotsOf(handle, draft)
+            .anyMatch(each -> slot == Edit.ANY_SLOT || each == slot || each == Edit.SHAPE);
   }
 
   /** Returns whether one of these writes to a slot has been published or dropped. */
   public boolean isReleased(Handle handle, int slot) {
     IntSet slots = released.get(handle.id());
-    return slots != null && includes(slots, slot);
+    return slots != null
+        && (slot == Edit.ANY_SLOT || slots.contains(slot) || slots.contains(Edit.SHAPE));
   }
 
-  private static boolean includes(IntSet slots, int slot) {
-    return slot == Edit.ANY_SLOT
-        ? !slots.isEmpty()
-        : slots.contains(slot) || slots.contains(Edit.SHAPE);
-  }
-
-  private void addSlots(Handle handle, Edit draft, IntSet slots) {
+  private IntStream slotsOf(Handle handle, Edit draft) {
     int all = draft.stepCount();
-    draft.forEachSlot(
-        isAllSignalled ? all : stepsAtSignal.getOrDefault(handle.id(), all), slots::add);
+    return draft.slotsOfFirst(isAllSignalled ? all : stepsAtSignal.getOrDefault(handle.id(), all));
   }
 
   void release(Handle handle, Edit draft) {
-    addSlots(handle, draft, released.computeIfAbsent(handle.id(), id -> new IntOpenHashSet(2)));
+    slotsOf(handle, draft)
+        .forEach(
+            slot -> released.computeIfAbsent(handle.id(), id -> new IntOpenHashSet(2)).add(slot));
   }
 
   /** Reports the ids of the written objects that may not be saved yet. */
@@ -108,6 +103,11 @@ public class SignalledWrites {
     return strand == null
         ? stamp
         : Math.max(strand.dependencies.stamp(), strand.viewpoint().floor());
+  }
+
+  /** Returns a new one for the same strand. */
+  protected SignalledWrites next(Strand strand) {
+    return new SignalledWrites(strand);
   }
 
   /** Call this once they are all saved or dropped. */

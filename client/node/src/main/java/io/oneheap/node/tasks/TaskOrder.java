@@ -71,16 +71,16 @@ public final class TaskOrder {
     if (strand.section.hasQueued) {
       strand.section.hasQueued = false;
     }
-    strand.drafts.endSignalled();
+    strand.drafts.endSignalled(null);
   }
 
   /**
    * Call this when all that a strand has written is saved. Nobody has been told of its later
-   * writes, unless it has tasks or has yet to leave an unshared lock.
+   * writes, unless it has yet to leave an unshared lock.
    */
   public static void saved(Strand strand) {
-    if (strand.asParent == null && !strand.reads.early.locks.any()) {
-      strand.drafts.endSignalled();
+    if (!strand.reads.early.locks.any()) {
+      strand.drafts.endSignalled(strand.asParent == null ? null : strand);
     }
   }
 

@@ -130,7 +130,8 @@ public final class Blocks {
       return body.get();
     }
     StackRoom.forLock();
-    for (int attempt = 0; attempt < SNAPSHOT_ATTEMPTS; attempt++) {
+    // Each block that has signalled the thread may make it start again once.
+    for (int left = SNAPSHOT_ATTEMPTS + strand.signals.all().size(); left > 0; left--) {
       runner.blockUntil(() -> core.openMoment(strand));
       T result;
       try {

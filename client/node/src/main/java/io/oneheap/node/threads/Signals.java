@@ -52,6 +52,12 @@ public final class Signals {
 
     Sent(Strand strand) {
       super(strand);
+      open.incrementAndGet();
+    }
+
+    @Override
+    protected SignalledWrites next(Strand strand) {
+      return new Sent(strand);
     }
 
     @Override
@@ -208,7 +214,6 @@ public final class Signals {
     SignalledWrites writes = strand.drafts.signalled;
     if (writes == null) {
       writes = new Sent(strand);
-      open.incrementAndGet();
       strand.drafts.signalled = writes;
     }
     return writes;

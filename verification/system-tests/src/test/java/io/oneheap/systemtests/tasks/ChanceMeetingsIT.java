@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -181,6 +182,37 @@ class ChanceMeetingsIT {
             bank.to.notes++;
           }
           assertThat(reader.result.get()).isEqualTo(70);
+        });
+  }
+
+  @Test
+  void aSnapshotStartsAgainForEachOfManyBlocks() {
+    node.run(
+        heap -> {
+          List<Account> accounts =
+              heap.root("many", () -> Stream.generate(Account::new).limit(8).toList());
+          CountDownLatch written = new CountDownLatch(accounts.size());
+          AtomicInteger attempts = new AtomicInteger();
+          for (int i = 0; i < accounts.size(); i++) {
+            int turn = i;
+            Runnable block =
+                () -> {
+                  Account account = accounts.get(turn);
+                  synchronized (account) {
+                    account.cents = 1;
+                    written.countDown();
+                    ToldReader.awaitTrue(() -> attempts.get() > turn);
+                  }
+                };
+            new Thread(block).start();
+          }
+          written.await();
+          Supplier<Integer> audit =
+              () -> {
+                attempts.incrementAndGet();
+                return accounts.stream().mapToInt(account -> account.cents).sum();
+              };
+          assertThat(heap.snapshot(audit)).isEqualTo(accounts.size());
         });
   }
 
