@@ -23,6 +23,7 @@ They only decide how a wait ends if the block does not: with an exception after 
 | Throw at every reader whose block does not end | Built. Threads that had told each other nothing threw in 192 of 916 calls |
 | Wait, with no hooks for flags, locks and conditions | Built. Torn totals fell from 253 of 430 to 0 of 325. But a block that set a flag and awaited its reader gave it the old value in silence. So `SynchronizingWeaver` stays |
 | Keep latches and queues as weak links from parent to task | Built. That left two ways to pass a signal on, and a block that had counted down a latch shipped no sections. One table of signals serves all |
+| Let a signalled reader wait for the node's `timeout` of 30 s | Built. A block that awaited its reader kept its lock for all that time, and a program that gave its worker 10 s took it for hung. The limit is 5 s, so beside a slower block such a reader throws needlessly |
 | Have every signalled thread wait before it opens a moment | Not built. All requests pass the same counters and monitors, so each getter would wait for every slow block on the node |
 | Throw whenever a call's moment cannot show a signalled write | Not built. A moment knows its objects by 64 bits, so on a busy node any wait pins it. A page that lists shows would fail beside any counter |
 

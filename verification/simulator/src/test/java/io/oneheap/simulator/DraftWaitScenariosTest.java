@@ -80,7 +80,6 @@ class DraftWaitScenariosTest extends Story {
 
   @Test
   void andThrowsIfTheBlockNeverEnds() {
-    begin(plainSetup().withTimeLimit(3 * SECOND));
     sim.excuses.excuseAwaitedReader();
     SimulatedThread reader = a.thread();
     SimulatedThread block = ran(drafting(one.field()).wake(reader));

@@ -124,7 +124,7 @@ final class NodeAssembly {
     revalidation = new Revalidation(memberships, cache.handles, stalls);
     taskOrder = new TaskOrder(checks);
     taskMoments = new TaskMoments(checks, moments, dependents);
-    draftWaits = new DraftWaits(checks, copies, moments, occupants.strands(), settings.timeLimit());
+    draftWaits = new DraftWaits(memberships, checks, copies, moments, occupants.strands());
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
     objects = newObjectAccess();

@@ -30,7 +30,7 @@ public final class DraftWait {
     }
   }
 
-  public final long sinceTick;
+  public long sinceTick;
 
   /** What the read is asleep for, if that is drafts. */
   public @Nullable Awaited blockedBy;

@@ -3,6 +3,7 @@ package io.oneheap.node.tasks;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.cache.Copies;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.moments.Moments;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Edit;
@@ -16,7 +17,6 @@ import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.SignalledWrites;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Viewpoint;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,34 +29,38 @@ import org.jspecify.annotations.Nullable;
  * reads one wait until it is saved or dropped.
  *
  * <p>The block may be waiting for the reader, so each wait has a limit. A reader that the block has
- * signalled must not get the old value, and throws after the node's time limit. Any other may have
- * been told in a way that the node cannot see, or not at all, and gets the saved value after 1 s.
- * Either stops at once if it finds a deadlock. Ticks measure the waits, so that a pause of the JVM
- * does not count.
+ * signalled must not get the old value, and throws after 5 s. Any other may have been told in a way
+ * that the node cannot see, or not at all, and gets the saved value after 1 s. Either stops at once
+ * if it finds a deadlock. Ticks measure the waits, so that a pause of the JVM does not count.
  */
 public final class DraftWaits {
   private static final long PATIENCE_TICKS = 1_000_000_000 / Ticks.NANOS;
+  private static final long SIGNALLED_TICKS = 5 * PATIENCE_TICKS;
 
   private final Set<Strand> waiting = new LinkedHashSet<>();
 
   /** The tick at which each unsettled batch was first waited for. */
   private final Map<Batch, Long> awaitedBatches = new HashMap<>();
 
+  private final Memberships memberships;
   private final SectionChecks checks;
   private final Copies copies;
   private final Moments moments;
   private final List<Strand> writers;
-  private final long limitTicks;
   private long tick = 1;
 
   /** {@code writers} is a view that includes every strand with an open section. */
   public DraftWaits(
-      SectionChecks checks, Copies copies, Moments moments, List<Strand> writers, Duration limit) {
+      Memberships memberships,
+      SectionChecks checks,
+      Copies copies,
+      Moments moments,
+      List<Strand> writers) {
+    this.memberships = memberships;
     this.checks = checks;
     this.copies = copies;
     this.moments = moments;
     this.writers = writers;
-    limitTicks = Math.max(PATIENCE_TICKS, limit.toNanos() / Ticks.NANOS);
   }
 
   /** Returns whether the strand may read this slot now; if not, it is woken to ask again. */
@@ -115,7 +119,11 @@ public final class DraftWaits {
     if (slot == Parents.NO_SLOT || (!signal.wakes() && isFixed(reader) && !reader.isInSnapshot())) {
       return true;
     } else if (writer != null && writes.isDraft(handle, slot)) {
-      if (tick - waitOf(reader).sinceTick >= limitTicks || !sleeps(reader, writer, true)) {
+      DraftWait wait = waitOf(reader);
+      if (!memberships.areServing(writer.holds.stripes())) {
+        wait.sinceTick = tick; // The block cannot end in an outage, which has a limit of its own.
+      }
+      if (tick - wait.sinceTick >= SIGNALLED_TICKS || !sleeps(reader, writer, true)) {
         throw checks.fail(reader, DraftWaits::blockGoesOn);
       }
       return false;

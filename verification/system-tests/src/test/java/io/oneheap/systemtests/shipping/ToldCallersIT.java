@@ -84,7 +84,7 @@ class ToldCallersIT {
   @BeforeAll
   static void startNodes() {
     holder = cluster.node();
-    caller = cluster.node("-Doneheap.timeout=5s");
+    caller = cluster.node();
   }
 
   @ParameterizedTest

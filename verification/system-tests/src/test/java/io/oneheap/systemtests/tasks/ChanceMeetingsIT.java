@@ -99,7 +99,7 @@ class ChanceMeetingsIT {
 
   @BeforeAll
   static void startNode() {
-    node = cluster.node(ToldReader.SHORT_WAIT);
+    node = cluster.node();
   }
 
   @ParameterizedTest

@@ -62,7 +62,7 @@ class OrderingsIT {
 
   @BeforeAll
   static void startNode() {
-    node = cluster.node(ToldReader.SHORT_WAIT);
+    node = cluster.node();
   }
 
   @ParameterizedTest

@@ -198,7 +198,7 @@ class QueuedWorkIT {
 
   @BeforeAll
   static void startNode() {
-    node = cluster.node(ToldReader.SHORT_WAIT);
+    node = cluster.node();
     node.run(heap -> Stranger.hire());
   }
 

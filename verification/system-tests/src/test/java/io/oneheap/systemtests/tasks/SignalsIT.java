@@ -40,7 +40,7 @@ class SignalsIT {
 
   @BeforeAll
   static void startNode() {
-    node = cluster.node(ToldReader.SHORT_WAIT);
+    node = cluster.node();
   }
 
   static List<String> kinds() {

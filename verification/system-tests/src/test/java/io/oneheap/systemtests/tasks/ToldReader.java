@@ -16,9 +16,6 @@ import java.util.function.Function;
 
 /** A thread that reads once it is told. */
 final class ToldReader {
-  /** The setting that limits a signalled reader's wait. */
-  static final String SHORT_WAIT = "-Doneheap.timeout=5s";
-
   final FutureTask<Object> result;
   private final Thread thread;
   private final List<Boolean> told = new Vector<>();
