@@ -10,6 +10,7 @@ import io.oneheap.replication.base.RecentWarnings;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.base.ReplicaStatus;
+import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.disk.Directory;
@@ -87,6 +88,7 @@ public final class Replica {
             settings,
             machine,
             timing,
+            new StampDates(clockNanos, calendar),
             new RecentWarnings(timing));
     ReplicaStorage storage =
         new ReplicaStorage(context, load(context), disk.directory().freeBytes());
@@ -239,6 +241,11 @@ public final class Replica {
   /** Returns whether {@link #append} may be called. */
   public boolean isActive() {
     return roles.serving() != null;
+  }
+
+  /** Returns, at the active, a stamp at or above all that any active had applied this long ago. */
+  public long highestStamp(long agoNanos) {
+    return context.dates().highestStamp(agoNanos, context.machine().stamp());
   }
 
   /** Returns the heap's id, or 0 if this server has none yet. */

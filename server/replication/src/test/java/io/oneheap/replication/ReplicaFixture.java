@@ -145,6 +145,11 @@ final class ReplicaFixture implements Disk, StateMachine, AutoCloseable {
   public void restored() {}
 
   @Override
+  public long stamp() {
+    return 0;
+  }
+
+  @Override
   public void close() throws IOException {
     replica.close();
     directory.close();

@@ -219,8 +219,9 @@ class StripeMomentScenariosTest extends StripesStory {
     sees(reader, one.neighbour(), 1);
   }
 
-  @Test
-  void aMomentThatOpenedWithoutALeaseNeverShowsWhatWasReplacedLongBefore() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMomentThatOpenedWithoutALeaseNeverShowsWhatWasReplacedLongBefore(boolean failsOver) {
     var writer = join("writer");
     sim.faults.cutOff(a, 1);
     sim.faults.cutOff(b, 1);
@@ -247,11 +248,27 @@ class StripeMomentScenariosTest extends StripesStory {
     reader.call();
     aWhile();
     succeeds(a.thread().increment(one.detail()));
+    if (failsOver) {
+      failOver(stripe(1));
+    }
 
     sim.faults.healAll();
     sim.await("the call", reader.steps::isEmpty);
 
     assertThat(failures).singleElement().isInstanceOf(HeapUnavailableException.class);
+  }
+
+  @Test
+  void aMomentThatOpenedWithoutALeaseOutlastsAFailoverAfterLaterChanges() {
+    sim.faults.cutOff(b, 1);
+    sim.world.runFor(3 * SECOND);
+    var reader = beginCall(b, one.detail(), two.detail());
+    succeeds(a.thread().increment(one.detail()).increment(two.detail()));
+
+    failOver(stripe(1));
+    sim.faults.healAll();
+
+    sees(reader, two.detail(), 0);
   }
 
   @Test

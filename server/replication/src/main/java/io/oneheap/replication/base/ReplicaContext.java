@@ -18,6 +18,7 @@ public record ReplicaContext(
     ReplicaSettings settings,
     StateMachine machine,
     Timing timing,
+    StampDates dates,
     RecentWarnings warnings) {
 
   public boolean isAlone() {

@@ -16,6 +16,9 @@ public interface StateMachine {
   /** Shows the records that are applied next, as a hint. It must change and consume nothing. */
   default void foresee(List<Input> records) {}
 
+  /** Returns a number that never falls as records are applied, and is the same on every server. */
+  long stamp();
+
   /** This server now serves {@code view}, and has applied every record of earlier views. */
   void activated(long view);
 

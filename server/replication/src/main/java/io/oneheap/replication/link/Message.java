@@ -1,5 +1,6 @@
 package io.oneheap.replication.link;
 
+import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.storage.DiskTrust;
 import java.util.List;
@@ -71,6 +72,12 @@ public sealed interface Message {
 
   /** The sender is in one long pass. It says nothing else, and may come at any time. */
   record Busy() implements Message {}
+
+  /** A mirror asks for the samples that it lacks. The active answers once there are some. */
+  record AskDates(long view) implements Message {}
+
+  /** Answers {@link AskDates}. The first answer to an offer's mirror has all that are kept. */
+  record Dates(long view, List<StampDates.Sample> samples) implements Message {}
 
   /** The mirror has forced the log, or the snapshot that it is being sent, up to here. */
   record Progress(long view, long forced, boolean good) implements Message {}

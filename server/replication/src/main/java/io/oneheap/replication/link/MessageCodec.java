@@ -3,8 +3,11 @@ package io.oneheap.replication.link;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.block.Point;
+import io.oneheap.replication.link.Message.AskDates;
 import io.oneheap.replication.link.Message.Busy;
+import io.oneheap.replication.link.Message.Dates;
 import io.oneheap.replication.link.Message.Follow;
 import io.oneheap.replication.link.Message.Hello;
 import io.oneheap.replication.link.Message.Invite;
@@ -37,6 +40,8 @@ public final class MessageCodec {
   private static final int PING = 25;
   private static final int PONG = 26;
   private static final int REPLACED = 27;
+  private static final int ASK_DATES = 28;
+  private static final int DATES = 29;
   private static final int INVITE = 60;
 
   private static final int MAX_SERVERS = 3;
@@ -76,6 +81,11 @@ public final class MessageCodec {
     } else if (message instanceof Ping m) {
       out.writeByte(PING).writeVar(m.diskNanos());
       out.writeVar(m.receiverNanos()).writeVar(m.otherNanos()).writeFixed(m.wallMillis());
+    } else if (message instanceof AskDates m) {
+      out.writeByte(ASK_DATES).writeVar(m.view());
+    } else if (message instanceof Dates m) {
+      out.writeByte(DATES).writeVar(m.view()).writeVar(m.samples().size());
+      m.samples().forEach(sample -> out.writeSigned(sample.afterNanos()).writeVar(sample.stamp()));
     } else if (message instanceof Pong) {
       out.writeByte(PONG);
     } else if (message instanceof Busy) {
@@ -99,6 +109,8 @@ public final class MessageCodec {
           case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
           case INVITE -> new Invite(number(in), in.readBoolean());
           case PING -> new Ping(number(in), number(in), number(in), in.readFixed());
+          case ASK_DATES -> new AskDates(number(in));
+          case DATES -> new Dates(number(in), samples(in));
           case PONG -> new Pong();
           case BUSY -> new Busy();
           default -> throw new MalformedException("unknown kind of message");
@@ -153,6 +165,12 @@ public final class MessageCodec {
   private static List<Long> processes(Input in) {
     return IntStream.range(0, in.readCount(PeerProcesses.MAX_REPLACED))
         .mapToObj(unused -> in.readFixed())
+        .toList();
+  }
+
+  private static List<StampDates.Sample> samples(Input in) {
+    return IntStream.range(0, in.readCount(StampDates.SAMPLES))
+        .mapToObj(unused -> new StampDates.Sample(in.readSigned(), in.readVar()))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.block.BlockBuilder;
 import io.oneheap.replication.link.Link;
 import io.oneheap.replication.link.Message;
+import io.oneheap.replication.link.Message.AskDates;
 import io.oneheap.replication.link.Message.Follow;
 import io.oneheap.replication.link.Message.Invite;
 import io.oneheap.replication.link.Message.Offer;
@@ -123,6 +124,8 @@ public final class ActiveRole {
           stream.advance(progress);
         } else if (message instanceof Follow follow && follow.view() == view) {
           stream.start(follow);
+        } else if (message instanceof AskDates ask && ask.view() == view) {
+          stream.askedForDates();
         }
       }
     }
@@ -150,6 +153,7 @@ public final class ActiveRole {
       return false;
     }
     serving = true;
+    context.dates().sample(context.machine().stamp());
     return true;
   }
 
@@ -219,6 +223,9 @@ public final class ActiveRole {
 
   /** Looks after the feeds, and returns a reason to yield if there is one. */
   @Nullable String tick(boolean hasNodes) {
+    if (serving) {
+      context.dates().sampleIfDue(context.machine().stamp());
+    }
     for (MirrorStream stream : streams) {
       stream.tick();
       if (stream.hitDamage()) {

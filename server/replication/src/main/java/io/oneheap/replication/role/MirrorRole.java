@@ -1,11 +1,14 @@
 package io.oneheap.replication.role;
 
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.election.VotingRight;
 import io.oneheap.replication.link.Link;
 import io.oneheap.replication.link.Message;
+import io.oneheap.replication.link.Message.AskDates;
+import io.oneheap.replication.link.Message.Dates;
 import io.oneheap.replication.link.Message.Follow;
 import io.oneheap.replication.link.Message.Offer;
 import io.oneheap.replication.link.Message.Progress;
@@ -31,6 +34,7 @@ final class MirrorRole {
 
   private final ReplicaStorage storage;
   private final VotingRight votingRight;
+  private final StampDates dates;
   private final Log log;
   private final Link link;
   private final Offer offer;
@@ -39,13 +43,18 @@ final class MirrorRole {
   private long snapshotBytes;
   private long startPosition;
   private @Nullable Progress told;
+  private long askedDatesNanos;
+  private boolean hasDates;
 
-  MirrorRole(ReplicaStorage storage, VotingRight votingRight, Link link, Offer offer) {
+  MirrorRole(
+      ReplicaStorage storage, VotingRight votingRight, StampDates dates, Link link, Offer offer) {
     this.storage = storage;
     this.votingRight = votingRight;
+    this.dates = dates;
     this.log = storage.log();
     this.link = link;
     this.offer = offer;
+    askDates();
   }
 
   Link link() {
@@ -69,7 +78,23 @@ final class MirrorRole {
     } else if (message instanceof State state && stage == Stage.LOG) {
       storage.noteSaved(state.saved());
       storage.setKeepFrom(state.keepFrom());
+    } else if (message instanceof Dates answer && answer.view() == offer.view()) {
+      copyDates(answer);
     }
+  }
+
+  private void askDates() {
+    askedDatesNanos = dates.nowNanos();
+    link.send(new AskDates(offer.view()));
+  }
+
+  private void copyDates(Dates answer) {
+    if (!hasDates) {
+      hasDates = true;
+      dates.clear(); // As an active, this server may have sampled on after it had been replaced.
+    }
+    dates.copy(answer.samples(), askedDatesNanos);
+    askDates();
   }
 
   private void start(Start start) {

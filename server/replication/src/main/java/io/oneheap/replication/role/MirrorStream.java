@@ -2,11 +2,13 @@ package io.oneheap.replication.role;
 
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.replication.base.ReplicaContext;
+import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.BlockReader;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.link.Link;
+import io.oneheap.replication.link.Message.Dates;
 import io.oneheap.replication.link.Message.Follow;
 import io.oneheap.replication.link.Message.Progress;
 import io.oneheap.replication.link.Message.Start;
@@ -14,6 +16,7 @@ import io.oneheap.replication.log.Log;
 import io.oneheap.replication.snapshot.Snapshots;
 import io.oneheap.replication.storage.ReplicaStorage;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,12 @@ final class MirrorStream {
 
   /** When it last had nothing to send, or sent. */
   private long sentNanos;
+
+  /** When the mirror's open question for dates arrived. */
+  private OptionalLong datesAskedNanos = OptionalLong.empty();
+
+  /** How many samples there had been at the last answer. The first answer waits for none. */
+  private long datesSent = -1;
 
   MirrorStream(ReplicaContext context, ReplicaStorage storage, Link link, long view) {
     this.context = context;
@@ -116,7 +125,21 @@ final class MirrorStream {
     progressNanos = context.timing().nowNanos();
   }
 
+  void askedForDates() {
+    datesAskedNanos = OptionalLong.of(context.dates().nowNanos());
+  }
+
+  private void sendDates() {
+    StampDates dates = context.dates();
+    if (datesAskedNanos.isPresent() && dates.count() > datesSent) {
+      link.send(new Dates(view, dates.answer(Math.max(0, datesSent), datesAskedNanos.getAsLong())));
+      datesSent = dates.count();
+      datesAskedNanos = OptionalLong.empty();
+    }
+  }
+
   void send(boolean urgent) {
+    sendDates();
     if (isFollowed() && needsFrom() < storage.log().start()) {
       link.drop("the log that it needs is gone");
     }

@@ -388,7 +388,7 @@ public final class Roles implements Link.Handler {
       resign("it had a new offer");
       slowActive.forget();
       handBack.forget();
-      mirror = new MirrorRole(storage, votingRight, link, offer);
+      mirror = new MirrorRole(storage, votingRight, context.dates(), link, offer);
       LOG.info("{} follows {} in view {}", context.address(), link.address(), offer.view());
     }
   }

@@ -476,6 +476,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     }
 
     @Override
+    public long stamp() {
+      return saved.lastStamp();
+    }
+
+    @Override
     public void activated(long view) {
       Network network = PeerLink.counting(host.network(), counters);
       OtherStripes others = new OtherStripes(settings.topology(), replica.heap(), view, network);

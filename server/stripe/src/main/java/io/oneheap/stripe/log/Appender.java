@@ -67,4 +67,9 @@ public final class Appender {
     }
     return sinceProgress.extend(elapsedNanos) >= STALL_NANOS;
   }
+
+  /** Returns a stamp at or above all that the stripe had saved this long ago, in any view. */
+  public long highestStamp(long agoNanos) {
+    return replica.highestStamp(agoNanos);
+  }
 }

@@ -16,7 +16,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,10 @@ public final class PastReader {
   private final CopyTracker copies;
   private final PartWaits waits;
   private final OpenSnapshots snapshots;
-  private final StampDates dates;
+
+  /** Gives a stamp at or above all that was saved one lease before so many nanoseconds ago. */
+  private final LongUnaryOperator oneLeaseBefore;
+
   private final LongPredicate isAboutToGo;
 
   public PastReader(
@@ -39,10 +44,10 @@ public final class PastReader {
       CopyTracker copies,
       PartWaits waits,
       OpenSnapshots snapshots,
-      StampDates dates,
+      LongUnaryOperator oneLeaseBefore,
       LongPredicate isAboutToGo) {
     this.isAboutToGo = isAboutToGo;
-    this.dates = dates;
+    this.oneLeaseBefore = oneLeaseBefore;
     this.waits = waits;
     this.snapshots = snapshots;
     this.saved = saved;
@@ -51,14 +56,10 @@ public final class PastReader {
     this.copies = copies;
   }
 
-  public void tick(long elapsedNanos) {
-    dates.tick(elapsedNanos);
-  }
-
   /** Tells the node if a moment is too old to show these objects or, with none, a scan. */
   public void requireRecent(
       NodeStream stream, long moment, long stamp, long ageMillis, long[] ids) {
-    long due = dates.oneLeaseBefore(ageMillis);
+    long due = oneLeaseBefore.applyAsLong(TimeUnit.MILLISECONDS.toNanos(ageMillis));
     if (stamp < due
         && (ids.length == 0 || Arrays.stream(ids).anyMatch(id -> hasChanged(id, stamp, due)))) {
       stream.outbox.now().momentLost(moment);

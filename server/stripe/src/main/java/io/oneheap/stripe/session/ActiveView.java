@@ -33,7 +33,6 @@ import io.oneheap.stripe.metrics.Meters;
 import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.moments.OpenSnapshots;
 import io.oneheap.stripe.moments.PastReader;
-import io.oneheap.stripe.moments.StampDates;
 import io.oneheap.stripe.resolver.Resolver;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.Ownership;
@@ -126,7 +125,7 @@ public final class ActiveView implements SavedState.Observer {
             copies,
             waits,
             snapshots,
-            new StampDates(saved, calendar, settings.leaseNanos()),
+            agoNanos -> log.highestStamp(agoNanos + settings.leaseNanos()),
             this::isStandingDoubt);
     this.cycles =
         new Cycles(
@@ -183,7 +182,6 @@ public final class ActiveView implements SavedState.Observer {
     locks.tick();
     grantBudget.tick(elapsedNanos);
     copies.tick();
-    moments.tick(elapsedNanos);
     calls.tick(renewableNanos);
     cycles.tick(renewableNanos);
   }

@@ -123,6 +123,11 @@ final class ToyMachine implements StateMachine {
   }
 
   @Override
+  public long stamp() {
+    return count;
+  }
+
+  @Override
   public void restored() {
     require(restoredChunks == paddingChunks + 1, "every chunk comes back");
     restoredChunks = -1;
