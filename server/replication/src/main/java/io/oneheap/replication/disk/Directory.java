@@ -29,7 +29,10 @@ public interface Directory {
   /** Deletes a file, if it exists. */
   void delete(String file) throws IOException;
 
-  /** Makes every creation, rename and deletion so far durable. */
+  /**
+   * Makes every creation, rename and deletion so far durable. Once the disk has failed at that,
+   * this always throws, and so does every force.
+   */
   void forceNames() throws IOException;
 
   /** Also checks the directory. Once a file has vanished, this throws, and so does every force. */

@@ -45,6 +45,12 @@ public final class FileDirectory implements Directory, Closeable {
   /** A file that somebody else has deleted. Writes to it would still succeed, and reach no disk. */
   private volatile @Nullable String lost;
 
+  /** Only one caller hears of a failed sync, so no other may sync until that is noted. */
+  private final Object syncing = new Object();
+
+  /** The system may drop what a failed sync left unwritten, and the next would then succeed. */
+  private volatile @Nullable IOException failedSync;
+
   private FileDirectory(Path path, FileChannel lock) {
     this.path = path;
     this.lock = lock;
@@ -83,7 +89,9 @@ public final class FileDirectory implements Directory, Closeable {
     if (parent != null && !Files.isDirectory(path)) {
       makeDurably(parent);
       PrivateFiles.giveToOwnerOfDirectory(Files.createDirectories(path));
-      forceNames(parent);
+      try (FileChannel channel = FileChannel.open(parent, READ)) {
+        channel.force(true);
+      }
     }
     return path;
   }
@@ -191,13 +199,17 @@ public final class FileDirectory implements Directory, Closeable {
 
   @Override
   public void forceNames() throws IOException {
-    forceNames(path);
-  }
-
-  private static void forceNames(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
+    // A failure to open it, as when descriptors run out, loses nothing and may be tried again.
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      synchronized (syncing) {
+        try {
+          channel.force(true);
+        } catch (IOException e) {
+          failedSync = e;
+        }
+      }
     }
+    requireWhole();
   }
 
   @Override
@@ -225,6 +237,10 @@ public final class FileDirectory implements Directory, Closeable {
     String file = lost;
     if (file != null) {
       throw new LostFileException(path.resolve(file));
+    }
+    IOException failure = failedSync;
+    if (failure != null) {
+      throw new LostFileException(path, failure);
     }
   }
 

@@ -87,7 +87,8 @@ final class Segments {
     }
   }
 
-  // Two tasks, since a rename that has succeeded cannot be repeated.
+  // Two tasks, since a rename that has succeeded cannot be repeated. A sync that the disk failed
+  // never succeeds later, so repeating gets past only one that could not begin.
   private void rename(String file, Segment segment) {
     disk.insist(
         Disk.Lane.SEGMENTS,

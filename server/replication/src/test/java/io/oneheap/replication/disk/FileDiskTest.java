@@ -1,6 +1,7 @@
 package io.oneheap.replication.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -50,6 +51,34 @@ class FileDiskTest {
           .isInstanceOf(EOFException.class);
       assertThatThrownBy(() -> directory.force("a")).isInstanceOf(NoSuchFileException.class);
       assertThat(directory.freeBytes()).isPositive();
+    }
+  }
+
+  @Test
+  void nothingCountsAsForcedOnceASyncOfTheDirectoryHasFailed() throws IOException {
+    Path data = path.resolve("data");
+    try (FileDirectory directory = FileDirectory.open(data)) {
+      directory.create("log");
+      Path aside = Files.move(data, path.resolve("aside"));
+      Files.createSymbolicLink(data, Path.of("/dev/null")); // It opens, and cannot be synced.
+      assertThatThrownBy(directory::forceNames).isInstanceOf(IOException.class);
+      Files.delete(data);
+      Files.move(aside, data);
+
+      assertThatThrownBy(directory::forceNames).hasMessageContaining("failed to sync");
+      assertThatThrownBy(() -> directory.force("log")).hasMessageContaining("failed to sync");
+    }
+  }
+
+  @Test
+  void aSyncOfTheDirectoryThatCouldNotBeginMayBeRepeated() throws IOException {
+    Path data = path.resolve("data");
+    try (FileDirectory directory = FileDirectory.open(data)) {
+      Path aside = Files.move(data, path.resolve("aside"));
+      assertThatThrownBy(directory::forceNames).isInstanceOf(NoSuchFileException.class);
+      Files.move(aside, data);
+
+      assertThatCode(directory::forceNames).doesNotThrowAnyException();
     }
   }
 
