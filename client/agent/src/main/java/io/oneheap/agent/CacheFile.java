@@ -3,9 +3,10 @@ package io.oneheap.agent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oneheap.agent.classfile.Checksum;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ final class CacheFile implements Runnable {
     String key =
         String.join(
             "\n",
-            Long.toHexString(Checksum.of(Files.readAllBytes(agent))),
+            Long.toHexString(Checksum.of(agent)),
             options,
             Runtime.version().toString(),
             System.getProperty("java.class.path"),
@@ -64,7 +65,10 @@ final class CacheFile implements Runnable {
     Path path = directory.file(Checksum.of(key.getBytes(UTF_8)));
     file = path;
     if (directory.isOwn(path)) {
-      libraries.decode(Files.readAllBytes(path));
+      // A channel would take the file's size in direct memory, and keep it for this thread.
+      try (InputStream in = new FileInputStream(path.toFile())) {
+        libraries.decode(in.readAllBytes());
+      }
     }
   }
 

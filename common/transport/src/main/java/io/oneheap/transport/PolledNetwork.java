@@ -35,7 +35,7 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
   private int writesSincePoll;
 
   public PolledNetwork(String threadName, Security security) {
-    sockets = new SocketNetwork(threadName + "-accept", 1, security);
+    sockets = new SocketNetwork(threadName + "-accept", 1, security, FrameMemory.DIRECT);
     writers =
         Executors.newFixedThreadPool(
             WRITERS, new DefaultThreadFactory(threadName + "-write", true));

@@ -21,9 +21,8 @@ import java.util.function.UnaryOperator;
  * nothing else is written.
  */
 final class Sender {
-  private static final int PIECE_BYTES = 2 * Limits.FRAME_TARGET_BYTES;
-
   private final NioSocketChannel channel;
+  private final FrameMemory memory;
   private final UnaryOperator<ByteBuf> seal;
   private final Executor writer;
   private final Runnable onFailure;
@@ -39,12 +38,17 @@ final class Sender {
   private boolean finished;
   private boolean prodded;
 
-  /** What is gathered and not yet sealed. A long frame waits here, off the Java heap. */
+  /** What is gathered and not yet sealed. A long frame waits here. */
   private ByteBuf gathered = Unpooled.EMPTY_BUFFER;
 
   /** {@code seal} turns frames into the bytes for the socket. */
   Sender(
-      NioSocketChannel channel, UnaryOperator<ByteBuf> seal, Executor writer, Runnable onFailure) {
+      NioSocketChannel channel,
+      FrameMemory memory,
+      UnaryOperator<ByteBuf> seal,
+      Executor writer,
+      Runnable onFailure) {
+    this.memory = memory;
     this.seal = seal;
     this.channel = channel;
     this.writer = writer;
@@ -107,9 +111,13 @@ final class Sender {
     if (!gathered.isReadable()) {
       gathered = gather();
     }
-    int bytes = Math.min(gathered.readableBytes(), PIECE_BYTES);
-    boolean isLast = bytes == gathered.readableBytes();
-    ByteBuf sealed = seal.apply(isLast ? takeGathered() : gathered.readRetainedSlice(bytes));
+    int bytes = Math.min(gathered.readableBytes(), memory.pieceBytes);
+    boolean goesWhole = gathered.isDirect() && bytes == gathered.readableBytes();
+    ByteBuf sealed =
+        seal.apply(goesWhole ? takeGathered() : memory.readPiece(channel.alloc(), gathered));
+    if (!gathered.isReadable()) {
+      takeGathered().release();
+    }
     queuedBytes.addAndGet(sealed.readableBytes() - bytes);
     return sealed;
   }
@@ -130,7 +138,7 @@ final class Sender {
         break;
       }
     }
-    ByteBuf buffer = channel.alloc().ioBuffer(bytes);
+    ByteBuf buffer = memory.allocate(channel.alloc(), bytes);
     for (; count > 0; count--) {
       byte[] frame = frames.remove();
       buffer.writeInt(frame.length).writeBytes(frame);

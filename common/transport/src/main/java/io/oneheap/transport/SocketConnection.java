@@ -48,6 +48,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final EventLoop loop;
   private final Listener listener;
   private final Executor writer;
+  private final FrameMemory frameMemory;
   private final Security security;
   private final Handshakers handshakes;
   private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
@@ -70,6 +71,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
       EventLoop loop,
       Listener listener,
       Executor writer,
+      FrameMemory frameMemory,
       Security security,
       Handshakers handshakes) {
     this.security = security;
@@ -77,6 +79,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.loop = loop;
     this.listener = listener;
     this.writer = writer;
+    this.frameMemory = frameMemory;
   }
 
   void accept(NioSocketChannel socket, Runnable greeted) {
@@ -229,7 +232,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void channelActive(ChannelHandlerContext context) {
     UnaryOperator<ByteBuf> seal = tls == null ? UnaryOperator.identity() : tls::seal;
-    sender = new Sender((NioSocketChannel) context.channel(), seal, writer, this::close);
+    sender =
+        new Sender((NioSocketChannel) context.channel(), frameMemory, seal, writer, this::close);
     if (!closing && tls == null) {
       listener.opened(this);
     }
@@ -285,6 +289,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     Frames() {
       super(FRAME_HEADER_BYTES + Limits.FRAME_BYTES, 0, FRAME_HEADER_BYTES, 0, FRAME_HEADER_BYTES);
+      setCumulator(frameMemory);
     }
 
     @Override

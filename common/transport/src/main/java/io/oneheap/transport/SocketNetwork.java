@@ -40,12 +40,18 @@ public final class SocketNetwork implements Network, AutoCloseable {
   private final ExecutorService resolver;
   private final Handshakers handshakes;
   private final Security security;
+  private final FrameMemory memory;
 
   public SocketNetwork(String threadName, int threads) {
     this(threadName, threads, Security.LOOPBACK);
   }
 
   public SocketNetwork(String threadName, int threads, Security security) {
+    this(threadName, threads, security, FrameMemory.JAVA_HEAP);
+  }
+
+  SocketNetwork(String threadName, int threads, Security security, FrameMemory memory) {
+    this.memory = memory;
     this.security = security;
     handshakes = new Handshakers(threadName + "-tls");
     loops =
@@ -87,7 +93,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
                   @Override
                   protected void initChannel(NioSocketChannel channel) {
                     new SocketConnection(
-                            channel.eventLoop(), listener, writer, security, handshakes)
+                            channel.eventLoop(), listener, writer, memory, security, handshakes)
                         .accept(channel, () -> lobby.leave(channel));
                   }
                 })
@@ -109,7 +115,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
   Connection dial(
       Address address, Connection.Listener listener, EventLoop reader, Executor writer) {
     SocketConnection connection =
-        new SocketConnection(reader, listener, writer, security, handshakes);
+        new SocketConnection(reader, listener, writer, memory, security, handshakes);
     connection.dial(address, resolver);
     return connection;
   }

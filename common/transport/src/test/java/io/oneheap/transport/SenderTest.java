@@ -23,6 +23,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 class SenderTest {
@@ -35,8 +37,9 @@ class SenderTest {
   }
 
   /** A peer that hears nothing while a whole long frame is encrypted would end the lease. */
-  @Test
-  void aLongFrameIsSealedAndWrittenPieceByPiece() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void aLongFrameIsSealedAndWrittenPieceByPiece(FrameMemory memory) throws Exception {
     List<byte[]> frames = List.of(frame(10), frame(5_000_003), frame(1), frame(700_000), frame(20));
     List<Integer> sealedBytes = new CopyOnWriteArrayList<>();
     UnaryOperator<ByteBuf> seal =
@@ -46,7 +49,7 @@ class SenderTest {
         };
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       NioSocketChannel channel = dial(server);
-      Sender sender = new Sender(channel, seal, channel.eventLoop(), () -> {});
+      Sender sender = new Sender(channel, memory, seal, channel.eventLoop(), () -> {});
 
       frames.forEach(sender::send);
 
@@ -65,7 +68,8 @@ class SenderTest {
   @Test
   void aLongFrameWaitsOffTheJavaHeap() throws Exception {
     try (ServerSocket neverReads = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Sender sender = new Sender(dial(neverReads), plain -> plain, Runnable::run, () -> {});
+      Sender sender =
+          new Sender(dial(neverReads), FrameMemory.DIRECT, plain -> plain, Runnable::run, () -> {});
       WeakReference<byte[]> frame = new WeakReference<>(send(sender, new byte[32 << 20]));
 
       // The JVM may skip one request to collect. A frame that the sender keeps never goes.

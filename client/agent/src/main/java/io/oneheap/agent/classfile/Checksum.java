@@ -1,7 +1,13 @@
 package io.oneheap.agent.classfile;
 
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /** Tells one class file from another. A digest would be slow in a JVM that has just started. */
 public final class Checksum {
@@ -16,6 +22,20 @@ public final class Checksum {
     CRC32C low = new CRC32C();
     high.update(bytes, 0, length);
     low.update(bytes, 0, length);
+    return join(high, low);
+  }
+
+  public static long of(Path file) throws IOException {
+    CRC32 high = new CRC32();
+    CRC32C low = new CRC32C();
+    try (InputStream in = new FileInputStream(file.toFile())) {
+      new CheckedInputStream(new CheckedInputStream(in, high), low)
+          .transferTo(OutputStream.nullOutputStream());
+    }
+    return join(high, low);
+  }
+
+  private static long join(CRC32 high, CRC32C low) {
     return high.getValue() << Integer.SIZE | low.getValue();
   }
 

@@ -11,6 +11,10 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -57,6 +61,28 @@ class LimitsIT {
         .isInstanceOf(BatchRefusedException.class)
         .hasMessageContainingAll("batch", "64 M");
     assertUntouchedAndUsable("batch");
+  }
+
+  /** Spring Boot's buildpacks allow this much. */
+  @Test
+  void aNodeWithLittleDirectMemorySendsAndReceivesLongerFrames() {
+    TestNode small = cluster.node("-Xmx1g", "-XX:MaxDirectMemorySize=10m");
+    small.run(
+        heap -> {
+          List<Callable<Object>> batches = new ArrayList<>();
+          for (int i = 1; i <= 40; i++) {
+            int bytes = i == 40 ? 12 * MEGABYTE : i * i * 300;
+            batches.add(Executors.callable(() -> addBlocks(heap, "sent" + bytes, 1, bytes)));
+          }
+          ExecutorService pool = Executors.newFixedThreadPool(batches.size());
+          for (Future<Object> batch : pool.invokeAll(batches)) {
+            batch.get();
+          }
+          pool.shutdown();
+        });
+    writer.run(heap -> addBlocks(heap, "received", 1, 12 * MEGABYTE));
+
+    small.run(heap -> assertThat(Shelf.of(heap, "received").blocks.get(0)[MEGABYTE]).isZero());
   }
 
   @Test
