@@ -28,9 +28,11 @@ final class ConcurrentCycles {
   @SuppressWarnings("UnusedVariable")
   private @Nullable Object witness;
 
-  /** Returns whether the JVM uses G1, and would stop for {@link System#gc}. */
+  /** Returns whether the JVM uses G1, and would stop for {@link System#gc} but not for these. */
   boolean areNeeded() {
-    return isOn("UseG1GC") && !isOn("ExplicitGCInvokesConcurrent");
+    return isOn("UseG1GC")
+        && isOn("G1PeriodicGCInvokesConcurrent")
+        && !isOn("ExplicitGCInvokesConcurrent");
   }
 
   void run() {

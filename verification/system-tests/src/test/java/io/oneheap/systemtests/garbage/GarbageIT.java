@@ -213,6 +213,17 @@ class GarbageIT {
     assertThat(writer.<Long>call(heap -> fullPausesOfG1())).isZero();
   }
 
+  @Test
+  void aNodeWhosePeriodicCollectionsWouldBeFullOnesStartsNone() {
+    TestNode node =
+        cluster.node("-XX:-UseSerialGC", "-XX:+UseG1GC", "-XX:-G1PeriodicGCInvokesConcurrent");
+    node.run(heap -> heap.root("pages", () -> new byte[200][50_000]));
+    node.run(heap -> heap.removeRoot("pages"));
+
+    assertThat(Await.within(PATIENCE, () -> cluster.objects() < 10)).isTrue();
+    assertThat(node.<Long>call(heap -> fullPausesOfG1())).isBetween(1L, 20L);
+  }
+
   private static long fullPausesOfG1() {
     return ManagementFactory.getGarbageCollectorMXBeans().stream()
         .filter(collector -> collector.getName().equals("G1 Old Generation"))
