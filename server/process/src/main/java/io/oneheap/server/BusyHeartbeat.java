@@ -3,22 +3,33 @@ package io.oneheap.server;
 import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Replica;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Tells the other servers and the nodes that this one is alive while its core is too busy for its
  * timers: in one long pass, as for a batch of a million objects, or in a long poll, as when all
  * nodes check in at once. A new view or a new connection would only repeat that work. A frozen
- * process sends nothing, and nor does one whose pass seems never to end.
+ * process sends nothing, and nor does one whose core has not run for a second, or whose pass seems
+ * never to end. After a second with no timers, it logs where the core is.
  */
 final class BusyHeartbeat implements AutoCloseable {
   private static final long BEAT_MILLIS = 100;
   private static final int MAX_BEATS = 100;
+  private static final int STUCK_BEATS = 10;
 
+  /** A core that runs for less than this in a beat is waiting, not working. */
+  private static final long WORKING_NANOS = 1_000_000;
+
+  private final Consumer<Throwable> log;
+  private final Thread core = Thread.currentThread();
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Set<Connection> peers = ConcurrentHashMap.newKeySet();
   private final Set<Connection> nodes = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
@@ -26,9 +37,14 @@ final class BusyHeartbeat implements AutoCloseable {
   private volatile boolean passEnded;
   private volatile boolean ticked;
   private int beats;
+  private int beatsSinceTick;
+  private int beatsSinceWork;
+  private long coreCpuNanos;
 
+  /** Watches the calling thread, and gives {@code log} its stack when it is late. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  BusyHeartbeat() {
+  BusyHeartbeat(Consumer<Throwable> log) {
+    this.log = log;
     timer.scheduleWithFixedDelay(this::beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -62,11 +78,34 @@ final class BusyHeartbeat implements AutoCloseable {
     }
     if (ticked) {
       ticked = false;
-    } else if (beats < MAX_BEATS) {
+      beatsSinceTick = 0;
+      beatsSinceWork = 0;
+      return;
+    }
+    beatsSinceWork = hasWorked() ? 0 : beatsSinceWork + 1;
+    if (beats < MAX_BEATS && beatsSinceWork < STUCK_BEATS) {
       beats++;
       peers.forEach(peer -> peer.send(Replica.busyFrame()));
       nodes.forEach(BusyHeartbeat::pong);
     }
+    beatsSinceTick++;
+    if (beatsSinceWork == STUCK_BEATS) {
+      logStack("has not run for a second, so this server lets the others go on without it");
+    } else if (beatsSinceTick == STUCK_BEATS) {
+      logStack("has had no time for its timers for a second");
+    }
+  }
+
+  private boolean hasWorked() {
+    long before = coreCpuNanos;
+    coreCpuNanos = threads.getThreadCpuTime(core.getId());
+    return coreCpuNanos - before >= WORKING_NANOS;
+  }
+
+  private void logStack(String what) {
+    Throwable stack = new Throwable("It is " + core.getState() + ", and " + what);
+    stack.setStackTrace(core.getStackTrace());
+    log.accept(stack);
   }
 
   private static void pong(Connection node) {

@@ -12,6 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives a {@link ServerCore} on the thread that reads its sockets. The network would log what an
@@ -30,11 +32,13 @@ final class CoreLoop implements Executor, AutoCloseable {
 
   private static final byte[] PEER_GREETING = Greeting.SERVER.prefix();
   private static final byte[] NODE_GREETING = Greeting.NODE.prefix();
+  private static final Logger LOG = LoggerFactory.getLogger(CoreLoop.class);
 
   private final PolledNetwork network;
   private final Security security;
   private final LinkFailures failures = new LinkFailures();
-  private final BusyHeartbeat heartbeat = new BusyHeartbeat();
+  private final BusyHeartbeat heartbeat =
+      new BusyHeartbeat(stack -> LOG.warn("The server's main thread is held up", stack));
   private final Saturation saturation = new Saturation();
 
   /** Null except while it runs and is sound. */

@@ -12,11 +12,12 @@ import org.junit.jupiter.api.Timeout;
 
 class BusyHeartbeatTest implements Connection {
   private final BlockingQueue<byte[]> sent = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Throwable> reports = new LinkedBlockingQueue<>();
 
   @Test
   @Timeout(60)
   void aPeerKeepsHearingFromAServerWhosePassGoesOn() throws InterruptedException {
-    try (BusyHeartbeat heartbeat = new BusyHeartbeat()) {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(reports::add)) {
       heartbeat.add(this);
       heartbeat.passEnded();
       assertThat(sent.take()).isEqualTo(Replica.busyFrame());
@@ -27,7 +28,7 @@ class BusyHeartbeatTest implements Connection {
   @Test
   @Timeout(60)
   void aNodeKeepsHearingFromAServerThatEndsPassesAndHasNoTimeForItsTimers() {
-    try (BusyHeartbeat heartbeat = new BusyHeartbeat()) {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(reports::add)) {
       heartbeat.addNode(this);
       while (sent.size() < 2) {
         heartbeat.passEnded();
@@ -39,6 +40,41 @@ class BusyHeartbeatTest implements Connection {
     expected.pong();
     expected.flush();
     assertThat(heard).isEqualTo(sent.remove());
+  }
+
+  @Test
+  @Timeout(60)
+  void aCoreThatDoesNotRunIsLoggedAndNotCoveredFor() throws InterruptedException {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(reports::add)) {
+      heartbeat.add(this);
+      Throwable stack;
+      do {
+        stack = reports.take();
+      } while (!String.valueOf(stack.getMessage()).contains("has not run"));
+      int beats = sent.size();
+
+      assertThat(beats).isBetween(9, 50);
+      assertThat(stack).hasStackTraceContaining("LinkedBlockingQueue.take");
+      do {
+        sent.clear();
+        Thread.sleep(1500); // It ends only in a silence that is long enough for a failover.
+        beats += sent.size();
+      } while (!sent.isEmpty());
+      assertThat(beats).isLessThan(80);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aCoreThatWorksIsCoveredForBeyondASecond() {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(reports::add)) {
+      heartbeat.add(this);
+      while (sent.size() < 15) {
+        Thread.onSpinWait();
+      }
+    }
+
+    assertThat(reports.remove()).hasMessageContaining("no time for its timers");
   }
 
   @Override

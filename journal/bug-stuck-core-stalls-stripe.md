@@ -1,0 +1,14 @@
+# A stripe saved nothing for 6.6 s, with no fault and no log line
+
+**Seen once,** in a record of calls on four stripes. The other stripes served on, and there was no election or expiry. It has not been reproduced, and its cause is not known.
+
+**What fits.** A main thread that is blocked. `BusyHeartbeat` covered for one for 10 s, and every check for a slow active runs on that thread.
+
+| Option | Verdict |
+|---|---|
+| Stop covering after 1 s | A batch of a million objects or a storm of check-ins takes longer, and a new active would only repeat it |
+| Stop once the thread has used next to no processor time for 1 s | Chosen. The mirrors elect another 500 ms later. A thread that spins still gets 10 s |
+
+Either way the thread's stack is logged after 1 s without timers, so the next such stall names its place.
+
+**Tests.** `BusyHeartbeatTest.aCoreThatDoesNotRunIsLoggedAndNotCoveredFor`, and `aCoreThatWorksIsCoveredForBeyondASecond`.
