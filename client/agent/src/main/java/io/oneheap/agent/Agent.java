@@ -15,6 +15,7 @@ import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -28,13 +29,15 @@ public final class Agent {
   public static void premain(@Nullable String options, Instrumentation instrumentation)
       throws Throwable {
     try {
+      OtherAgents.hideOneHeap(instrumentation); // Before any class of hooks loads.
+      Lookup insider = insider(instrumentation);
+      List<String> jvmOptions = jvmOptions(insider);
+      refuseTraining(jvmOptions);
       Packages packages = Packages.fromAgentOptions(options);
       WovenLibraries libraries = new WovenLibraries();
-      Weaver weaver = new Weaver(packages, libraries);
+      Weaver weaver = new Weaver(packages, libraries, new OtherAgents(jvmOptions));
       inBackground(new CacheFile(libraries, String.valueOf(options)), "oneheap-cache");
       inBackground(weaver::warmUp, "oneheap-warm-up");
-      Lookup insider = insider(instrumentation);
-      refuseTraining(insider);
       Retransformer retransformer = new Retransformer(instrumentation);
       Installation installation = Boot.install(packages, insider, retransformer);
       Bridge.define();
@@ -52,15 +55,18 @@ public final class Agent {
     }
   }
 
-  /** The JVM that assembles an AOT cache crashes on a run that this agent has rewritten. */
-  private static void refuseTraining(Lookup insider) throws Throwable {
+  private static List<String> jvmOptions(Lookup insider) throws Throwable {
     MethodHandle arguments =
         insider.findStatic(
             Class.forName("jdk.internal.misc.VM"),
             "getRuntimeArguments",
             MethodType.methodType(String[].class));
-    for (String option :
-        Objects.requireNonNullElse((String[]) arguments.invokeExact(), new String[0])) {
+    return List.of(Objects.requireNonNullElse((String[]) arguments.invokeExact(), new String[0]));
+  }
+
+  /** The JVM that assembles an AOT cache crashes on a run that this agent has rewritten. */
+  private static void refuseTraining(List<String> jvmOptions) {
+    for (String option : jvmOptions) {
       if (option.startsWith("-XX:AOTCacheOutput=") || option.equals("-XX:AOTMode=record")) {
         throw new HeapSetupException(
             "The OneHeap agent does not work with the JDK's AOT cache. Remove " + option + ".");

@@ -105,7 +105,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     return new ClassDefinition(type, classFileOf(type));
   }
 
-  private static byte[] classFileOf(Class<?> type) throws IOException {
+  static byte[] classFileOf(Class<?> type) throws IOException {
     try (InputStream in = type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
       return in.readAllBytes();
     }
@@ -320,14 +320,14 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
                 }));
   }
 
-  private static MethodNode methodOf(ClassNode node, String name) {
+  static MethodNode methodOf(ClassNode node, String name) {
     return node.methods.stream()
         .filter(method -> method.name.equals(name))
         .findFirst()
         .orElseThrow(() -> new UnweavableException(node.name + " lacks the method " + name));
   }
 
-  private static byte[] rewrite(byte[] classFile, Consumer<ClassNode> change) {
+  static byte[] rewrite(byte[] classFile, Consumer<ClassNode> change) {
     ClassNode node = new ClassNode();
     new ClassReader(classFile).accept(node, ClassReader.SKIP_FRAMES);
     change.accept(node);

@@ -158,7 +158,7 @@ final class Transformer implements ClassFileTransformer {
   byte[] transformHidden(Class<?> host, byte[] classFile) {
     byte[] woven;
     try {
-      woven = weaver.weaveHidden(host.getClassLoader(), classFile);
+      woven = weaver.weaveHidden(host, classFile);
     } catch (RuntimeException e) {
       throw new ClassFormatError(
           "OneHeap cannot weave a hidden class of " + host.getName() + ": " + e);

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -38,11 +39,13 @@ final class Weaver {
 
   private final Packages packages;
   private final WovenLibraries libraries;
+  private final OtherAgents otherAgents;
   private final Set<String> early = ConcurrentHashMap.newKeySet();
   private final Map<ClassLoader, Map<String, Optional<Outline>>> outlines =
       Collections.synchronizedMap(new WeakHashMap<>());
 
-  Weaver(Packages packages, WovenLibraries libraries) {
+  Weaver(Packages packages, WovenLibraries libraries, OtherAgents otherAgents) {
+    this.otherAgents = otherAgents;
     this.libraries = libraries;
     this.packages = packages;
   }
@@ -54,6 +57,9 @@ final class Weaver {
 
   /** Weaves a class as it loads. Like the other two, it returns null if nothing changes. */
   byte @Nullable [] weave(@Nullable ClassLoader loader, String name, byte[] classFile) {
+    if (isAnotherAgents(loader, name, classFile)) {
+      return weaveOnlyLoader(classFile);
+    }
     long checksum = Checksum.of(classFile);
     Hierarchy library = hierarchy(loader, Reach.LIBRARY, false);
     WovenLibraries.Entry known = loader == null ? null : libraries.find(checksum, library);
@@ -76,6 +82,17 @@ final class Weaver {
     return weave(loader, classFile, reach, false);
   }
 
+  /** One that names the program's classes may use their fields, and so is woven all the same. */
+  private boolean isAnotherAgents(@Nullable ClassLoader loader, String name, byte[] classFile) {
+    return otherAgents.own(loader, name)
+        && !Reach.of(packages, name, classFile)
+            .includes(loader == null ? Reach.INSTANCES : Reach.CODE);
+  }
+
+  private static byte @Nullable [] weaveOnlyLoader(byte[] classFile) {
+    return Survey.mayBeLoader(new ClassReader(classFile)) ? LoaderWeaver.weave(classFile) : null;
+  }
+
   /** The bytes at hand differ from the file if another agent has changed them. */
   private void noteLoaded(ClassLoader loader, String name, long checksum) {
     long ofFile = checksum;
@@ -94,11 +111,18 @@ final class Weaver {
 
   /** Weaves only the code of a class that is loaded, and so can get no new members. */
   byte @Nullable [] weaveEarly(@Nullable ClassLoader loader, String name, byte[] classFile) {
+    if (isAnotherAgents(loader, name, classFile)) {
+      return weaveOnlyLoader(classFile);
+    }
     return weave(loader, classFile, Reach.of(packages, name, classFile).atMost(Reach.CODE), true);
   }
 
   /** Weaves only the code of a hidden class. A lambda's class uses no fields but its own. */
-  byte @Nullable [] weaveHidden(@Nullable ClassLoader loader, byte[] classFile) {
+  byte @Nullable [] weaveHidden(Class<?> host, byte[] classFile) {
+    ClassLoader loader = host.getClassLoader();
+    if (isAnotherAgents(loader, Type.getInternalName(host), classFile)) {
+      return null;
+    }
     String name = new ClassReader(classFile).getClassName();
     if (!name.contains("$$Lambda")) {
       return weaveEarly(loader, name, classFile);

@@ -9,6 +9,7 @@ import io.oneheap.runtime.boot.Boot;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -78,7 +79,10 @@ class RefusalTest {
     ClassLoader loader = getClass().getClassLoader();
     byte[] result =
         new Transformer(
-                installation, null, new Weaver(installation.packages(), new WovenLibraries()))
+                installation,
+                null,
+                new Weaver(
+                    installation.packages(), new WovenLibraries(), new OtherAgents(List.of())))
             .transform(loader.getUnnamedModule(), loader, "org/odd/Cart", null, null, truncated);
     assertThat(result).isNotEmpty().containsOnly(0);
   }

@@ -3,6 +3,7 @@ package io.oneheap.agent;
 import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 
@@ -29,7 +30,11 @@ class WeavingLoader extends ClassLoader {
       ClassLoader parent, String packageName, String named, UnaryOperator<byte[]> beforeWeaving) {
     super(parent);
     this.prefix = packageName + ".";
-    this.weaver = new Weaver(Packages.fromAgentOptions("packages=" + named), new WovenLibraries());
+    this.weaver =
+        new Weaver(
+            Packages.fromAgentOptions("packages=" + named),
+            new WovenLibraries(),
+            new OtherAgents(List.of()));
     this.beforeWeaving = beforeWeaving;
   }
 

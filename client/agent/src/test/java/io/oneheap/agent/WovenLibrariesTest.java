@@ -6,6 +6,7 @@ import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
@@ -17,7 +18,10 @@ class WovenLibrariesTest {
   private static final String CALLER = "com/google/common/io/ByteSource$ByteArrayByteSource";
 
   private static byte[] weave(WovenLibraries libraries, ClassLoader loader, byte[] classFile) {
-    return new Weaver(Packages.fromAgentOptions("packages=org.elsewhere"), libraries)
+    return new Weaver(
+            Packages.fromAgentOptions("packages=org.elsewhere"),
+            libraries,
+            new OtherAgents(List.of()))
         .weave(loader, CALLER, classFile);
   }
 

@@ -85,9 +85,7 @@ class ShopIT {
         new ArrayList<>(
             List.of(
                 AGENT,
-                "-javaagent:"
-                    + jar("org.jacoco.agent")
-                    + "=output=none,excludes=com.shop.Shop,includes=com.shop.*:com.google.gson.*",
+                "-javaagent:" + jar("org.jacoco.agent") + "=output=none,excludes=com.shop.Shop",
                 "-javaagent:" + tracerJar(),
                 "-javaagent:" + jar("mockito-core")));
     for (int visit = 1; visit <= 2; visit++) {
@@ -95,6 +93,34 @@ class ShopIT {
       assertVisit(visit, output);
       assertThat(output).doesNotContain("Exception", "Error", "ERROR");
       Collections.reverse(agents);
+    }
+  }
+
+  @Test
+  void theAgentRunsBeforeOrAfterOpenTelemetrys() throws Exception {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                AGENT,
+                "-javaagent:" + jar("opentelemetry-javaagent"),
+                "-Dotel.traces.exporter=console",
+                "-Dotel.metrics.exporter=none",
+                "-Dotel.logs.exporter=none",
+                "-Dotel.java.enabled.resource.providers=none",
+                "-Dotel.instrumentation.methods.include=com.shop.Shop[visit]"));
+    for (int visit = 1; visit <= 2; visit++) {
+      String output =
+          java(
+              "traced",
+              options,
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:AbortVMOnException=java.lang.StackOverflowError", // The tracer would hide one.
+              "-cp",
+              CLASS_PATH,
+              Visitor.class.getName());
+      assertVisit(visit, output);
+      assertThat(output).contains("'Shop.visit'").doesNotContain("Exception", "Error", "ERROR");
+      Collections.reverse(options);
     }
   }
 

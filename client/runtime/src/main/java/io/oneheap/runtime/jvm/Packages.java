@@ -19,12 +19,13 @@ public final class Packages {
   private static final String IDENTIFIER =
       "\\p{javaJavaIdentifierStart}\\p{javaJavaIdentifierPart}*";
   private static final Pattern NAME = Pattern.compile(IDENTIFIER + "(\\." + IDENTIFIER + ")*");
-  private static final String API = "io/oneheap/";
-  private static final List<String> RESERVED =
+  private static final List<String> JDK = List.of("java/", "jdk/", "sun/");
+
+  public static final String API = "io/oneheap/";
+
+  /** The packages of the agent's jar, with their subpackages. It has the API's too. */
+  public static final List<String> INTERNAL =
       List.of(
-          "java/",
-          "jdk/",
-          "sun/",
           API + "agent/",
           API + "node/",
           API + "protocol/",
@@ -56,7 +57,7 @@ public final class Packages {
         throw badOptions("\"" + name + "\" is not the name of a package");
       }
       String prefix = name.replace('.', '/') + "/";
-      if (RESERVED.stream().anyMatch(prefix::startsWith)) {
+      if (startsWithAny(prefix, JDK) || startsWithAny(prefix, INTERNAL)) {
         throw badOptions(name + " belongs to the JDK or to OneHeap");
       }
       prefixes.add(prefix);
@@ -75,7 +76,8 @@ public final class Packages {
 
   /** Tells whether a class is the JDK's or OneHeap's, and so is never woven. */
   public static boolean isReserved(String className) {
-    return startsWithAny(className, RESERVED)
+    return startsWithAny(className, JDK)
+        || startsWithAny(className, INTERNAL)
         || (className.startsWith(API) && className.indexOf('/', API.length()) < 0);
   }
 
