@@ -345,6 +345,24 @@ class ShippingScenariosTest extends Story {
   }
 
   @Test
+  void aCallerThatIsCutOffFromAStripeThatItsSectionWroteDoesNotGoOn() {
+    Booker booker = bookerOnThreeStripes();
+    Handle session = booker.newSession(besideTheLock(1));
+    booker.timed(() -> booker.lockAndStep(session));
+    long shipped = a.core.statistics().sectionsShipped();
+    Faults.Fault silence = sim.faults.stall(a, besideTheLock(1), true, true);
+    booker.offer("take", session);
+    booker.release(session);
+    sim.world.runFor(300 * MILLISECOND);
+
+    assertThat(booker.steps.isEmpty()).isFalse();
+    silence.heal();
+    booker.timed(() -> booker.look(session));
+    assertThat(booker.seen).containsExactly(1, 1);
+    assertThat(a.core.statistics().sectionsShipped() - shipped).isOne();
+  }
+
+  @Test
   void aSectionThatOnlyWaitsLongIsOfferedAgain_andDoesNotQueueForTheLock() {
     Booker booker = bookerOnThreeStripes();
     List<SimulatedNode> others = List.of(join("c"), join("d"));

@@ -115,7 +115,8 @@ final class CallExecutor {
       return null;
     }
     runs.begin(strand, ended == null);
-    Run run = new Run(this, strand, target, calls, ended, runs, executors.clock);
+    Run run =
+        new Run(this, strand, target, calls, ended, runs, executors.memberships, executors.clock);
     ended = null;
     worker = thread;
     servedSinceEntry = true;

@@ -50,7 +50,7 @@ public final class CallExecutors {
     }
   }
 
-  private final Memberships memberships;
+  final Memberships memberships;
   private final Cache cache;
   private final Grants grants;
   private final Supplier<CallExecutor> newExecutor;

@@ -317,6 +317,10 @@ public final class Calls {
       last.wakeWhenSettled(strand.waiter);
       return null;
     }
+    boolean isCutOff = !hearsWrittenStripes(strand, call);
+    if (isCutOff && !memberships.isStopped() && stalls.mayWait(strand)) {
+      return null;
+    }
     byStrand.remove(strand);
     strand.viewpoint().raiseFloor(last.stamp);
     strand.viewpoint().raiseFloor(call.fate.stamp);
@@ -333,8 +337,22 @@ public final class Calls {
     Supplier<HeapException> failure = call.fate.failure();
     if (failure != null) {
       throw checks.fail(strand, failure);
+    } else if (isCutOff) {
+      throw checks.fail(strand, Failures.outcomeUnknown(checks.why()));
     }
     return call.answer;
+  }
+
+  /**
+   * An answer comes through the lock's stripe alone. As after a release in place, its thread goes
+   * on only once this node has heard from every stripe that was written.
+   */
+  private boolean hearsWrittenStripes(Strand strand, Call call) {
+    return memberships.count() == 1
+        || call.answer.length == 0
+        || !(call.answer[0] instanceof Composite receipt)
+        || memberships.haveReached(
+            new Receipt(receipt).otherStripes(), call.fate.stamp, strand.waiter);
   }
 
   /** Before a welcome, an expiry follows, and the caller must wait for that to void its copies. */

@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * sent back has its cause there instead.
  *
  * <p>Its parts are the types of the objects that the body had to wait for, each an {@code Integer}.
- * Then comes each object that the call wrote, as a {@code Long} and its slots. The last part, if
- * the call reports its reads, has the id and the stamp of each, and the {@link ShippedReads#bitOf
- * bits} of the slots that later calls of the run have written.
+ * Then comes each stripe that the call wrote to, as a {@code Byte}, apart from its lock's. Then
+ * comes each object that the call wrote, as a {@code Long} and its slots. The last part, if the
+ * call reports its reads, has the id and the stamp of each, and the {@link ShippedReads#bitOf bits}
+ * of the slots that later calls of the run have written.
  */
 final class Receipt {
   /** Hears of one slot that a call wrote, or of {@link Edit#ANY_SLOT}. */
@@ -59,11 +60,12 @@ final class Receipt {
   static Composite of(
       boolean saved,
       List<Handle> fetched,
+      long otherStripes,
       Long2ObjectMap<int[]> written,
       Long2LongMap reads,
       LaterWrites later) {
     int kind = saved ? SAVED : READ_ONLY;
-    if (fetched.isEmpty() && written.isEmpty() && reads.isEmpty()) {
+    if (fetched.isEmpty() && otherStripes == 0 && written.isEmpty() && reads.isEmpty()) {
       return BARE[kind];
     }
     List<Object> parts = new ArrayList<>();
@@ -71,6 +73,9 @@ final class Receipt {
       if (!Ids.isBucket(handle.id()) && !parts.contains(handle.type())) {
         parts.add(handle.type());
       }
+    }
+    for (long left = otherStripes; left != 0; left &= left - 1) {
+      parts.add((byte) Long.numberOfTrailingZeros(left));
     }
     written.forEach(
         (id, slots) -> {
@@ -99,6 +104,15 @@ final class Receipt {
     value.parts().stream()
         .takeWhile(Integer.class::isInstance)
         .forEach(type -> action.accept((Integer) type));
+  }
+
+  /** Returns the set of stripes that the call wrote to, apart from its lock's. */
+  long otherStripes() {
+    long stripes = 0;
+    for (Object part : value.parts()) {
+      stripes |= part instanceof Byte stripe ? 1L << stripe : 0;
+    }
+    return stripes;
   }
 
   LongSet writtenIds() {

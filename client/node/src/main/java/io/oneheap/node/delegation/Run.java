@@ -1,5 +1,6 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.ServedWrites;
 import io.oneheap.node.strand.ShippedBody;
@@ -71,8 +72,9 @@ public final class Run {
       List<ServedCall> calls,
       @Nullable Run unsent,
       RunBatches batches,
+      Memberships memberships,
       LongSupplier clock) {
-    this.answers = unsent == null ? new RunAnswers() : unsent.answers;
+    this.answers = unsent == null ? new RunAnswers(memberships) : unsent.answers;
     this.answered = unsent == null ? new ArrayList<>() : unsent.answered;
     this.results = unsent == null ? new ArrayList<>() : unsent.results;
     this.holdings = unsent == null ? new LinkedHashSet<>() : unsent.holdings;

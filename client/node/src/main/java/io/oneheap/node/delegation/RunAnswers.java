@@ -1,5 +1,6 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Drafts;
 import io.oneheap.protocol.Answers;
@@ -33,6 +34,7 @@ final class RunAnswers {
       Long2LongMap reads,
       @Nullable Object[] values) {}
 
+  private final Memberships memberships;
   private final LaterWrites none = new LaterWrites();
   private final List<Answer> answers = new ArrayList<>();
   private final Output parcel = new Output();
@@ -42,6 +44,10 @@ final class RunAnswers {
   private final LongSet named = new LongOpenHashSet(0);
 
   private boolean isOutdated;
+
+  RunAnswers(Memberships memberships) {
+    this.memberships = memberships;
+  }
 
   /** Returns false if the answer is too large. {@code drafts} is null if the call only read. */
   boolean add(
@@ -75,8 +81,21 @@ final class RunAnswers {
   private boolean write(Answer answer, LaterWrites later) {
     Long2ObjectMap<int[]> told = answer.call.goesOn ? answer.written : Long2ObjectMaps.emptyMap();
     parcel.clear();
-    Values.write(parcel, Receipt.of(answer.saved, answer.fetched, told, answer.reads, later));
+    Values.write(
+        parcel,
+        Receipt.of(answer.saved, answer.fetched, otherStripes(answer), told, answer.reads, later));
     return Parcels.write(parcel, answer.values);
+  }
+
+  private long otherStripes(Answer answer) {
+    if (memberships.count() == 1) {
+      return 0;
+    }
+    long stripes = 0;
+    for (long id : answer.written.keySet()) {
+      stripes |= memberships.of(id).bit();
+    }
+    return stripes & ~answer.call.membership.bit();
   }
 
   /** Returns them as a list of {@link Answers}. */
