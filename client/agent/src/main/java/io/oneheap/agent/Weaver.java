@@ -183,14 +183,14 @@ final class Weaver {
   }
 
   private static byte @Nullable [] weave(
-      @Nullable ClassLoader loader, byte[] classFile, Hierarchy hierarchy) {
+      @Nullable ClassLoader loader, byte[] given, Hierarchy hierarchy) {
+    byte[] classFile = Reach.isOlderThanJava7(given) ? withoutStackMaps(given) : given;
     ClassReader reader = new ClassReader(classFile);
     byte[] woven =
         hierarchy.isForLibrary()
             ? Objects.requireNonNullElse(
                 LibraryWeaver.weave(classFile, reader, hierarchy), classFile)
-            : new ClassWeaver(
-                    hierarchy, hierarchy.outlineOfLoading(reader.getClassName(), classFile))
+            : new ClassWeaver(hierarchy, hierarchy.outlineOfLoading(reader.getClassName(), given))
                 .weave(classFile);
     if (!hierarchy.keepsMembers()) {
       woven = NativeWeaver.weave(woven, reader, hierarchy);
@@ -203,6 +203,13 @@ final class Weaver {
       woven = LoaderWeaver.weave(woven);
     }
     return woven == classFile ? null : woven;
+  }
+
+  /** The JVM does without an old class file's stack maps, so they may be wrong or unreadable. */
+  private static byte[] withoutStackMaps(byte[] classFile) {
+    ClassWriter writer = new ClassWriter(0);
+    new ClassReader(classFile).accept(writer, ClassReader.SKIP_FRAMES);
+    return writer.toByteArray();
   }
 
   private Hierarchy hierarchy(@Nullable ClassLoader loader, Reach reach, boolean keepsMembers) {

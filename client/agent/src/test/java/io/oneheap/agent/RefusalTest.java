@@ -14,6 +14,10 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.objectweb.asm.Attribute;
+import org.objectweb.asm.ByteVector;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -49,6 +53,46 @@ class RefusalTest {
   void wovenCodeRunsWithNoHeap() throws Exception {
     IntSupplier sample = (IntSupplier) sampleWith(method -> {});
     assertThat(sample.getAsInt() + sample.getAsInt()).isEqualTo(3);
+  }
+
+  /** ReflectASM's accessors have such maps. */
+  @ParameterizedTest
+  @CsvSource({"com.example, 45", "com.example, 49", "org.elsewhere, 45"})
+  void stackMapsThatTheJvmIgnoresAreNoReasonToRefuse(String named, int version) throws Exception {
+    WeavingLoader loader =
+        new WeavingLoader(
+            "com.example",
+            named,
+            classFile -> {
+              ClassNode node = new ClassNode();
+              new ClassReader(classFile).accept(node, ClassReader.SKIP_FRAMES);
+              node.version = version;
+              node.methods.forEach(method -> method.visitAttribute(new UnreadableStackMap()));
+              ClassWriter writer = new ClassWriter(0);
+              node.accept(writer);
+              return writer.toByteArray();
+            });
+
+    Object sample = loader.loadClass(Samples.class.getName()).getConstructor().newInstance();
+
+    assertThat(((IntSupplier) sample).getAsInt()).isOne();
+  }
+
+  private static final class UnreadableStackMap extends Attribute {
+    UnreadableStackMap() {
+      super("StackMap");
+    }
+
+    @Override
+    public boolean isCodeAttribute() {
+      return true;
+    }
+
+    /** One frame, whose one variable has a type that does not exist. */
+    @Override
+    protected ByteVector write(ClassWriter to, byte[] code, int length, int stack, int locals) {
+      return new ByteVector().putShort(1).putShort(0).putShort(1).putByte(99).putShort(0);
+    }
   }
 
   @Test
