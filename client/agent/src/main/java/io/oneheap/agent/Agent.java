@@ -49,10 +49,16 @@ public final class Agent {
         inBackground(() -> SeenClasses.watchBootClassPath(instrumentation), "oneheap-boot-classes");
       }
     } catch (HeapSetupException e) {
-      // An exception from here would bury the message under the JVM's own crash report.
-      System.err.println(e.getMessage());
-      System.exit(1);
+      exit(e);
+    } catch (UnweavableException | ReflectiveOperationException | LinkageError e) {
+      exit(JdkHooks.refusal(Objects.requireNonNullElse(e.getCause(), e)));
     }
+  }
+
+  /** An exception from the agent would bury the message under the JVM's own crash report. */
+  private static void exit(HeapSetupException refusal) {
+    System.err.println(refusal.getMessage());
+    System.exit(1);
   }
 
   private static List<String> jvmOptions(Lookup insider) throws Throwable {

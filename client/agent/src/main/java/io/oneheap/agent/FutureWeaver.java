@@ -37,7 +37,8 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class FutureWeaver {
   private static final String CONCURRENT = "java/util/concurrent/";
   private static final Set<String> CLASSES =
-      Set.of("CompletableFuture", "FutureTask", "ForkJoinTask", "ThreadPoolExecutor");
+      Set.of(
+          "CompletableFuture", "FutureTask", "ForkJoinTask", "ForkJoinPool", "ThreadPoolExecutor");
 
   /** These call a publisher's subscriber or consumer, and catch what it throws. */
   static final List<String> SUBSCRIPTIONS =
@@ -46,7 +47,8 @@ final class FutureWeaver {
           CONCURRENT + "SubmissionPublisher$ConsumerSubscriber");
 
   /** Each runs a whole task, unlike a stage, which may take a lock for a later stage to leave. */
-  private static final Set<String> RUNNING = Set.of("run", "runAndReset", "doExec", "runWorker");
+  private static final Set<String> RUNNING =
+      Set.of("run", "runAndReset", "doExec", "exec", "runWorker");
 
   private FutureWeaver() {}
 
@@ -73,6 +75,7 @@ final class FutureWeaver {
       weaveHandlers(method);
       return;
     } else if (!owner.startsWith(CONCURRENT)
+        || owner.endsWith("ForkJoinPool") // Only its inner classes run tasks.
         || !CLASSES.contains(
             owner.substring(CONCURRENT.length(), inner < 0 ? owner.length() : inner))) {
       return;
@@ -122,11 +125,11 @@ final class FutureWeaver {
   private static void weaveHandlers(MethodNode method) {
     Set<LabelNode> handlers = new LinkedHashSet<>();
     for (TryCatchBlockNode range : method.tryCatchBlocks) {
-      if (range.type != null && UnwindingWeaver.catchesAll(range.type)) {
+      if (range.type != null && UnwindingWeaver.BROAD.contains(range.type)) {
         handlers.add(range.handler);
       }
     }
-    Temporary mark = !handlers.isEmpty() && RUNNING.contains(method.name) ? markTask(method) : null;
+    Temporary mark = !handlers.isEmpty() && runsTask(method) ? markTask(method) : null;
     for (LabelNode handler : handlers) {
       InsnList hooks = tell(Bridge.SWALLOWED, new InsnNode(DUP));
       if (mark != null) {
@@ -135,6 +138,15 @@ final class FutureWeaver {
       }
       UnwindingWeaver.ifException(method, handler, hooks);
     }
+  }
+
+  private static boolean runsTask(MethodNode method) {
+    for (AbstractInsnNode step : method.instructions) {
+      if (step instanceof MethodInsnNode call && call.owner.equals(CONCURRENT + "Callable")) {
+        return true;
+      }
+    }
+    return RUNNING.contains(method.name);
   }
 
   /** Such a method throws a task's exception at the thread that has waited for it. */

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -70,6 +71,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
 
   /** Registers the transformer, and weaves the classes that came before it. */
   synchronized void start(Transformer transformer) throws Throwable {
+    JdkHooks.list();
     LoaderWeaver finder = new LoaderWeaver();
     finder.apply(ClassLoader.getSystemClassLoader(), Rewriter.class.getName()); // Links it.
     Bridge.FIND_CLASS.set(finder);
@@ -143,9 +145,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       change(
           JdkCallWeaver.connectWalks(), classFile -> rewrite(classFile, JdkCallWeaver::weaveWalks));
     } catch (Throwable e) {
-      throw new HeapSetupException(
-          "The OneHeap agent cannot rewrite serialization and streams on Java %s (%s). Use Java 17, 21 or 25."
-              .formatted(Runtime.version(), e));
+      throw JdkHooks.refusal(e);
     }
   }
 
@@ -352,10 +352,10 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       changes.put(type, change);
     }
     failure = null;
-    instrumentation.retransformClasses(types.toArray(new Class<?>[0]));
-    Throwable thrown = failure;
-    if (thrown != null) {
-      throw thrown;
+    try {
+      instrumentation.retransformClasses(types.toArray(new Class<?>[0]));
+    } catch (ClassFormatError e) {
+      throw Objects.requireNonNullElse(failure, e);
     }
     changed.addAll(types);
   }
@@ -369,10 +369,14 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       byte[] classFile) {
     Change change = redefined == null ? null : changes.get(redefined);
     try {
-      return redefined == null || change == null ? null : change.apply(redefined, classFile);
+      if (redefined == null || change == null) {
+        return null;
+      }
+      byte[] woven = change.apply(redefined, classFile);
+      return woven == null ? null : JdkHooks.checked(redefined, woven);
     } catch (RuntimeException | Error e) {
       failure = e;
-      return null;
+      return Transformer.REFUSAL; // Or another agent's retransformation would drop the hooks.
     }
   }
 }

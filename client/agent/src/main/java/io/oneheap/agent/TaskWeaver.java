@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -129,9 +130,12 @@ final class TaskWeaver {
       classes.add(Class.forName(Object.class.getModule(), name.replace('/', '.')));
     }
     classes.add(CompletableFuture.class);
-    for (Class<?> inner : CompletableFuture.class.getDeclaredClasses()) {
-      if (ForkJoinTask.class.isAssignableFrom(inner)) {
-        classes.add(inner);
+    for (Class<?> outer :
+        List.of(CompletableFuture.class, ForkJoinTask.class, ForkJoinPool.class)) {
+      for (Class<?> inner : outer.getDeclaredClasses()) {
+        if (ForkJoinTask.class.isAssignableFrom(inner)) {
+          classes.add(inner);
+        }
       }
     }
     return classes;

@@ -23,7 +23,7 @@ final class Transformer implements ClassFileTransformer {
    * The JVM ignores a transformer's exception and loads the class as it was, free to touch the dead
    * fields of shared objects. A class file that it rejects is the only way to refuse.
    */
-  private static final byte[] REFUSAL = new byte[Long.BYTES];
+  static final byte[] REFUSAL = new byte[Long.BYTES];
 
   private final Installation installation;
   private final Instrumentation instrumentation;
@@ -52,10 +52,8 @@ final class Transformer implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    if (given != null && given.startsWith(ProxyWeaver.PREFIX)) {
-      return ProxyWeaver.weave(classFile);
-    } else if (given != null && Reach.isNeverWoven(given) && !reflectsForBeans(given)) {
-      return redefined == null ? null : weaveJdk(redefined, classFile);
+    if (given != null && Reach.isNeverWoven(given) && !reflectsForBeans(given)) {
+      return transformReserved(given, redefined, classFile);
     } else if (redefined != null && early.contains(redefined)) {
       return null; // The retransformer comes next, and weaves it.
     }
@@ -72,6 +70,31 @@ final class Transformer implements ClassFileTransformer {
       definitions.endTransform(e);
       return REFUSAL;
     }
+  }
+
+  /** Of the JDK's classes and OneHeap's own, only a few change. */
+  private static byte @Nullable [] transformReserved(
+      String name, @Nullable Class<?> redefined, byte[] classFile) {
+    if (redefined == null && !name.startsWith(ProxyWeaver.PREFIX)) {
+      return null;
+    }
+    try {
+      if (redefined == null) {
+        return ProxyWeaver.weave(classFile);
+      }
+      byte[] woven = weaveJdk(redefined, classFile);
+      return woven == null ? null : JdkHooks.checked(redefined, woven);
+    } catch (RuntimeException | Error e) {
+      return refuse(name, e);
+    }
+  }
+
+  /** Says why, and returns a class file that the JVM rejects. */
+  private static byte[] refuse(@Nullable String name, Throwable cause) {
+    System.err.printf(
+        "OneHeap cannot weave %s, so loading it fails with a ClassFormatError: %s%n",
+        String.valueOf(name).replace('/', '.'), cause);
+    return REFUSAL;
   }
 
   private byte @Nullable [] weave(
@@ -99,10 +122,7 @@ final class Transformer implements ClassFileTransformer {
           ? BeansWeaver.weave(classFile)
           : weaver.weave(loader, name, classFile);
     } catch (RuntimeException | LinkageError e) {
-      System.err.printf(
-          "OneHeap cannot weave %s, so loading it fails with a ClassFormatError: %s%n",
-          String.valueOf(name).replace('/', '.'), e);
-      return REFUSAL;
+      return refuse(name, e);
     }
   }
 

@@ -56,8 +56,11 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class UnwindingWeaver {
   static final Type THROWABLE = Type.getType(Throwable.class);
   private static final String EXCEPTION = Type.getInternalName(Exception.class);
-  private static final Set<String> BROAD =
+
+  /** A handler for one of these catches OneHeap's exceptions too. */
+  static final Set<String> BROAD =
       Set.of(THROWABLE.getInternalName(), EXCEPTION, Type.getInternalName(RuntimeException.class));
+
   private static final String OWN_EXCEPTIONS = "io/oneheap/[^/]*";
   private static final Set<String> LOCKING = Set.of("lock", "lockInterruptibly", "tryLock");
 

@@ -9,6 +9,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,6 +23,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -252,6 +254,38 @@ class FutureLocksIT {
           pool.execute(ledger::refusedTransfer);
           pool.submit(ledger::refusedTransfer);
           assertThat(pool.submit(ledger::balances).get()).isEqualTo("100+0");
+          pool.shutdown();
+        });
+  }
+
+  @ParameterizedTest
+  @Tag("newer-java")
+  @ValueSource(strings = {"execute", "submit", "call", "invokeAll", "invokeAny"})
+  @SuppressWarnings("FutureReturnValueIgnored") // Waiting could run the task on this thread.
+  void aForkJoinPoolsTaskThatMissesItsUnlockLeaksNoLock(String way) {
+    node.run(
+        heap -> {
+          Ledger ledger = heap.root("fork-join " + way, Ledger::new);
+          ExecutorService pool = new ForkJoinPool(1);
+          CompletableFuture<Boolean> locked = new CompletableFuture<>();
+          Runnable task =
+              () -> {
+                ledger.keeper.open();
+                locked.complete(true);
+                ledger.refusedTransfer();
+              };
+          List<Callable<Object>> calls = List.of(Executors.callable(task));
+          switch (way) {
+            case "execute" -> pool.execute(task);
+            case "submit" -> pool.submit(task);
+            case "call" -> pool.submit(calls.get(0));
+            case "invokeAll" -> pool.invokeAll(calls);
+            default -> catchThrowable(() -> pool.invokeAny(calls));
+          }
+          locked.join();
+          assertThat(ledger.keeper.lock.tryLock(30, TimeUnit.SECONDS)).isTrue();
+          ledger.keeper.close();
+          assertThat(ledger.balances()).isEqualTo("100+0");
           pool.shutdown();
         });
   }
