@@ -38,8 +38,9 @@ Three things happen behind a response's wrappers, and each would have lost or ke
   which there means only that it compares the request's copies.
 
 **A wrong guess** was that Tomcat's private fields would then be needless. They are for HTTP/1.1. But after any exception in a committed response,
-Tomcat ends an HTTP/2 stream as a success, and has no public call to reset it. So `TomcatOutput` stays for that.
+Tomcat ends an HTTP/2 stream as a success, and has no public call to reset it. So `TomcatOutput` stays for that: without it, both of the tests over HTTP/2 on Tomcat failed.
 
 **The price.** A long page that is printed in the midst of a `synchronized` block saves the block's writes so far, at each full buffer. The other choice is to confirm what is unsaved.
 
 **Tests:** `ContainersIT`, whose Jetty has the buffers above. `aPageAndItsCookieAreWhatTheContainerAloneWouldSend` serves fifteen pages with the filter and without, on both containers.
+The simulator's threads save in place inside calls and snapshots: 11,660 times in 1,200 seeds, with no failure. With the moment not inheriting the batch, 35 of 60 seeds failed.

@@ -44,7 +44,7 @@ class OutageIT {
       try (LocalCluster other = LocalCluster.start(elsewhere, samePorts)) {
         await(() -> site.get("/liveness").startsWith("BROKEN"));
         assertThat(site.get("/liveness"))
-            .contains("must be restarted", other.server(0).address().toString(), "another heap");
+            .contains("must be restarted", other.server(0).address() + " holds ");
       }
     }
   }
