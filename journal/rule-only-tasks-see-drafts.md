@@ -37,6 +37,9 @@ only if the call begins at the object whose lock the block holds. Otherwise the 
 - In a cycle of readers, one with no signal gives way first.
 - The second of patience belongs to the block. If each reader had its own, a long block would cost every new request thread 1 s.
 
+Eight threads then transferred beside three auditors, all passing one counter, monitor, flag, cache entry or pool. Of about 4,300 blocks and 580 audits, none threw and no total was wrong.
+The machine was overloaded, so that is a small sample.
+
 ## Cost
 
 An unlocked read of something that a thread of the same node is changing waits for that block and its save. A race made only of such reads ran five times slower.

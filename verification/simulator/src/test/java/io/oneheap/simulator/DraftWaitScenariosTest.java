@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.LockedCell;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Only a block and its tasks see its unsaved writes. The node's other threads wait for them. */
@@ -103,6 +105,21 @@ class DraftWaitScenariosTest extends Story {
     assertThat(block.holds(two.lock())).isTrue();
     fails(reader, UnshareableException.class);
     succeeds(block.unlock(two.lock()).unlock(one.lock()));
+  }
+
+  @Test
+  void anOutageDoesNotCountAgainstItsWait() {
+    SimulatedThread reader = a.thread();
+    SimulatedThread block = ran(drafting(one.field()).wake(reader));
+    waits(reader.read(one.field()));
+    List<Faults.Fault> deaths = sim.mirrors().stream().map(sim.faults::kill).toList();
+    sim.world.runFor(8 * SECOND);
+    waits(reader);
+
+    deaths.forEach(Faults.Fault::heal);
+
+    succeeds(block.unlock(one.lock()));
+    sees(reader, one.field(), 1);
   }
 
   @Test
