@@ -22,3 +22,5 @@ A failure of either transformer yields a class file that the JVM rejects, so the
 Hooks that go on every public method or array field of a class need no entry.
 
 **Tests.** `FutureLocksIT.aForkJoinPoolsTaskThatMissesItsUnlockLeaksNoLock` and `UnknownJdkIT`, on 17, 21 and 25.
+
+**Cost.** With [the rule for other agents](rule-other-agents.md), `java -version` under the agent went from 0.46 s to 0.54 s: medians of nine, on four cores of a busy machine.
