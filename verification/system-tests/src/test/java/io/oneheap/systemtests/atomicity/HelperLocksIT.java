@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.oneheap.Heap;
 import io.oneheap.HeapException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.UnshareableException;
@@ -252,7 +253,12 @@ class HelperLocksIT {
   }
 
   private static void assertBalances(String root, String expected) {
-    assertThat(other.<String>call(heap -> heap.root(root, Ledger::new).balances()))
-        .isEqualTo(expected);
+    assertThat(other.<String>call(heap -> latestBalances(heap, root))).isEqualTo(expected);
+  }
+
+  /** Only the writers' own locks make a read fresh. */
+  private static String latestBalances(Heap heap, String root) {
+    Ledger ledger = heap.root(root, Ledger::new);
+    return heap.atomically(List.of(ledger.lock, ledger.keeper.lock), () -> ledger.balances());
   }
 }
