@@ -36,4 +36,6 @@ The first line stored only its last place, and each waiter waited for the one be
 Being served, giving up and dying all just free the place, so none needs a write, and a timed call can leave in an outage.
 The handle's flag for fairness and the readers' pass through the gate are gone. A stored lock or semaphore is unchanged: the list is in a bucket of its own.
 
+**Cost:** two nodes of eight threads made 219 locked writes in 3 s under a fair lock, and 873 under an unfair one. That was one cold run, on three stripes and four overloaded cores.
+
 **Tests:** `FairnessAndClocksIT`.
