@@ -49,7 +49,7 @@ class TakersInOutageIT {
       node.run(heap -> Cue.give("frozen"));
       Await.sleep(Duration.ofSeconds(4)); // A lease.
       node.run(heap -> Cue.give("away"));
-      Await.sleep(Duration.ofSeconds(4)); // Each call has now waited longer than a failover takes.
+      Await.sleep(Duration.ofSeconds(7)); // A call makes two attempts, and an outage takes 3 s.
     } finally {
       stalled.thaw();
     }
