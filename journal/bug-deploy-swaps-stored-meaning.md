@@ -8,4 +8,8 @@
 
 An older heap has no origins, so the first node that uses a class records its own.
 
-Two classes of one method and supertype are told apart by a digest of their code. A node throws if both have new code, and one has what the other had. If a release swaps two and edits both, its class files can be the very ones of a release that edits both in place, whose objects must be read as they are. So no check can find that and pass the other. `twoAnonymousClassesThatSwapPlacesAndAreBothEdited` is expected to fail.
+Two classes of one method and supertype are told apart by a digest of their code. A node throws if both have new code, and asks for a line that says whether they moved.
+
+At first it threw only if one also had the code that the other had lost. That left `deploy-swaps-stored-meaning` open: a release that swaps two and edits both can have the very class files of one that edits both in place.
+No check can refuse the first and pass the second, and the wrong guess was that the second must pass. It costs one line in the renames, once, while the first silently reads a discount as a surcharge.
+An edit to only one of them needs no line. `twoAnonymousClassesThatSwapPlacesAndAreBothEdited` shows the refusal.
