@@ -16,7 +16,6 @@ import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
-import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.fields.NativeCalls;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -160,28 +159,28 @@ final class NativeWeaver extends ClassVisitor {
     boolean isStatic = (code.getAccess() & ACC_STATIC) != 0;
     if (!isStatic) {
       code.loadThis();
-      tell(code, NativeCalls.class, "give");
+      tell(code, "give");
     }
     Type[] parameters = code.getArgumentTypes();
     for (int i = 0; i < parameters.length; i++) {
       code.loadArg(i);
       if (Code.isReference(parameters[i])) {
-        tell(code, NativeCalls.class, "give");
+        tell(code, "give");
       }
     }
     code.visitMethodInsn(
         isStatic ? INVOKESTATIC : INVOKESPECIAL, owner, PREFIX + code.getName(), descriptor, false);
     if (Code.isReference(code.getReturnType())) {
-      tell(code, ArrayCalls.class, "takenFromNative");
+      tell(code, "taken");
     }
     code.returnValue();
     code.visitMaxs(0, (Type.getArgumentsAndReturnSizes(descriptor) >> 2));
   }
 
   /** Tells a hook of the value on the stack. */
-  private void tell(GeneratorAdapter code, Class<?> hooks, String hook) {
+  private void tell(GeneratorAdapter code, String hook) {
     code.dup();
     code.push(calleeNamed(code.getName()));
-    Code.hook(hooks, hook, Type.VOID_TYPE, Code.OBJECT, STRING).accept(code);
+    Code.hook(NativeCalls.class, hook, Type.VOID_TYPE, Code.OBJECT, STRING).accept(code);
   }
 }

@@ -375,6 +375,25 @@ class UnwovenCodeIT extends TwoNodes {
   }
 
   @Test
+  void whatNativeCodeMayHaveKeptCannotBeShared() {
+    share(Box::new)
+        .on(
+            bob,
+            box -> {
+              Device device = new Device();
+              int[] samples = new int[1];
+              device.buffer = new Box(samples);
+              assertThatThrownBy(() -> Device.flush(device))
+                  .isInstanceOf(UnsatisfiedLinkError.class);
+              for (Object reached : List.of(device, device.buffer, samples)) {
+                assertThatThrownBy(() -> box.set(reached))
+                    .isInstanceOf(UnshareableException.class)
+                    .hasMessageContaining("Device.flush");
+              }
+            });
+  }
+
+  @Test
   void aStatementUsesASharedArraysElements() {
     Root<int[]> root = share(() -> new int[2]);
     root.locked(bob, ints -> new Statement(ints, "set", new Object[] {1, 7}).execute());
