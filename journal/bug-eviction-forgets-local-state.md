@@ -2,7 +2,7 @@
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
-Fixed, up to a bound.
+This is `eviction-forgets-local-state`.
 
 - **How it showed:** After 150 MB of other data, a reachable object's transient field read 0, its entry in a `WeakHashMap` was gone, and its cleaner had run.
 - **Cause:** An evicted instance is only weakly held, and the next read makes another.
@@ -11,16 +11,32 @@ Fixed, up to a bound.
 - **Test:** `EvictedStateIT`.
 - **Cost:** About 256 bytes for each such object that the node has met, and its garbage lasts one cycle more. A type test in each weak reference's constructor.
 
-What is left:
+## No bound
 
-- **The bound**, an eighth of the JVM's heap. A heap may be larger than any node, so some bound there must be. Both other choices were built, and tried on a loader that gives each of 300,000 rows a transient listener, with `-Xmx64m`. It ends in 10 s today, and its first rows keep theirs.
+Kept instances were first limited to an eighth of the JVM's heap. Three choices were tried on a loader that gives each of 300,000 rows a transient listener, with `-Xmx64m`.
 
-  | Commit | The loader |
-  |---|---|
-  | "Try throwing at the bound on local state" | Throws after 26,000 rows |
-  | "Try keeping local state with no bound" | Dies of `OutOfMemoryError` after 253,000 |
+| At the bound | The loader |
+|---|---|
+| Log a warning, and keep no more | Ends in 10 s, but only its first rows keep their listeners |
+| Throw | Throws after 26,000 rows |
+| Have none | Dies of `OutOfMemoryError` after 253,000 |
 
-- **An unlinked object that the program reaches only through a `ConcurrentHashMap`, or through an object that was evicted before,** is let go. Only the JVM's collector knows which unlinked objects the program holds, and it can follow only references that are on the node. Fetching the rest would keep all garbage alive, since the stripe marks whatever it sends.
-- **A `WeakReference` with no queue to an array** does not keep it, since that is how `ArraysIT` sees arrays go.
+The first was chosen because the loader ended, which was a mistake: it ended with a wrong answer. There is no bound. One JVM, too, keeps such state or runs out of memory.
 
-**Left to try:** nothing for the first two. Each other choice at the bound was built, and stops a program that runs today. The third could be ended only together with another way for `ArraysIT` to see arrays go.
+## An unlinked object that comes back
+
+The program may reach an unlinked object through a `ConcurrentHashMap` or an evicted object, or another node may hold it and link it again. The JVM sees none of those paths, and collects the instance.
+
+| Option | Verdict |
+|---|---|
+| Keep the instance until the heap frees the object | The node reports every live instance as in use, so it would never be freed |
+| Keep what the local fields held | The same, for a listener that refers to its owner |
+| Keep the id, and throw at a later read | Never silent. But a job with a transient logger, which another node takes from a queue and hands back, would throw now and then |
+| Keep the id, the numbers and strings, and weak references to the rest (chosen) | The job gets its logger back. A read throws only if something is really gone, or a weak reference or a cleaner has acted |
+
+It throws at every read, since a second thread would otherwise get the reset fields in silence.
+Those records must not pile up. Whenever they have grown by half, and by 1,024, the node asks the stripes which ids are freed, with the message that it uses after an expiry.
+
+`anUnlinkedObjectComesBackWithItsLocalStateOrNotAtAll` and `aNodeForgetsTheLocalStateOfWhatTheHeapHasFreed` show both.
+
+A `WeakReference` with no queue to an array does not keep it, since that is how `ArraysIT` sees arrays go.

@@ -7,14 +7,18 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.protocol.Limits;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * Finds out, after an expiry, which of the node's objects were collected meanwhile. A stripe
  * refuses a batch that stores a collected object of its own, but cannot check another's. So with
  * several stripes a batch that stores an object waits for this, and the node refuses it if need be.
+ *
+ * <p>Between expiries it can ask the same about objects of which the node has only the ids.
  */
 public final class Revalidation {
   private final Memberships memberships;
@@ -24,6 +28,11 @@ public final class Revalidation {
 
   /** The set of stripes that owe an answer on their present connection. */
   private long asked;
+
+  /** The ids that {@link #findFreed} has yet to send to each stripe. */
+  private final Map<Membership, LongArrayFIFOQueue> questions = new HashMap<>();
+
+  private LongConsumer onFreed = id -> {};
 
   public Revalidation(Memberships memberships, Handles handles, Stalls stalls) {
     this.memberships = memberships;
@@ -43,8 +52,35 @@ public final class Revalidation {
     walks.remove(stripe);
   }
 
+  /** Replaces the last such request. An outage may leave some ids unanswered. */
+  public void findFreed(long[] ids, LongConsumer listener) {
+    onFreed = listener;
+    questions.clear();
+    for (long id : ids) {
+      questions.computeIfAbsent(memberships.of(id), any -> new LongArrayFIFOQueue()).enqueue(id);
+    }
+  }
+
+  private void askNextQuestion(Membership stripe) {
+    LongArrayFIFOQueue ids = questions.get(stripe);
+    if (ids != null
+        && ((memberships.unchecked | asked) & stripe.bit()) == 0
+        && stripe.isWelcomed()
+        && stripe.hasJoined()) {
+      long[] piece = new long[Math.min(ids.size(), Limits.IDS_PER_MESSAGE)];
+      Arrays.setAll(piece, any -> ids.dequeueLong());
+      if (ids.isEmpty()) {
+        questions.remove(stripe);
+      }
+      send(stripe, piece);
+    }
+  }
+
   /** Asks only once the node is a member again, so that what is there now will stay. */
   public void tick() {
+    if (!questions.isEmpty()) {
+      memberships.all().forEach(this::askNextQuestion);
+    }
     if ((memberships.unchecked & ~asked) == 0 || memberships.leased() == 0) {
       return;
     }
@@ -63,7 +99,9 @@ public final class Revalidation {
     asked &= ~stripe.bit();
     for (long id : ids) {
       Handle handle = handles.existing(id);
-      if (handle != null && handle.creation == Creation.SAVED) {
+      if (handle == null) {
+        onFreed.accept(id);
+      } else if (handle.creation == Creation.SAVED) {
         handle.isCollected = true;
       }
     }
@@ -86,6 +124,10 @@ public final class Revalidation {
   private void ask(Membership stripe, IdWalk walk) {
     long[] piece =
         Arrays.stream(walk.nextPiece(Limits.IDS_PER_MESSAGE)).filter(this::isSaved).toArray();
+    send(stripe, piece);
+  }
+
+  private void send(Membership stripe, long[] piece) {
     asked |= stripe.bit();
     stripe.link.sendUpkeep(out -> out.revalidate(piece));
   }

@@ -12,6 +12,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -206,5 +207,10 @@ public final class LookUps {
       node.read(strand, map);
       map.foundIn = membership;
     }
+  }
+
+  /** Has {@code listener} told, later and under the node's mutex, which of these ids are freed. */
+  public void findFreed(long[] ids, LongConsumer listener) {
+    runner.run(() -> core.revalidation.findFreed(ids, listener));
   }
 }

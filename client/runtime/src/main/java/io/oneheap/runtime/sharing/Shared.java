@@ -268,6 +268,7 @@ public final class Shared {
     Slots version = read(handle);
     Kind kind = Kinds.kindOf(handle.type());
     Object shell = readingParts(() -> kind.newShell(version));
+    KeptInstances.restore(shell, handle);
     int kept = handle.identityHash != 0 ? handle.identityHash : kind.identityHashIn(version);
     int hash = kept != 0 ? kept : identityHashFor(handle.id());
     handle.identityHash = hash;

@@ -104,16 +104,15 @@ public final class Sharing {
         if (!(lockedElsewhere && member.kind.keepsContentsInFields())) {
           member.kind.shared(member.instance, member.handle(), values.get(i));
         }
-        KeptInstances.shared(member.instance, member.handle(), localBytes(member));
+        KeptInstances.shared(member.instance, member.handle(), hasLocalState(member));
       }
     }
     return true;
   }
 
-  private static long localBytes(Member member) {
+  private static boolean hasLocalState(Member member) {
     return member.kind instanceof KindWithFields withFields
-        ? withFields.localBytes(member.instance)
-        : 0;
+        && !withFields.localState(member.instance).isEmpty();
   }
 
   private void attach() {

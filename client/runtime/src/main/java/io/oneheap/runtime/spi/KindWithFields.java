@@ -1,5 +1,7 @@
 package io.oneheap.runtime.spi;
 
+import java.lang.reflect.Field;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The kind of a woven class, whose entry in the type table lists its fields too. */
@@ -13,8 +15,8 @@ public interface KindWithFields extends Kind {
   /** Throws unless every hash that an unshared instance keeps would hold on other nodes. */
   void requireStableHashes(Object instance);
 
-  /** Estimates what an instance's local fields hold that could not be worked out again. */
-  long localBytes(Object instance);
+  /** Returns what an instance's local fields hold that could not be worked out again. */
+  Map<Field, Object> localState(Object instance);
 
   /** Returns what an instance's shared fields hold, or null unless they are all final. */
   @Nullable Object @Nullable [] finalContents(Object instance);
