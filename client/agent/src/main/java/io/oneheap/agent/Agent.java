@@ -3,6 +3,7 @@ package io.oneheap.agent;
 import io.oneheap.HeapSetupException;
 import io.oneheap.runtime.boot.Boot;
 import io.oneheap.runtime.collections.SubstituteNames;
+import io.oneheap.runtime.fields.JdkMembers;
 import io.oneheap.runtime.fields.Listings;
 import io.oneheap.runtime.fields.NativeCalls;
 import io.oneheap.runtime.jvm.Installation;
@@ -83,6 +84,7 @@ public final class Agent {
   /** Other agents call these while a class loads, and that class must not be the hook's own. */
   private static void linkHooksOfLoaders() {
     SubstituteNames.askedFor(Unwinding.class);
+    JdkMembers.accessing(null, Agent.class);
     Unwinding.ended(Unwinding.mark());
     NativeCalls.returning(null);
     Listings.asWritten(new Object[] {Agent.class}, "getInterfaces");

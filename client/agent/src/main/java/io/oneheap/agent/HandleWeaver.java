@@ -7,6 +7,7 @@ import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.fields.GuardedHandles;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.InsnList;
@@ -18,12 +19,16 @@ import org.objectweb.asm.tree.TypeInsnNode;
 final class HandleWeaver {
   private static final String PACKAGE = "java/lang/invoke/";
   private static final Type HANDLE = Type.getType(MethodHandle.class);
+  private static final Set<String> WRITERS =
+      Set.of("writeObjectForSerialization", "defaultWriteObjectForSerialization");
 
   private HandleWeaver() {}
 
   /** Returns the method of {@link GuardedHandles} that a call needs, if any. */
   private static @Nullable String hookFor(MethodInsnNode call) {
-    if (!call.owner.startsWith(PACKAGE)) {
+    if (call.owner.equals("sun/reflect/ReflectionFactory")) {
+      return WRITERS.contains(call.name) ? "guardIfPresent" : null;
+    } else if (!call.owner.startsWith(PACKAGE)) {
       return null;
     }
     return switch (call.name) {
@@ -35,9 +40,9 @@ final class HandleWeaver {
           "unreflectSpecial",
           "unreflectConstructor" ->
           "guardDirect";
-      case "arrayElementGetter", "arrayElementSetter", "toMethodHandle" -> "guardArrays";
+      case "arrayElementGetter", "arrayElementSetter" -> "guardArrays";
       case "revealDirect", "reflectAs", "metafactory", "altMetafactory" -> "direct";
-      case "bind" -> "bind";
+      case "bind", "toMethodHandle" -> call.name;
       default -> null;
     };
   }
@@ -50,7 +55,7 @@ final class HandleWeaver {
     String hook = Objects.requireNonNull(hookFor(call));
     switch (hook) {
       case "direct" -> takeGuardsOff(method, call);
-      case "bind" -> Code.replaceWithHook(call, GuardedHandles.class);
+      case "bind", "toMethodHandle" -> Code.replaceWithHook(call, GuardedHandles.class);
       default ->
           method.instructions.insert(call, Code.hook(GuardedHandles.class, hook, HANDLE, HANDLE));
     }

@@ -139,6 +139,8 @@ final class LibraryWeaver {
       NameWeaver.weave(node.name, method);
       ClockWeaver.weave(method);
       LockWeaver.weaveLibrary(node.name, method, (need & Survey.CALLS_BACK) != 0);
+    } else if ((need & Survey.ASKS_CLASS) != 0) {
+      NameWeaver.weave(node.name, method);
     }
   }
 

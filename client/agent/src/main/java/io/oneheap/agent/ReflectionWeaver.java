@@ -11,9 +11,11 @@ import static org.objectweb.asm.Type.VOID_TYPE;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.fields.Invocations;
+import io.oneheap.runtime.fields.JdkMembers;
 import io.oneheap.runtime.fields.Lookups;
 import io.oneheap.runtime.fields.ReflectiveAccess;
 import io.oneheap.runtime.sharing.ArrayMirror;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -32,6 +34,7 @@ import org.objectweb.asm.tree.MethodNode;
  */
 final class ReflectionWeaver {
   private static final Type FIELD = Type.getType(Field.class);
+  private static final Type VAR_HANDLE = Type.getType(VarHandle.class);
   private static final String ARRAY = "java/lang/reflect/Array";
   private static final String METHOD = "java/lang/reflect/Method";
   private static final String CONSTRUCTOR = "java/lang/reflect/Constructor";
@@ -60,12 +63,19 @@ final class ReflectionWeaver {
       case CONSTRUCTOR -> call.name.equals("newInstance");
       case LOOKUP -> LOOKUP_METHODS.contains(call.name) || HandleWeaver.hooks(call);
       case UNSAFE -> call.name.equals("objectFieldOffset") || usesOffset(call);
-      default -> makesUpdater(call) || HandleWeaver.hooks(call);
+      default -> makesUpdater(call) || mayReachJdkField(call) || HandleWeaver.hooks(call);
     };
   }
 
   private static boolean usesOffset(MethodInsnNode call) {
     return call.owner.equals(UNSAFE) && call.desc.startsWith("(Ljava/lang/Object;J");
+  }
+
+  /** Matches an access through a VarHandle whose first argument could be a substitute. */
+  private static boolean mayReachJdkField(MethodInsnNode call) {
+    return call.owner.equals(VAR_HANDLE.getInternalName())
+        && !call.name.equals("equals")
+        && (call.desc.startsWith("(Ljava/lang/Object;") || call.desc.startsWith("(Ljava/util/"));
   }
 
   private static boolean makesUpdater(MethodInsnNode call) {
@@ -94,6 +104,8 @@ final class ReflectionWeaver {
       weaveInvocation(method, call);
     } else if (usesOffset(call)) {
       weaveOffsetUse(method, call);
+    } else if (mayReachJdkField(call)) {
+      weaveVarHandleUse(method, call);
     } else if (makesUpdater(call)) {
       weaveUpdater(method, call);
     } else if (HandleWeaver.hooks(call)) {
@@ -132,16 +144,33 @@ final class ReflectionWeaver {
 
   /** The object is the first argument, and the offset the second. */
   private static void weaveOffsetUse(MethodNode method, MethodInsnNode call) {
-    List<Temporary> later =
-        Stream.of(Type.getArgumentTypes(call.desc))
-            .skip(1)
-            .map(type -> Temporary.in(method, type))
-            .toList();
+    List<Temporary> later = laterArguments(method, call);
     InsnList code =
         Code.listOf(
             new InsnNode(DUP),
             later.get(0).load(),
             Code.hook(Lookups.class, "usingOffset", VOID_TYPE, OBJECT, Type.LONG_TYPE));
+    insertWithout(method, call, later, code);
+  }
+
+  private static void weaveVarHandleUse(MethodNode method, MethodInsnNode call) {
+    InsnList code =
+        Code.listOf(
+            new InsnNode(DUP2),
+            Code.hook(JdkMembers.class, "accessing", VOID_TYPE, VAR_HANDLE, OBJECT));
+    insertWithout(method, call, laterArguments(method, call), code);
+  }
+
+  private static List<Temporary> laterArguments(MethodNode method, MethodInsnNode call) {
+    return Stream.of(Type.getArgumentTypes(call.desc))
+        .skip(1)
+        .map(type -> Temporary.in(method, type))
+        .toList();
+  }
+
+  /** Has code run just before a call, while its last arguments are off the stack. */
+  private static void insertWithout(
+      MethodNode method, MethodInsnNode call, List<Temporary> later, InsnList code) {
     for (Temporary argument : later) {
       code.insert(argument.store());
       code.add(argument.load());

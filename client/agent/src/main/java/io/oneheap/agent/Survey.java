@@ -76,7 +76,10 @@ final class Survey {
   /** It locks an instance that is never shared, which matters only with {@link #CALLS_BACK}. */
   private static final int LOCKS_ITSELF = 32;
 
-  private static final int KNOWN = 64;
+  /** It asks for the class of an object that may be a substitute. */
+  static final int ASKS_CLASS = 64;
+
+  private static final int KNOWN = 128;
 
   private final byte[] classFile;
   private final ClassReader reader;
@@ -143,8 +146,8 @@ final class Survey {
   }
 
   /**
-   * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ARRAYS} and
-   * {@link #UNWINDS}.
+   * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ASKS_CLASS},
+   * {@link #ARRAYS} and {@link #UNWINDS}.
    */
   int[] needsOfMethods() {
     int at = methodsOf(reader);
@@ -211,7 +214,8 @@ final class Survey {
       int opcode = classFile[at] & 0xFF;
       recent = recent << 8 | opcode;
       if (opcode >= GETSTATIC && opcode <= INVOKEINTERFACE) {
-        found |= opcode == PUTSTATIC || opcode == PUTFIELD ? 0 : ofMember(u2(at + 1));
+        int needs = opcode == PUTSTATIC || opcode == PUTFIELD ? 0 : ofMember(u2(at + 1));
+        found |= needs == ASKS_CLASS && !isStatic && isCalledOnThis(recent) ? 0 : needs;
       } else if (opcode >= IALOAD && opcode <= SALOAD) {
         found |= USES_ARRAY;
       } else if (opcode >= IASTORE && opcode <= SASTORE && fills == 0) {
@@ -247,6 +251,11 @@ final class Survey {
     return (recent >> 16 & 0xFFFF) == (ALOAD_0 << 8 | DUP)
         && (recent >> 32 & 0xFF) != GOTO
         && hasInstanceField();
+  }
+
+  /** A goto before would show that {@code this} is one arm of a ?:. */
+  private static boolean isCalledOnThis(long recent) {
+    return (recent >> 8 & 0xFF) == ALOAD_0 && (recent >> 16 & 0xFF) != GOTO;
   }
 
   private boolean hasInstanceField() {
@@ -295,7 +304,7 @@ final class Survey {
     if (members[index] == 0) {
       members[index] = (byte) (mayMatter(index) ? ofDecodedMember(index) | KNOWN : KNOWN);
     }
-    return members[index] & ~KNOWN;
+    return members[index] & (KNOWN - 1);
   }
 
   /** Rules out most members from their bytes, since decoding is the survey's main cost. */
@@ -388,11 +397,13 @@ final class Survey {
         || name.startsWith("await")
         || name.startsWith("notify")) {
       MethodInsnNode virtual = new MethodInsnNode(INVOKEVIRTUAL, owner, name, descriptor);
-      if (PauseWeaver.pauses(owner, name, descriptor)
+      if (NameWeaver.asksClass(virtual)) {
+        return ASKS_CLASS;
+      } else if (PauseWeaver.pauses(owner, name, descriptor)
           || ReflectionWeaver.hooks(virtual)
           || ListingWeaver.hooks(virtual)
           || ClockWeaver.hooks(virtual)
-          || NameWeaver.hooks(reader.getClassName(), virtual)
+          || NameWeaver.asksName(reader.getClassName(), virtual)
           || MonitorWeaver.hooks(virtual)
           || MonitorWeaver.hooks(new MethodInsnNode(INVOKESTATIC, owner, name, descriptor))) {
         return HOOKED | arrays;

@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -26,6 +27,8 @@ public final class GuardedHandles {
   private static final MethodType ON_ARGUMENT = methodType(void.class, Object.class, String.class);
   private static final MethodHandle REFUSE = hook(ArrayCalls.class, "refuseIfShared", ON_ARGUMENT);
   private static final MethodHandle GIVE_TO_NATIVE = hook(NativeCalls.class, "give", ON_ARGUMENT);
+  private static final MethodHandle REFUSE_SUBSTITUTE =
+      hook(JdkMembers.class, "refuse", ON_ARGUMENT);
   private static final MethodHandle INVOKING =
       hook(
           Invocations.class,
@@ -73,7 +76,8 @@ public final class GuardedHandles {
     }
     // The receiver, if there is one, comes before the parameters.
     int first = Math.max(0, direct.type().parameterCount() - callee.getParameterCount());
-    MethodHandle guarded = direct;
+    MethodHandle guarded =
+        first > 0 && JdkMembers.isInternal(callee) ? guardReceiver(direct) : direct;
     for (int i = 0; i < direct.type().parameterCount(); i++) {
       Class<?> type = direct.type().parameterType(i);
       if (!isJdk && !type.isPrimitive()) {
@@ -142,6 +146,23 @@ public final class GuardedHandles {
     return handle.type().parameterCount() > 0 && handle.type().parameterType(0).isArray()
         ? remember(guard(handle, 0, REFUSE, "a method handle"), handle)
         : handle;
+  }
+
+  /** Guards a handle to a private member of the JDK's. There may be no such member. */
+  public static @Nullable MethodHandle guardIfPresent(@Nullable MethodHandle handle) {
+    return handle == null ? null : guardReceiver(handle);
+  }
+
+  static MethodHandle guardReceiver(MethodHandle handle) {
+    return remember(guard(handle, 0, REFUSE_SUBSTITUTE, "a method handle"), handle);
+  }
+
+  /** Stands in for {@link VarHandle#toMethodHandle}. */
+  public static MethodHandle toMethodHandle(VarHandle variable, VarHandle.AccessMode mode) {
+    MethodHandle handle = variable.toMethodHandle(mode);
+    return variable.coordinateTypes().stream().anyMatch(JdkMembers::mayHaveSubstitute)
+        ? guardReceiver(handle)
+        : guardArrays(handle);
   }
 
   /** Takes the guard off a handle, or off those in an array, for a call that needs them direct. */

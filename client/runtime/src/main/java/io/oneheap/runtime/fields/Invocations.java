@@ -42,6 +42,9 @@ public final class Invocations {
     if (given.length != callee.getParameterCount()) {
       return;
     } else if (isJdk(callee)) {
+      if (JdkMembers.isInternal(callee)) {
+        JdkMembers.refuse(receiver, "reflection");
+      }
       checkMonitor(callee, receiver, given);
       checkReflection(callee, receiver, given);
       checkArrays(callee, given);

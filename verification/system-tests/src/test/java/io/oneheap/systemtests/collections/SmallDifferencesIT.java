@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TrueClass;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -103,9 +104,10 @@ class SmallDifferencesIT {
   private static Queue<String> storedAsOneDeque(Heap heap, String... elements)
       throws ReflectiveOperationException {
     Queue<String> model = new LinkedBlockingQueue<>();
-    Object[] parts = (Object[]) model.getClass().getMethod("oneheapParts").invoke(model);
+    Object[] parts = (Object[]) TrueClass.of(model).getMethod("oneheapParts").invoke(model);
     parts[1] = new ArrayDeque<>(List.of(elements));
-    return share(heap, model.getClass().getConstructor(Object[].class).newInstance((Object) parts));
+    return share(
+        heap, TrueClass.of(model).getConstructor(Object[].class).newInstance((Object) parts));
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.systemtests.coordination.Scene.Started;
 import io.oneheap.systemtests.harness.Stranger;
+import io.oneheap.systemtests.harness.TrueClass;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.Duration;
@@ -71,7 +72,7 @@ abstract class QueueCases {
             List<Queue<String>> queues = substitutes();
             for (int i = 0; i < queues.size(); i++) {
               Queue<String> model = plainQueues().get(i % plainQueues().size()).get();
-              assertThat(model.getClass().getPackageName()).startsWith("java.");
+              assertThat(TrueClass.of(model).getPackageName()).startsWith("java.");
               if (shared) {
                 Scene.share(queues.get(i));
               }
@@ -82,7 +83,7 @@ abstract class QueueCases {
   }
 
   private static void compare(Queue<String> queue, Queue<String> model) throws Exception {
-    for (Method method : queue.getClass().getSuperclass().getMethods()) {
+    for (Method method : queue.getClass().getMethods()) {
       if (method.getDeclaringClass() != Object.class && !Modifier.isStatic(method.getModifiers())) {
         Method same = model.getClass().getMethod(method.getName(), method.getParameterTypes());
         model.clear();
@@ -218,9 +219,9 @@ abstract class QueueCases {
   private static Queue<String> inOneDeque() {
     Queue<String> like = new LinkedBlockingQueue<>();
     try {
-      Object[] parts = (Object[]) like.getClass().getMethod("oneheapParts").invoke(like);
+      Object[] parts = (Object[]) TrueClass.of(like).getMethod("oneheapParts").invoke(like);
       parts[1] = new ArrayDeque<>(List.of("a", "b"));
-      return like.getClass().getConstructor(Object[].class).newInstance((Object) parts);
+      return TrueClass.of(like).getConstructor(Object[].class).newInstance((Object) parts);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot build the queue", e);
     }
