@@ -6,5 +6,6 @@
 - **Fix:** every native method of a class that knows the named packages is wrapped. The wrapper throws if a static field of that class holds a shared object or array, and notes the call on its thread. A woven method that is about to return one, or what leads to one, looks whether its caller is native, and throws. That also covers a thread that native code has attached.
 - **Not taken:** copying the state into the real fields for the call. Two threads with different drafts share those fields, and the copy would have to follow every reference.
 - **A kept reference:** native code that had been given an object before it was shared went on using its dead fields. So an object or array that a native method was given, could reach, or returned cannot be shared later. That costs a weak entry for each. `UnwovenCodeIT.whatNativeCodeMayHaveKeptCannotBeShared` and the case `native-keeps-reference` show it.
-- **Test:** the case `native-reaches-shared`, since it needs a C compiler.
+- **What it finds by itself** (`native-finds-shared-itself`): no Java code runs when JNI follows another class's static field, so such a call looks like one that touches nothing. Only a native agent could watch the fields, and OneHeap is all Java. Refusing every native call would stop Netty and every compression library, which know nothing of the program's classes. So only a native method of the named packages is refused, until one line lists it. A C function that JNA binds gets no `JNIEnv`, and needs no line. A library's own finds remain a limit.
+- **Test:** `UnwovenCodeIT.aNativeMethodOfTheNamedPackagesRunsOnlyIfItIsListed`. The case `native-reaches-shared` has the call-backs and the limit, since they need a C compiler.
 - **Cost:** a test of a static flag at each return of an object, and a thread-local look-up once the program has called a native method of its own. Inside a call back, each such return looks at the stack. Native code that only called methods on such an object is now refused too, as it already was for arguments.

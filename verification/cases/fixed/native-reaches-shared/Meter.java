@@ -7,6 +7,7 @@ import static check.Kit.say;
 import io.oneheap.HeapException;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import library.Probe;
 
 /** The program that {@code run} starts. */
 public class Meter {
@@ -70,6 +71,7 @@ public class Meter {
               };
           expect("a call back may return a copy", Driver.addOne(copying) >= 5);
           expect("also on a native thread", Driver.addOneOnOwnThread(copying) >= 5);
+          expect("a limit: what a library finds by itself has its old state", Probe.count() == 0);
         });
   }
 }

@@ -43,3 +43,10 @@ JNIEXPORT jint JNICALL Java_check_Meter_00024Driver_addOneOnOwnThread(JNIEnv *en
   (*env)->DeleteGlobalRef(env, job.source);
   return job.result;
 }
+
+JNIEXPORT jint JNICALL Java_library_Probe_count(JNIEnv *env, jclass type) {
+  jclass source = (*env)->FindClass(env, "check/Meter$Source");
+  jfieldID field = (*env)->GetStaticFieldID(env, source, "meter", "Lcheck/Meter;");
+  jobject meter = (*env)->GetStaticObjectField(env, source, field);
+  return (*env)->GetIntField(env, meter, (*env)->GetFieldID(env, (*env)->GetObjectClass(env, meter), "count", "I"));
+}

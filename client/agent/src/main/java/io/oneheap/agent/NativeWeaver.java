@@ -11,12 +11,14 @@ import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.fields.NativeCalls;
+import io.oneheap.runtime.spi.Woven;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +40,7 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Wraps a library's native methods if their callers cannot tell what crosses: those that take or
  * return an {@code Object}, or return an array. It wraps all those of a class that knows the named
- * packages, since their code may look for objects itself. The JVM links a method that has {@link
+ * packages, since their code may look for objects itself. One of the named packages throws unless it is listed, since nothing shows what it finds. The JVM links a method that has {@link
  * #PREFIX} as if it had not. A class that uses JNA keeps its other names, which JNA binds.
  */
 final class NativeWeaver extends ClassVisitor {
@@ -46,12 +48,14 @@ final class NativeWeaver extends ClassVisitor {
 
   private static final Type STRING = Type.getType(String.class);
 
+  private final Hierarchy hierarchy;
   private final boolean wrapsAll;
   private final List<FieldInsnNode> staticReads = new ArrayList<>();
   private String owner = "";
 
-  private NativeWeaver(ClassVisitor next, boolean wrapsAll) {
+  private NativeWeaver(ClassVisitor next, Hierarchy hierarchy, boolean wrapsAll) {
     super(ASM9, next);
+    this.hierarchy = hierarchy;
     this.wrapsAll = wrapsAll;
   }
 
@@ -69,7 +73,7 @@ final class NativeWeaver extends ClassVisitor {
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
     Outline outline = hierarchy.outlineOfLoading(reader.getClassName(), classFile);
-    NativeWeaver wrapper = new NativeWeaver(writer, knowsNamed && !usesJna);
+    NativeWeaver wrapper = new NativeWeaver(writer, hierarchy, knowsNamed && !usesJna);
     reader.accept(new SerializationWeaver(hierarchy, outline).keepingVersionUid(wrapper), 0);
     return writer.toByteArray();
   }
@@ -107,13 +111,28 @@ final class NativeWeaver extends ClassVisitor {
     return new MethodNode(ASM9, access & ~ACC_NATIVE, name, descriptor, signature, thrown) {
       @Override
       public void visitEnd() {
-        writeBody(new GeneratorAdapter(this, access, name, desc), desc);
-        if (wrapsAll) {
-          watchCallBacks(this);
+        GeneratorAdapter code = new GeneratorAdapter(this, access, name, desc);
+        if (wrapsAll && hierarchy.isNamed(owner) && !hierarchy.isListedAsLocal(owner, name)) {
+          writeRefusal(code);
+        } else {
+          writeBody(code, desc);
+          if (wrapsAll) {
+            watchCallBacks(this);
+          }
         }
         accept(next);
       }
     };
+  }
+
+  private void writeRefusal(GeneratorAdapter code) {
+    code.throwException(
+        Type.getType(UnshareableException.class),
+        ("Cannot call the native method %1$s.%2$s: OneHeap cannot see whether it uses a shared"
+                + " object's fields, which would be stale. If it uses none, list it in %3$s:"
+                + " %1$s#%2$s() = local")
+            .formatted(owner.replace('/', '.'), code.getName(), Woven.FIELDS_FILE));
+    code.visitMaxs(0, 0);
   }
 
   private void watchCallBacks(MethodNode wrapper) {

@@ -219,6 +219,12 @@ public final class Hierarchy {
     return packages.contain(name);
   }
 
+  /** Tells whether the program says that a native method touches nothing shared. */
+  public boolean isListedAsLocal(String className, String method) {
+    return ListedFields.hasLine(className, method + "()", false, loader)
+        || ListedFields.hasLine(className, "*()", false, loader);
+  }
+
   private Optional<Outline> outline(String name) {
     if (own != null && own.name().equals(name)) {
       return Optional.of(own);

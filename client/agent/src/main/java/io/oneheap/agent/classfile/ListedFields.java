@@ -16,6 +16,8 @@ import java.util.WeakHashMap;
 /**
  * The fields that {@link Woven#FIELDS_FILE} lists as local or shared, for classes whose source
  * cannot be changed. The agent's own list comes first, so an application can overrule it.
+ *
+ * <p>A line can also say that a static constant is shared, or that a native method is local.
  */
 final class ListedFields {
   private static final Map<ClassLoader, ListedFields> BY_LOADER =
@@ -39,24 +41,41 @@ final class ListedFields {
 
   /** Returns whether each of a class's listed fields is shared. */
   static Map<String, Boolean> in(Outline outline, ClassLoader loader) {
+    ListedFields all = of(loader);
+    String name = dotted(outline.name());
+    Map<String, Boolean> fields = new HashMap<>(all.known.getOrDefault(name, Map.of()));
+    for (Map.Entry<String, Boolean> line : all.listed.getOrDefault(name, Map.of()).entrySet()) {
+      String member = line.getKey();
+      if (hasField(outline, member, 0) && !"java/lang/Record".equals(outline.superName())) {
+        fields.put(member, line.getValue());
+      } else if (!(line.getValue()
+          ? hasField(outline, member, ACC_STATIC)
+          : member.endsWith("()"))) {
+        throw flaw(
+            outline.name().replace('/', '.') + "#" + member + " is no class's instance field");
+      }
+    }
+    return fields;
+  }
+
+  private static boolean hasField(Outline outline, String name, int staticFlag) {
+    return outline.fields().stream()
+        .anyMatch(field -> field.name.equals(name) && (field.access & ACC_STATIC) == staticFlag);
+  }
+
+  static boolean hasLine(String className, String member, boolean isShared, ClassLoader loader) {
+    Map<String, Boolean> lines = of(loader).listed.getOrDefault(dotted(className), Map.of());
+    return Objects.equals(lines.get(member), isShared);
+  }
+
+  private static ListedFields of(ClassLoader loader) {
     // Not computeIfAbsent: a loader's search may take locks that another weaving thread holds.
     ListedFields all = BY_LOADER.get(loader);
     if (all == null) {
       all = new ListedFields(loader);
       BY_LOADER.put(loader, all);
     }
-    Map<String, Boolean> listed = all.listed.getOrDefault(dotted(outline.name()), Map.of());
-    for (String name : listed.keySet()) {
-      if ("java/lang/Record".equals(outline.superName())
-          || outline.fields().stream()
-              .noneMatch(field -> field.name.equals(name) && (field.access & ACC_STATIC) == 0)) {
-        throw flaw(outline.name().replace('/', '.') + "#" + name + " is no class's instance field");
-      }
-    }
-    Map<String, Boolean> fields =
-        new HashMap<>(all.known.getOrDefault(dotted(outline.name()), Map.of()));
-    fields.putAll(listed);
-    return fields;
+    return all;
   }
 
   private static void read(URL file, Map<String, Map<String, Boolean>> into) throws IOException {

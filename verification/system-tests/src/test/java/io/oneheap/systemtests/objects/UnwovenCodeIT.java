@@ -349,6 +349,19 @@ class UnwovenCodeIT extends TwoNodes {
     public native void run();
 
     static native void flush(Device device);
+
+    static native int poll();
+  }
+
+  @Test
+  void aNativeMethodOfTheNamedPackagesRunsOnlyIfItIsListed() {
+    alice.run(
+        heap -> {
+          assertThatThrownBy(() -> Device.flush(null)).isInstanceOf(UnsatisfiedLinkError.class);
+          assertThatThrownBy(Device::poll)
+              .isInstanceOf(UnshareableException.class)
+              .hasMessageContainingAll("oneheap-fields.properties", "Device#poll() = local");
+        });
   }
 
   @Test
