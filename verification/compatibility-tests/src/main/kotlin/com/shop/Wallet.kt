@@ -4,6 +4,18 @@ package com.shop
 class Wallet(val owner: String) {
   data class Coin(var pence: Int)
 
+  data class Fee(val pence: Int)
+
+  data object Open
+
+  companion object {
+    val FREE = Fee(0)
+    val REGIONS = setOf("north", "south")
+    val RATES = mapOf("EUR" to 2, "USD" to 3)
+    val DAYS = listOf("Mon", "Tue")
+  }
+
+  private val constants = listOf(Open, FREE, REGIONS, RATES, DAYS)
   private val coins = mutableListOf<Coin>()
   private val recent = intArrayOf(0, 0, 0)
   private val currencies = listOf("GBP", "EUR")
@@ -30,6 +42,8 @@ class Wallet(val owner: String) {
       check(limits["GBP"] == 100 - balance.toInt() && cards.size == coins.size + 1)
       check(vouchers.isEmpty() && tags == setOf("retail"))
       check(extras.isEmpty() && marks.isEmpty())
+      check(constants[0] === Open && constants[1] === FREE)
+      check(constants.drop(2) == listOf(REGIONS, RATES, DAYS))
       recent[0] = pence
       recent.reverse()
     }

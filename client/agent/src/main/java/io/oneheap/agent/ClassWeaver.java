@@ -149,7 +149,7 @@ final class ClassWeaver {
     CollectionWeaver.weave(method);
     IdentityHashWeaver.weave(method, hierarchy);
     if (outline.reach() == Reach.INSTANCES && method.name.equals("<clinit>")) {
-      ConstantWeaver.weave(outline, method);
+      ConstantWeaver.weave(outline, method, hierarchy);
     }
     ComparisonWeaver.weave(method);
   }

@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.StaticConstants;
@@ -27,15 +28,18 @@ import org.objectweb.asm.tree.MethodNode;
 final class ConstantWeaver {
   private static final Type STRING = Type.getType(String.class);
   private static final Set<String> COPYING = Set.of("()V", "(Ljava/lang/String;)V", "([C)V");
+  private static final Set<String> KOTLINS_READ_ONLY = Set.of("setOf", "mapOf");
 
   private ConstantWeaver() {}
 
-  static void weave(Outline outline, MethodNode initializer) {
+  static void weave(Outline outline, MethodNode initializer, Hierarchy hierarchy) {
     Type declarer = Type.getObjectType(outline.name());
     for (AbstractInsnNode step : initializer.instructions.toArray()) {
       if (step instanceof FieldInsnNode put
           && put.getOpcode() == PUTSTATIC
           && isConstant(put, outline)) {
+        boolean isListed =
+            hierarchy.isListedAsShared(put.owner, put.name) || isKotlinsReadOnly(put);
         initializer.instructions.insertBefore(
             put,
             Code.listOf(
@@ -43,8 +47,8 @@ final class ConstantWeaver {
                 new LdcInsnNode(declarer),
                 new LdcInsnNode(put.name),
                 Code.hook(
-                    isSentinel(put, outline) ? Sentinels.class : StaticConstants.class,
-                    "note",
+                    !isListed && isSentinel(put, outline) ? Sentinels.class : StaticConstants.class,
+                    isListed ? "noteListed" : "note",
                     Type.VOID_TYPE,
                     OBJECT,
                     Type.getType(Class.class),
@@ -61,6 +65,13 @@ final class ConstantWeaver {
             || isCopying(call, STRING.getInternalName())
             || (call.name.equals("toString")
                 && isCopying(call.getPrevious(), "java/lang/StringBuilder")));
+  }
+
+  /** Only its type keeps such a collection from changing, so the runtime could not tell. */
+  private static boolean isKotlinsReadOnly(FieldInsnNode put) {
+    return put.getPrevious() instanceof MethodInsnNode call
+        && call.owner.startsWith("kotlin/collections/")
+        && KOTLINS_READ_ONLY.contains(call.name);
   }
 
   private static boolean isCopying(AbstractInsnNode step, String type) {

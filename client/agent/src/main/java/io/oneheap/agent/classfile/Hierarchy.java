@@ -225,6 +225,11 @@ public final class Hierarchy {
         || ListedFields.hasLine(className, "*()", false, loader);
   }
 
+  /** Tells whether the program says that a static constant is shared as any other object. */
+  public boolean isListedAsShared(String className, String field) {
+    return ListedFields.hasLine(className, field, true, loader);
+  }
+
   private Optional<Outline> outline(String name) {
     if (own != null && own.name().equals(name)) {
       return Optional.of(own);

@@ -68,8 +68,6 @@ final class KnownClasses implements FrameworkHooks.Classes {
 
   @Override
   public void requireNoChangeableConstant(Object instance) {
-    if (StaticConstants.contain(instance) && !StaticConstants.travelsByName(instance)) {
-      StaticConstants.KIND.parts(instance); // It refuses, and names the field.
-    }
+    StaticConstants.requireStorable(instance);
   }
 }

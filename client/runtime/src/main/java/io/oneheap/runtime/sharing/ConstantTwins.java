@@ -13,10 +13,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A static constant that has an {@code equals} is shared as any other object, with its own lock.
- * Every other JVM then has two: the stored one, and its own. Both have an identity hash that comes
- * from the field's name. If they have the same data and can never change, {@code ==} takes them for
- * one. Not for programs.
+ * A constant that is listed, is a root's own value or was stored by an earlier release can be an
+ * ordinary shared object. Every other JVM then has two: the stored one, and its own. Both have an
+ * identity hash that comes from the field's name. If they have the same data and can never change,
+ * {@code ==} takes them for one. Not for programs.
  */
 public final class ConstantTwins {
   /** Those of each class's constants. */

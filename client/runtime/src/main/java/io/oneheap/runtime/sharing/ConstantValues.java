@@ -27,8 +27,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values in static final fields of the named packages, such as a box, a time or a {@code
- * List.of}. Each is stored with a hash of its field's name, which tells it from an equal value.
+ * The values in static final fields of the named packages, such as a box, a time, a comparator or a
+ * {@code List.of}. Each is stored with a hash of its field's name, which tells it from an equal
+ * value.
  *
  * <p>A node reads its own constant if that has the same data, and holds no shared object. A read
  * runs no initializer, so the node may not have the constant yet. It then reads a copy that has the
@@ -89,8 +90,9 @@ public final class ConstantValues implements ValueKind, Catalog {
   public static boolean contain(Object value) {
     return nameOf(value) != null
         && (Shared.isSlotValue(value)
-            || (Kinds.of(value.getClass()) instanceof ValueKind
-                && !OwnCode.comparesByIdentity(value.getClass())
+            || (Kinds.of(value.getClass()) instanceof ValueKind kind
+                && (!OwnCode.comparesByIdentity(value.getClass())
+                    || ValueInstances.canHaveCopies(value, kind))
                 && JdkConstants.nameOf(value) == null));
   }
 
@@ -100,7 +102,9 @@ public final class ConstantValues implements ValueKind, Catalog {
       return false;
     }
     Long name = nameOf(one);
-    return name != null && name.equals(nameOf(other)) && one.equals(other);
+    return name != null
+        && name.equals(nameOf(other))
+        && (one.equals(other) || SameData.isIn(one, other));
   }
 
   /** A constant has been hashed, as few other values have. So those need no look-up. */

@@ -58,6 +58,6 @@ final class HeapValues {
   private static boolean hasOwnIdentity(Object value) {
     return value instanceof Enum
         || Shared.isSlotValue(value)
-        || OwnCode.comparesByIdentity(value.getClass());
+        || (OwnCode.comparesByIdentity(value.getClass()) && !ConstantValues.contain(value));
   }
 }

@@ -40,10 +40,16 @@ final class SameData {
       return Kinds.of(stored.getClass()) instanceof ValueKind other
           && kind.name().equals(other.name())
           && matchValues(kind, own, stored);
-    } else if (own.getClass() != stored.getClass() || Shared.handleOf(stored) == null) {
-      return false; // What was read and is not shared is another of this node's constants.
+    } else if (own.getClass() != stored.getClass()
+        || (Shared.handleOf(stored) == null && StaticConstants.contain(stored))) {
+      return false; // What was read may be another of this node's constants.
+    } else if (Immutability.isGuavas(own)) {
+      return matchAll(Immutability.elementsOf(own), Immutability.elementsOf(stored));
     } else if (Kinds.of(own.getClass()) instanceof KindWithFields kind) {
       return matched.put(own, stored) == stored || matchFields(kind, own, stored);
+    }
+    if (Kinds.of(own.getClass()) instanceof Kinds.Refusal) {
+      return own.equals(stored); // A library's immutable object, which a web session has stored.
     }
     // A plain object inside a constant is a lock, and so is not the other node's.
     return own.getClass().isArray() && Array.getLength(own) + Array.getLength(stored) == 0;
@@ -61,8 +67,10 @@ final class SameData {
                       isAmong(entry.getKey(), ours.keySet())
                           && match(ours.get(entry.getKey()), entry.getValue()));
     }
-    @Nullable Object[] ours = kind.parts(own);
-    @Nullable Object[] theirs = kind.parts(stored);
+    return matchAll(kind.parts(own), kind.parts(stored));
+  }
+
+  private boolean matchAll(@Nullable Object[] ours, @Nullable Object[] theirs) {
     return ours.length == theirs.length
         && IntStream.range(0, ours.length).allMatch(i -> match(ours[i], theirs[i]));
   }

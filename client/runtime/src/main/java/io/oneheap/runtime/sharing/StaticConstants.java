@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Composite;
-import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;
@@ -14,11 +13,11 @@ import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.Kinds;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -29,9 +28,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects in static final fields of the named packages that only {@code ==} tells apart, such
- * as a null object or Kotlin's {@code object}. Each node has its own, so an immutable one travels
- * as the name of its field, and any other is refused.
+ * The objects in static final fields of the named packages, such as a null object or Kotlin's
+ * {@code object}. Each node has its own, so an immutable one travels as the name of its field, and
+ * any other is refused.
  *
  * <p>A shared copy goes with the name. A node reads that if it lacks the constant, or has another
  * class or other data in it. Any other node needs its own, even if it must run the class's
@@ -66,7 +65,9 @@ public final class StaticConstants implements ValueKind, Catalog {
 
     final String field;
 
-    /** Null until it is first stored, like {@link #copy}. */
+    volatile boolean isKnownImmutable;
+
+    /** Null until it is first needed, like {@link #copy}. */
     volatile @Nullable List<String> heapName;
 
     volatile @Nullable Object copy;
@@ -77,6 +78,26 @@ public final class StaticConstants implements ValueKind, Catalog {
     Constant(Class<?> declarer, String field) {
       this.declarer = new WeakReference<>(declarer);
       this.field = field;
+    }
+
+    boolean isImmutable(Object value) {
+      if (!isKnownImmutable && Immutability.holdsFor(value)) {
+        isKnownImmutable = true;
+      }
+      return isKnownImmutable;
+    }
+
+    Class<?> declarer() {
+      return requireNonNull(declarer.get());
+    }
+
+    List<String> heapName() {
+      List<String> name = heapName;
+      if (name == null) {
+        name = ConstantName.of(declarer(), field);
+        heapName = name;
+      }
+      return name;
     }
   }
 
@@ -95,6 +116,14 @@ public final class StaticConstants implements ValueKind, Catalog {
     }
   }
 
+  /** Does {@link #note} for a field whose value is to be shared as any other. */
+  public static void noteListed(@Nullable Object value, Class<?> declarer, String field) {
+    if (value != null) {
+      note(value, declarer, field);
+      forget(value);
+    }
+  }
+
   /** A root's own value is shared as any other object, whatever else holds it. */
   public static void forget(Object root) {
     KNOWN.remove(root);
@@ -104,24 +133,30 @@ public final class StaticConstants implements ValueKind, Catalog {
   public static boolean contain(Object value) {
     Constant constant = KNOWN.get(value);
     return constant != null
-        && (constant.heapName != null
-            || (!constant.declarer.refersTo(null)
-                && Kinds.of(value.getClass()) instanceof Kind
-                && !(value instanceof Throwable)
-                && (!value.getClass().isArray() || isEmptyArray(value))
-                && OwnCode.comparesByIdentity(value.getClass())));
+        && !constant.declarer.refersTo(null)
+        && Kinds.of(value.getClass()) instanceof Kind;
   }
 
   /** Tells whether an unshared object is stored by its name. */
   public static boolean travelsByName(Object value) {
-    return contain(value)
-        && (requireNonNull(KNOWN.get(value)).heapName != null
-            || isImmutable(value, Collections.newSetFromMap(new IdentityHashMap<>())));
+    return contain(value) && requireNonNull(KNOWN.get(value)).isImmutable(value);
+  }
+
+  /** Throws if an unshared object or a value is a constant that must not be stored. */
+  public static void requireStorable(Object value) {
+    Constant constant = KNOWN.get(value);
+    if (constant != null && !constant.declarer.refersTo(null) && !constant.isImmutable(value)) {
+      throw new UnshareableException(
+          ("It is the static field %1$s.%2$s, of which each node has its own, and it can change."
+                  + " Get it from heap.root, make it immutable, or store a copy. If each node's is"
+                  + " meant to be another object, list it in %3$s: %1$s#%2$s = shared.")
+              .formatted(constant.declarer().getName(), constant.field, Woven.FIELDS_FILE));
+    }
   }
 
   /** Returns a constant's name, which is the same on every node, or null for any other object. */
   public static @Nullable String nameOf(Object value) {
-    return travelsByName(value) ? Arrays.toString(Arrays.copyOf(KIND.parts(value), 2)) : null;
+    return travelsByName(value) ? requireNonNull(KNOWN.get(value)).heapName().toString() : null;
   }
 
   /** Does {@link #nameOf} for a shared object, which has one only if it is a constant's copy. */
@@ -147,27 +182,6 @@ public final class StaticConstants implements ValueKind, Catalog {
         : new Composite(Kinds.typeOf(KIND), name.get(0), name.get(1), handle);
   }
 
-  private static boolean isEmptyArray(Object value) {
-    return value.getClass().isArray() && Array.getLength(value) == 0;
-  }
-
-  private static boolean isImmutable(@Nullable Object value, Set<Object> seen) {
-    if (value == null
-        || Shared.isSlotValue(value)
-        || value.getClass() == Object.class
-        || Shared.handleOf(value) != null
-        || !seen.add(value)) {
-      return true;
-    } else if (value.getClass().isArray()) {
-      return isEmptyArray(value);
-    }
-    @Nullable Object[] parts =
-        Kinds.of(value.getClass()) instanceof KindWithFields kind
-            ? kind.finalContents(value)
-            : Shared.partsOfValue(value);
-    return parts != null && Arrays.stream(parts).allMatch(part -> isImmutable(part, seen));
-  }
-
   @Override
   public String name() {
     return "static constant";
@@ -181,18 +195,7 @@ public final class StaticConstants implements ValueKind, Catalog {
   @Override
   public @Nullable Object[] parts(Object value) {
     Constant constant = requireNonNull(KNOWN.get(value));
-    Class<?> declarer = requireNonNull(constant.declarer.get());
-    List<String> name = constant.heapName;
-    if (name == null) {
-      if (!travelsByName(value)) {
-        throw new UnshareableException(
-            ("It is the static field %s.%s, of which each node has its own, and it can change. Get"
-                    + " it from heap.root, or make it an enum constant, or make all in it final.")
-                .formatted(declarer.getName(), constant.field));
-      }
-      name = ConstantName.of(declarer, constant.field);
-      constant.heapName = name;
-    }
+    List<String> name = constant.heapName();
     long expiries = Shared.node().expiries();
     if (constant.copy == null || constant.copiedIn != expiries) {
       constant.copy = copyOf(value);
@@ -260,7 +263,9 @@ public final class StaticConstants implements ValueKind, Catalog {
     }
     own = ConstantFields.read(field);
     if (own == null
-        || !(own instanceof Shareable || own.getClass() == Object.class || isEmptyArray(own))) {
+        || !(own instanceof Shareable
+            || own.getClass() == Object.class
+            || Immutability.isEmptyArray(own))) {
       return null;
     }
     FOUND.put(name, own);

@@ -9,14 +9,19 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Range;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeMultimap;
 import com.google.common.collect.TreeMultiset;
@@ -245,5 +250,39 @@ class LibraryCollectionsIT {
             }
           });
     }
+  }
+
+  static class Defaults {
+    static final ImmutableList<String> ZONES = ImmutableList.of("north", "south");
+    static final ImmutableSet<String> ROLES = ImmutableSet.of("user", "guest");
+    static final ImmutableMap<String, Integer> RATES = ImmutableMap.of("a", 1, "b", 2);
+
+    static List<Object> all() {
+      return List.of(
+          ZONES,
+          ROLES,
+          RATES,
+          ImmutableList.of(),
+          ImmutableSet.of(),
+          ImmutableMap.of(),
+          ImmutableSortedSet.of(),
+          ImmutableSortedMap.of(),
+          ImmutableBiMap.of(),
+          ImmutableMultiset.of(),
+          ImmutableListMultimap.of(),
+          ImmutableTable.of(),
+          Range.all());
+    }
+  }
+
+  @Test
+  void guavasConstantsAreEachNodesOwn() {
+    alice.run(heap -> heap.root("constants", Defaults::all));
+    bob.run(
+        heap ->
+            assertThat(heap.root("constants", Defaults::all))
+                .zipSatisfy(
+                    Defaults.all(),
+                    (stored, own) -> assertThat(stored).as("%s", own.getClass()).isSameAs(own)));
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import java.math.BigDecimal;
@@ -10,6 +11,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,7 +29,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node reads where another has stored one of its static constants. */
 class StaticConstantsIT extends TwoNodes {
@@ -81,9 +83,30 @@ class StaticConstantsIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("Each other node has two, which only the named packages' == takes for one")
-  void aConstantArrayWithElementsIsEachNodesOwn() {
-    share(() -> new Box(WEIGHTS)).on(bob, box -> assertThat(box.value).isSameAs(WEIGHTS));
+  void aConstantArrayWithElementsIsRefused() {
+    assertThatThrownBy(() -> share(() -> new Box(WEIGHTS)))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContainingAll("it can change", "StaticConstantsIT#WEIGHTS = shared");
+  }
+
+  static class Orders {
+    static final Comparator<Address> BY_PORT = Comparator.comparing(Address::port).reversed();
+    static final UnaryOperator<Integer> DOUBLE = times(2);
+    static final UnaryOperator<Integer> NEGATE = number -> -number;
+
+    static UnaryOperator<Integer> times(int factor) {
+      return number -> factor * number;
+    }
+
+    static List<Object> all() {
+      return List.of(BY_PORT, DOUBLE, NEGATE);
+    }
+  }
+
+  @Test
+  void aConstantLambdaOrComparatorIsEachNodesOwn() {
+    share(Orders::all).on(bob, stored -> assertThat(stored).isEqualTo(Orders.all()));
+    share(() -> Orders.times(2)).on(bob, alike -> assertThat(alike).isNotSameAs(Orders.DOUBLE));
   }
 
   record Money(long cents) {
@@ -91,17 +114,30 @@ class StaticConstantsIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("Each other node has two, which only the named packages' == takes for one")
   void aConstantWithAnEqualsIsEachNodesOwn() {
     share(() -> new Box(Money.ZERO)).on(bob, box -> assertThat(box.value).isSameAs(Money.ZERO));
   }
 
+  @Test
+  void aConstantThatGoesByNameIsNoSharedLock() {
+    share(() -> new Box(Money.ZERO))
+        .on(
+            bob,
+            box -> {
+              Object constant = box.value;
+              synchronized (constant) {
+                assertThatThrownBy(() -> box.count++).isInstanceOf(UnlockedWriteException.class);
+              }
+            });
+  }
+
+  /** Its first four are listed as shared. */
   static class Tariff {
+    static final Money NOTHING = new Money(0);
     static final int[] DEFAULTS = {1, 2};
-    static final int[] ALIKE = {1, 2};
-    static final String[][] NAMES = {{"first"}};
     static final Fee FREE = new Fee();
     static final long[] OF_THIS_NODE = {ProcessHandle.current().pid()};
+    static final int[] ALIKE = {1, 2};
   }
 
   static class Fee {
@@ -118,18 +154,38 @@ class StaticConstantsIT extends TwoNodes {
     }
   }
 
+  record Table(List<String> rows) {}
+
+  @SuppressWarnings("JavaUtilDate")
+  static class Changeable {
+    static final String[][] NAMES = {{"first"}};
+    static final Fee FEE = new Fee();
+    static final List<String> LIST = new ArrayList<>();
+    static final List<String> ROWS = Arrays.asList("a", "b");
+    static final List<Fee> FEES = List.of(new Fee());
+    static final List<Fee> VIEW = Collections.unmodifiableList(new ArrayList<>(FEES));
+    static final Table TABLE = new Table(new ArrayList<>());
+    static final Date EPOCH = new Date(0);
+    static final AtomicReference<String> CELL = new AtomicReference<>();
+
+    static List<Object> all() {
+      return List.of(NAMES, FEE, LIST, ROWS, FEES, VIEW, TABLE, EPOCH, CELL);
+    }
+  }
+
   @Test
-  @ExpectedToFail("Two that can change may be meant to be two, as each node's own mailbox is")
-  void aStoredArrayOrMutableObjectIsTheConstantThatItWas() {
-    Root<List<Object>> root = share(() -> List.of(Tariff.DEFAULTS, Tariff.NAMES, Tariff.FREE));
-    root.on(
-        bob,
-        stored ->
-            assertThat(
-                    stored.get(0) == Tariff.DEFAULTS
-                        && stored.get(1) == Tariff.NAMES
-                        && stored.get(2) == Tariff.FREE)
-                .isTrue());
+  void anyConstantThatCanChangeIsRefused() {
+    share(Box::new)
+        .on(
+            bob,
+            box -> {
+              for (Object constant : Changeable.all()) {
+                assertThatThrownBy(() -> box.set(constant))
+                    .isInstanceOf(UnshareableException.class)
+                    .hasMessageContainingAll("it can change", "Changeable#");
+              }
+              assertThat(box.value).isNull();
+            });
   }
 
   record Mailbox(List<String> messages) {
@@ -138,7 +194,7 @@ class StaticConstantsIT extends TwoNodes {
   }
 
   @Test
-  void twoNodesConstantsThatCanChangeStayTwo() {
+  void twoNodesListedConstantsStayTwo() {
     share(() -> new ArrayList<>(List.of(Mailbox.MINE, Mailbox.COUNTS)))
         .locked(
             bob,
@@ -206,6 +262,18 @@ class StaticConstantsIT extends TwoNodes {
     Root<AtomicReference<Money>> cell = share(() -> new AtomicReference<>(Money.ZERO));
     cell.on(bob, atomic -> assertThat(atomic.compareAndSet(new Money(0), null)).isFalse());
     cell.on(bob, atomic -> assertThat(atomic.compareAndSet(Money.ZERO, null)).isTrue());
+  }
+
+  /** Earlier releases stored every constant with an {@code equals} as this one is. */
+  @Test
+  void aConstantThatWasStoredWithNoNameIsTwoObjectsToALibrary() {
+    share(() -> new Box(Tariff.NOTHING))
+        .on(
+            bob,
+            box -> {
+              assertThat(box.value == Tariff.NOTHING).isTrue();
+              assertThat(box.value).isEqualTo(Tariff.NOTHING).isNotSameAs(Tariff.NOTHING);
+            });
   }
 
   static class Limits {

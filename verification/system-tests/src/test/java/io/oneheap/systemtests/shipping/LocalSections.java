@@ -221,7 +221,7 @@ final class LocalSections {
     return store.orders.get(store.orders.size() - 1) == Fallback.ORDER;
   }
 
-  /** Its constant is shared in the end, so no other section uses it. */
+  /** Its constant is listed, and is shared in the end, so no other section uses it. */
   static final class Fallback {
     static final Order ORDER = new Order("water", 1);
   }

@@ -351,4 +351,15 @@ final class Sections {
       Store.USER.remove();
     }
   }
+
+  static Object storesAConstantByName(Store store) {
+    synchronized (store) {
+      store.orders.add(Usual.ORDER);
+    }
+    return store.orders.get(store.orders.size() - 1) == Usual.ORDER;
+  }
+
+  static final class Usual {
+    static final Order ORDER = new Order("water", 1);
+  }
 }
