@@ -56,6 +56,9 @@ public final class Strand {
   /** Set while the strand takes a lock of the program's, under which it may well only read. */
   public boolean mayOnlyRead;
 
+  /** Counts its requests for write locks and for the program's read locks. */
+  public long lockRequests;
+
   /** Never read: storing it keeps the JIT from dropping the loads that warm an object. */
   public int touched;
 
@@ -88,6 +91,10 @@ public final class Strand {
 
   public boolean holdsWriteLock() {
     return holds.writeCount() > 0;
+  }
+
+  public void noteRequest(Mode mode) {
+    lockRequests += mode == Mode.WRITE || mayOnlyRead ? 1 : 0;
   }
 
   public Writes writes() {

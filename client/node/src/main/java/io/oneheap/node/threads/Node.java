@@ -271,6 +271,7 @@ public final class Node implements AutoCloseable {
 
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
+    strand.noteRequest(mode);
     if (mode == Mode.READ) {
       strand.viewpoint().seal.check();
     }
@@ -319,6 +320,7 @@ public final class Node implements AutoCloseable {
   /** Takes a lock unless the time passes or the thread is interrupted; then it holds nothing. */
   public boolean acquire(Strand strand, Handle handle, Mode mode, long limitNanos)
       throws InterruptedException {
+    strand.noteRequest(mode);
     if (reentries.enter(strand, handle, mode)
         || (limitNanos == Bells.FOREVER
             && BodyLocks.acquireWhileKept(this, runner, strand, handle, mode))) {
@@ -479,6 +481,7 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#call}. */
   public @Nullable Object[] delegate(Handle lock, @Nullable Object[] arguments) {
     Strand strand = strand();
+    strand.noteRequest(Mode.WRITE);
     return runner.blockForAnswer(() -> core.call(strand, lock, arguments), strand);
   }
 
@@ -494,6 +497,7 @@ public final class Node implements AutoCloseable {
 
   /** See {@link NodeCore#offer}. */
   public Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
+    strand.noteRequest(Mode.WRITE);
     return runner.blockForAnswer(() -> core.offer(strand, lock, parcel), strand);
   }
 

@@ -7,6 +7,7 @@ import io.oneheap.node.strand.DeferredAdditions;
 import io.oneheap.node.strand.MonitorBlock;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.StackRoom;
+import io.oneheap.protocol.Mode;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ public final class Additions {
     StackRoom.forOperation();
     Strand strand = Shared.node().strand();
     NOTES.get().hasDeferred = true;
+    strand.noteRequest(Mode.WRITE);
     strand.additions.add(() -> make(strand, addition), System.nanoTime());
   }
 

@@ -5,11 +5,9 @@ import io.oneheap.node.state.NodeThread;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.JdkInternals;
-import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,20 +23,9 @@ public final class ConstantFields {
   private static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  /** The thread in each initializer of the named packages, by the class's name. */
-  private static final Map<String, Thread> RUNNING = new ConcurrentHashMap<>();
-
   private static final Set<Field> FAILED = ConcurrentHashMap.newKeySet();
 
   private ConstantFields() {}
-
-  public static void beginInitializer(String className) {
-    RUNNING.put(className, Thread.currentThread());
-  }
-
-  public static void endInitializer(String className) {
-    RUNNING.remove(className, Thread.currentThread());
-  }
 
   /** Returns the field's value, or null if its initializer has failed before making it. */
   static @Nullable Object read(Field field) {
@@ -49,7 +36,7 @@ public final class ConstantFields {
     ExecutorThread.using(declarer);
     Object own = awaitOtherThread(field);
     if (own == null) {
-      initializeOutsideSnapshot(field);
+      outsideSnapshot(() -> initialize(field));
       own = JdkInternals.peekStatic(field);
     }
     if (own == null && !JdkInternals.isInitialised(declarer) && !FAILED.contains(field)) {
@@ -91,7 +78,7 @@ public final class ConstantFields {
     if (type == null || JdkInternals.isInitialised(type)) {
       return null;
     }
-    Thread runner = RUNNING.get(type.getName());
+    Thread runner = InitializerEffects.threadIn(type);
     return runner != null ? runner : runnerOf(type.getSuperclass());
   }
 
@@ -104,7 +91,7 @@ public final class ConstantFields {
     return strand.holds.count() > 0
         && !strand.holdsWriteLock()
         && !ThreadLocks.current().any()
-        && !RUNNING.containsValue(Thread.currentThread());
+        && !InitializerEffects.isThreadInAny();
   }
 
   /** The new thread passes on what it inherits to any that the initializer starts. */
@@ -115,17 +102,18 @@ public final class ConstantFields {
   }
 
   /**
-   * It runs only once, so it must be able to write. Another strand would lack the reader's locks.
+   * An initializer runs only once, so it must be able to write. Another strand would lack the
+   * reader's locks.
    */
-  private static void initializeOutsideSnapshot(Field field) {
+  public static void outsideSnapshot(Runnable initializing) {
     Node node = Shared.node();
     if (!node.strand().isInSnapshot() || node.strand().holds.count() > 0) {
-      initialize(field);
+      initializing.run();
       return;
     }
     Strand readers = node.swapStrand(node.newStrand());
     try {
-      initialize(field);
+      initializing.run();
     } finally {
       node.swapStrand(readers);
     }
@@ -150,9 +138,7 @@ public final class ConstantFields {
   }
 
   private static String howToMove(Field field) {
-    String name = String.join("#", ConstantName.of(field.getDeclaringClass(), field.getName()));
-    return "To move the constant to a class of its own, list NEW_CLASS#%s = %s in %s."
-        .formatted(field.getName(), name, Renames.FILE);
+    return ConstantName.howToMove(field.getDeclaringClass(), field.getName());
   }
 
   private static UnshareableException refusal(Field field, String fault) {

@@ -32,6 +32,11 @@ final class ConstantName {
         : List.of(first.substring(0, mark), first.substring(mark + 1));
   }
 
+  static String howToMove(Class<?> declarer, String field) {
+    return "Move the constant to a class of its own, and list NEW_CLASS#%s = %s in %s."
+        .formatted(field, String.join("#", of(declarer, field)), Renames.FILE);
+  }
+
   /** Returns the static field that has this name in the heap. */
   static Optional<Field> fieldOf(List<String> name) {
     Installation installation = Installation.get();

@@ -25,6 +25,7 @@ public final class Sentinels implements ValueKind, Catalog {
   /** Precedes a static initializer's store of such a field. */
   public static void note(Object value, Class<?> declarer, String field) {
     FIELDS.putIfAbsent(value, ConstantName.of(declarer, field));
+    StaticConstants.noteField(value, declarer, field);
   }
 
   public static boolean contain(Object value) {

@@ -112,8 +112,12 @@ public final class StaticConstants implements ValueKind, Catalog {
     if (!(value instanceof String || value instanceof Enum)) {
       ConstantTwins.note(value, declarer, field);
       ConstantValues.note(value, declarer, field);
-      KNOWN.putIfAbsent(value, new Constant(declarer, field));
+      noteField(value, declarer, field);
     }
+  }
+
+  static void noteField(Object value, Class<?> declarer, String field) {
+    KNOWN.putIfAbsent(value, new Constant(declarer, field));
   }
 
   /** Does {@link #note} for a field whose value is to be shared as any other. */
@@ -145,12 +149,29 @@ public final class StaticConstants implements ValueKind, Catalog {
   /** Throws if an unshared object or a value is a constant that must not be stored. */
   public static void requireStorable(Object value) {
     Constant constant = KNOWN.get(value);
-    if (constant != null && !constant.declarer.refersTo(null) && !constant.isImmutable(value)) {
+    if (constant == null || constant.declarer.refersTo(null)) {
+      return;
+    } else if (!constant.isImmutable(value)) {
       throw new UnshareableException(
           ("It is the static field %1$s.%2$s, of which each node has its own, and it can change."
                   + " Get it from heap.root, make it immutable, or store a copy. If each node's is"
                   + " meant to be another object, list it in %3$s: %1$s#%2$s = shared.")
               .formatted(constant.declarer().getName(), constant.field, Woven.FIELDS_FILE));
+    }
+    // Any other value is read with no initializer.
+    String culprit =
+        contain(value) || Sentinels.contain(value)
+            ? InitializerEffects.findFor(constant.declarer())
+            : null;
+    if (culprit != null) {
+      throw new UnshareableException(
+          ("It is the static field %s.%s. A node that read it would run the static initializer of"
+                  + " %s, which locks or writes shared state, in the midst of its own work. %s")
+              .formatted(
+                  constant.declarer().getName(),
+                  constant.field,
+                  culprit,
+                  ConstantName.howToMove(constant.declarer(), constant.field)));
     }
   }
 

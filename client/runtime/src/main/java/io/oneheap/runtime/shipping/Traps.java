@@ -3,7 +3,7 @@ package io.oneheap.runtime.shipping;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
-import io.oneheap.runtime.sharing.ConstantFields;
+import io.oneheap.runtime.sharing.InitializerEffects;
 import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
@@ -192,8 +192,9 @@ public final class Traps {
    * code gets here. Returns what {@link #endInitialiser} needs.
    */
   public static Object beginInitialiser(String className) {
-    ConstantFields.beginInitializer(className);
-    return new Begun(className, suspendCall());
+    Begun begun = new Begun(className, suspendCall());
+    InitializerEffects.begin(className);
+    return begun;
   }
 
   private record Begun(String className, @Nullable Runnable resume) {}
@@ -216,7 +217,7 @@ public final class Traps {
 
   public static void endInitialiser(Object state) {
     Begun begun = (Begun) state;
-    ConstantFields.endInitializer(begun.className);
+    InitializerEffects.end(begun.className);
     if (begun.resume != null) {
       begun.resume.run();
     }

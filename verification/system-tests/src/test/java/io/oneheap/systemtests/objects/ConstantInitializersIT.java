@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
 import io.oneheap.systemtests.objects.StaticConstantsIT.Customer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens when a node reads a stored constant before its own initializer has made it. */
 class ConstantInitializersIT extends TwoNodes {
@@ -28,15 +30,107 @@ class ConstantInitializersIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("Only the initializer can make the object that the node may name later")
-  void aReadRunsNoInitializerThatHasAnEffect() {
+  void aReadRunsAnInitializerWhoseEffectsAreLocal() {
     share(() -> new Box(Importer.SOURCE))
         .on(
             bob,
             box -> {
               assertThat(box.<Customer>get().name).isEqualTo("import");
-              assertThat(System.getProperty("importer")).isNull();
+              assertThat(System.getProperty("importer")).isEqualTo("started");
             });
+  }
+
+  record Log(
+      Box box, Map<String, Object> map, AtomicLong count, LongAdder sum, ReadWriteLock lock) {
+    static Log get() {
+      return Heap.connect().root("log", Log::create);
+    }
+
+    static Log create() {
+      Map<String, Object> map = new ConcurrentHashMap<>(Map.of("source", "import"));
+      return new Log(
+          new Box(), map, new AtomicLong(), new LongAdder(), new ReentrantReadWriteLock());
+    }
+  }
+
+  static class Locking {
+    static final Customer SOURCE = new Customer("locking");
+    static final String NONE = new String("none");
+    static final int FIRST = Log.get().box.count();
+  }
+
+  static class Inheriting extends Locking {
+    static final Customer HEIR = new Customer("heir");
+  }
+
+  static class Depending {
+    static final Customer SOURCE = new Customer("number " + Locking.FIRST);
+  }
+
+  static class Counting {
+    static final Counting OWN = new Counting();
+
+    static {
+      Log.get().count.incrementAndGet();
+    }
+  }
+
+  static class Adding {
+    static final Customer SOURCE = new Customer("adding");
+
+    static {
+      Log.get().sum.increment();
+    }
+  }
+
+  static class ReadLocking {
+    static final Customer SOURCE = new Customer("reading");
+
+    static {
+      Log.get().lock.readLock().lock();
+      Log.get().lock.readLock().unlock();
+    }
+  }
+
+  static class Registering {
+    static final Customer SOURCE = new Customer("registering");
+    static final Throwable REFUSAL = catchThrowable(() -> Log.get().map.put("own", SOURCE));
+  }
+
+  @Test
+  void aConstantIsRefusedIfItsInitializerLockedOrWroteSharedState() {
+    share(Box::new)
+        .locked(
+            alice,
+            box -> {
+              for (Object constant :
+                  List.of(
+                      Locking.SOURCE,
+                      Locking.NONE,
+                      Inheriting.HEIR,
+                      Depending.SOURCE,
+                      Counting.OWN,
+                      Adding.SOURCE,
+                      ReadLocking.SOURCE,
+                      Registering.SOURCE)) {
+                assertThatThrownBy(() -> box.value = constant)
+                    .isInstanceOf(UnshareableException.class)
+                    .hasMessageContainingAll("locks or writes shared state", "a class of its own");
+              }
+              assertThat(Registering.REFUSAL).hasMessageContaining("Registering.SOURCE");
+            });
+  }
+
+  static class Reading {
+    static final Log LOG = Heap.connect().root("read by an initializer", Log::create);
+    static final Customer SOURCE = new Customer(LOG.map.get("source") + " " + LOG.count.get());
+  }
+
+  @Test
+  void itsInitializerMayNameRootsAndReadThem() {
+    share(Box::new).on(alice, box -> box.set(Reading.SOURCE));
+    share(() -> new Box(Reading.SOURCE))
+        .locked(bob, box -> assertThat(box.value).isSameAs(Reading.SOURCE));
   }
 
   /** Only Alice has the setting. */
@@ -169,7 +263,6 @@ class ConstantInitializersIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("constant-read-deadlocks-initializer: making any instance initializes its class")
   void norIsThatOfTheConstantsOwnClass() {
     share(() -> new Box(Own.NONE))
         .on(
