@@ -18,10 +18,23 @@ This also tells of `library-sees-two-strings`.
 
 - **Wrong guess:** marking the program's own strings in their `hashIsZero` field, to say that they had been stored. A thread that was hashing one at that instant got 0. Now only a string that has just been decoded is marked, and a stored duplicate has a weak entry.
 
+## A number for each instance
+
+`value-has-no-identity` stayed open for all values at first. But Java lets equal instances stand for each other only if their class is value-based, and `BigDecimal`, `UUID` and `URI` are not.
+
+- `ValueInstances` numbers each instance of a class that lacks the JDK's own `@ValueBased` mark. The JDK's constants and the program's go by name.
+- The number, the type and the parts make one flat value. Lambdas had the number wrapped round the value, which doubles the depth, so only the outermost had one. A `UUID` inside an entry needs its own.
+- A key is placed by its content, and found by `equals`, so stored maps are unchanged.
+- A value that was read with no number never gets one. Otherwise `b.id = a.id` would make two of an older heap's `UUID`.
+- A value takes its number along to a shipped section, which may store it.
+- `compareAndSet` tells numbered instances apart. That would have lost a decimal in an enum's field or a static table, which each node makes for itself, so those are named too.
+
+COST
+
 ## What is left
 
-The heap stores a value's content, and not which of two equal instances it was. So if a node stores a second instance, a later fetch gives the first: a library's `==` or a monitor can tell, and for values other than strings and boxes any `==`.
-A library also tells apart the equal boxes of two slots, or of two fetches. `ValueIdentityIT.aSecondEqualInstanceOutlastsAnEviction` shows it.
+For strings and value-based classes the heap stores the content, and not which of two equal instances it was. So if a node stores a second instance, a later fetch gives the first: a library's `==` or a monitor can tell, and for values other than strings and boxes any `==`.
+A library also tells apart the equal boxes of two slots, or of two fetches. `ValueIdentityIT.ofTwoEqualStringsTheFirstOutlastsAnEviction` and `equalStringsBoxesAndTimesFromTheHeapAreOneValue` show it.
 
 The program's own static final values are in [another entry](bug-static-constant-loses-identity.md).
 
@@ -29,7 +42,7 @@ Storing a number with each instance, as lambdas have, was built for strings in "
 But a stored static string that has an equal literal was no longer `==` to itself on another node, which the last release got right. 200,000 short strings took 5.2 MB and not 2.6 MB, and 10.4 s and not 5.9 s to store, in one run each on a busy machine.
 It was not taken further: it changes how nearly every string is stored, and cannot help those that are stored already.
 
-The other way, `==` is true for two equal values that have both been in the heap, and for one that equals a constant of the JDK's, such as `BigDecimal.ZERO`. [Another entry](bug-equal-values-taken-for-one.md) tells how far that was narrowed.
+The other way, `==` is true for two such values that are equal and have both been in the heap, and for one that equals a constant of the JDK's, such as `Duration.ZERO`. [Another entry](bug-equal-values-taken-for-one.md) tells how far that was narrowed.
 
 ## Not chosen
 
@@ -39,5 +52,3 @@ The other way, `==` is true for two equal values that have both been in the heap
 | A weak table for boxes | It triples the memory of a `List<Long>`, and a store cannot tell a boxed field from a primitive one |
 | Locking the interned twin of a stored string | A program that locks its own instance and then stores it would lose its exclusion |
 | Throwing at `synchronized` on a value | It stops programs that are right on the node that stored it |
-
-**Left to try:** a number with each value that is not a string. It would change how every time, decimal and box is stored, and has not been built. For strings the attempt above failed, and what is stored already cannot be helped.

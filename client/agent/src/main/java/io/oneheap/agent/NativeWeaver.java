@@ -40,8 +40,9 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Wraps a library's native methods if their callers cannot tell what crosses: those that take or
  * return an {@code Object}, or return an array. It wraps all those of a class that knows the named
- * packages, since their code may look for objects itself. One of the named packages throws unless it is listed, since nothing shows what it finds. The JVM links a method that has {@link
- * #PREFIX} as if it had not. A class that uses JNA keeps its other names, which JNA binds.
+ * packages, since their code may look for objects itself. One of the named packages throws unless
+ * it is listed, since nothing shows what it finds. The JVM links a method that has {@link #PREFIX}
+ * as if it had not. A class that uses JNA keeps its other names, which JNA binds.
  */
 final class NativeWeaver extends ClassVisitor {
   static final String PREFIX = "oneheap$native$";

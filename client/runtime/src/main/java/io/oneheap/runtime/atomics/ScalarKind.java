@@ -14,6 +14,7 @@ import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.sharing.ThreadLocks;
+import io.oneheap.runtime.sharing.ValueInstances;
 import io.oneheap.runtime.shipping.Locals;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Operations;
@@ -250,7 +251,7 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
     return isSame(Shared.get(version, VALUE), expected);
   }
 
-  /** Compares objects by identity and values by content, since the wire keeps only that. */
+  /** Compares by identity, or by content for a value of which the heap keeps only that. */
   private static boolean isSame(@Nullable Object held, @Nullable Object expected) {
     if (held == expected || held == null || expected == null) {
       return held == expected;
@@ -258,6 +259,8 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
       return held.equals(expected);
     } else if (StaticConstants.areOne(held, expected) || ConstantValues.areOne(held, expected)) {
       return true;
+    } else if (ValueInstances.hasNumber(held)) {
+      return false;
     }
     @Nullable Object[] ours = Shared.partsOfValue(held);
     @Nullable Object[] theirs = Shared.partsOfValue(expected);

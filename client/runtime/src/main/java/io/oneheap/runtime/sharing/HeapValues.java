@@ -11,7 +11,7 @@ import java.util.Arrays;
 /**
  * Gives a node one instance of each value that comes from the heap, such as a date or a {@code
  * List.of}: the JDK's constant, if there is one, or else the first that the node read or stored.
- * Those with no {@code equals} are left to {@link ValueInstances}.
+ * Those with a number are left to {@link ValueInstances}.
  */
 final class HeapValues {
   private static final WeakValueMap INSTANCES = new WeakValueMap();
@@ -45,7 +45,11 @@ final class HeapValues {
       return made;
     }
     Object constant = ConstantValues.contain(made) ? null : JdkConstants.equalTo(made);
-    return constant != null ? constant : INSTANCES.offer(new Encoding(stored), made);
+    if (constant != null) {
+      return constant;
+    }
+    ValueInstances.leaveUnnumbered(made);
+    return INSTANCES.offer(new Encoding(stored), made);
   }
 
   /** Precedes the store of a value. If the node has no equal one, later reads all give this one. */

@@ -290,8 +290,11 @@ public final class Shared {
     if (instance == null) {
       @Nullable Object[] parts =
           readingParts(() -> composite.parts().stream().map(Shared::decode).toArray());
-      Object made = Kinds.valueKindOf(composite.type()).make(parts);
-      instance = composite.instance(HeapValues.read(composite, made));
+      ValueKind kind = Kinds.valueKindOf(composite.type());
+      Object made = kind.make(parts);
+      instance =
+          composite.instance(
+              kind instanceof ValueInstances ? made : HeapValues.read(composite, made));
     }
     return reached(instance);
   }

@@ -108,7 +108,7 @@ public final class StaticConstants implements ValueKind, Catalog {
     if (value == null) {
       return;
     }
-    StaticTables.note(value, declarer);
+    new StaticTables(declarer, field).note(value);
     if (!(value instanceof String || value instanceof Enum)) {
       ConstantTwins.note(value, declarer, field);
       ConstantValues.note(value, declarer, field);

@@ -18,6 +18,7 @@ import io.oneheap.runtime.sharing.PendingMapEntries;
 import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StaticConstants;
+import io.oneheap.runtime.sharing.ValueInstances;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.ValueKind;
@@ -26,6 +27,7 @@ import io.oneheap.runtime.types.JdkState;
 import io.oneheap.runtime.types.Kinds;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -213,8 +215,7 @@ final class Parcel {
     if (!onlyRecords && Identity.hasOrderOfItsJvm(value)) {
       throw new CannotSend("a Set.of or Map.of, whose order differs between nodes");
     } else if (kind instanceof ValueKind valueKind) {
-      @Nullable Object[] parts = packAll(valueKind.parts(value), depth);
-      Composite copy = new Composite(Kinds.typeOf(valueKind.forInstance(value)), parts);
+      Composite copy = packValue(value, valueKind.forInstance(value), depth);
       String name = JdkConstants.nameOf(value);
       return name == null
           ? copy
@@ -228,6 +229,29 @@ final class Parcel {
       return new Composite(MARKED, new Object[] {ELEMENTS, Kinds.typeOf(container), elements});
     }
     throw new CannotSend("an unshared " + value.getClass().getTypeName());
+  }
+
+  /**
+   * The other end may store it, and so needs its number. One that holds a copy is another value.
+   */
+  private Composite packValue(Object value, ValueKind kind, int depth) throws CannotSend {
+    @Nullable Object[] own = kind.parts(value);
+    return ValueInstances.cover(value, kind, own.length) && !holdsUnshared(own)
+        ? new Composite(
+            Kinds.typeOf(ValueInstances.KIND),
+            packAll(ValueInstances.numbered(value, kind, own), depth))
+        : new Composite(Kinds.typeOf(kind), packAll(own, depth));
+  }
+
+  private static boolean holdsUnshared(@Nullable Object @Nullable [] parts) {
+    return parts == null
+        || Arrays.stream(parts)
+            .anyMatch(
+                part ->
+                    part != null
+                        && !Shared.isSlotValue(part)
+                        && Shared.handleOf(part) == null
+                        && holdsUnshared(Shared.partsOfValue(part)));
   }
 
   private boolean canCopy(Object value, Layout layout) {

@@ -226,7 +226,11 @@ public final class Browser {
       for (Object part : composite.parts()) {
         parts.add(showValue(part));
       }
-      return new Value(types.name(composite.type()), parts);
+      String type = types.name(composite.type());
+      // A value with an identity begins with its number and its own type.
+      return type.equals("instance") && parts.get(1) instanceof Integer own
+          ? new Value(types.name(own), parts.subList(2, parts.size()))
+          : new Value(type, parts);
     } else if (stored instanceof Number number && !Double.isFinite(number.doubleValue())) {
       return number.toString(); // JSON has no such numbers.
     }

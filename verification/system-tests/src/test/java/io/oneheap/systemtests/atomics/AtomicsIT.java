@@ -181,7 +181,8 @@ class AtomicsIT extends ThreeNodes {
     return List.of(
         new StringBuilder("te").append("xt").toString(),
         1L << 40,
-        new BigDecimal("1.50"),
+        BigDecimal.TEN,
+        Duration.ofSeconds(90),
         Optional.of(1000),
         List.of("a", 1000),
         Set.of(1, 2, 3, 1000),
@@ -201,7 +202,7 @@ class AtomicsIT extends ThreeNodes {
             AtomicReference<Object> reference = (AtomicReference<Object>) references[i];
             Object expected = values().get(i);
             Name name = new Name("same");
-            assertThat(reference.compareAndSet(new BigDecimal("1.5"), name)).isFalse();
+            assertThat(reference.compareAndSet(new BigDecimal("10.0"), name)).isFalse();
             assertThat(reference.compareAndExchange(expected, name)).isSameAs(expected);
             assertThat(reference.compareAndSet(new Name("same"), null)).isFalse();
             assertThat(reference.compareAndSet(name, List.of(name))).isTrue();

@@ -8,10 +8,16 @@ import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,12 +25,14 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values come from the heap as copies, yet two reads of one are the same object. */
 @SuppressWarnings({
@@ -307,10 +315,7 @@ class ValueIdentityIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The heap does not say which of two equal instances a slot holds",
-      withExceptions = AssertionError.class)
-  void aSecondEqualInstanceOutlastsAnEviction() {
+  void ofTwoEqualStringsTheFirstOutlastsAnEviction() {
     share(Box::new)
         .on(
             small,
@@ -320,8 +325,135 @@ class ValueIdentityIT extends TwoNodes {
               booking.state = second;
               box.set(booking);
               evict(booking, box);
-              assertThat(booking.state).isSameAs(second);
+              assertThat(booking.state).isSameAs("OPEN").isNotSameAs(second);
             });
+  }
+
+  private static List<Object> notValueBased() {
+    return List.of(
+        new BigDecimal("0"),
+        new BigInteger("4711"),
+        new UUID(1, 2),
+        URI.create("urn:seat"),
+        new Locale("en", "GB"),
+        new SimpleImmutableEntry<>("seat", new UUID(1, 2)),
+        Collections.singletonList("seat"));
+  }
+
+  @Test
+  void equalInstancesStayTwoUnlessTheirClassIsValueBased() {
+    share(
+            () -> {
+              List<Object> first = notValueBased();
+              return List.of(first, new ArrayList<>(first), notValueBased());
+            })
+        .on(
+            bob,
+            all -> {
+              assertSame(all.get(0), all.get(1));
+              assertThat(all.get(0))
+                  .zipSatisfy(
+                      all.get(2),
+                      (one, other) -> assertThat(one).isEqualTo(other).isNotSameAs(other));
+              assertThat(all.get(0).get(0)).isNotSameAs(BigDecimal.ZERO);
+            });
+  }
+
+  private static List<Object> valueBased() {
+    return List.of(
+        "seat".toUpperCase(Locale.ROOT),
+        4711L,
+        Instant.ofEpochSecond(9),
+        Optional.of(1),
+        List.of(1));
+  }
+
+  @Test
+  void equalStringsBoxesAndTimesFromTheHeapAreOneValue() {
+    share(() -> List.of(new ArrayList<>(valueBased()), new ArrayList<>(valueBased())))
+        .on(
+            bob,
+            both -> {
+              assertSameHere(both.get(0), both.get(1));
+              assertThat(both.get(0).get(1))
+                  .as("a box, to a library")
+                  .isNotSameAs(both.get(1).get(1));
+            });
+  }
+
+  @Test
+  void aSecondEqualInstanceOutlastsAnEviction() {
+    share(Box::new)
+        .on(
+            small,
+            box -> {
+              Booking booking = new Booking();
+              UUID first = booking.token;
+              box.set(booking);
+              UUID second = UUID.fromString(first.toString());
+              synchronized (box) {
+                booking.token = second;
+              }
+              evict(booking, box);
+              assertThat(booking.token).isSameAs(second);
+              assertThat(booking.copied.get(4)).isSameAs(first);
+            });
+  }
+
+  @Test
+  void anEqualKeyFindsANumberedOne() {
+    Root<List<Collection<Object>>> root =
+        share(
+            () -> {
+              List<Collection<Object>> all =
+                  List.of(
+                      new HashSet<>(),
+                      ConcurrentHashMap.newKeySet(),
+                      new CopyOnWriteArraySet<>(),
+                      new LinkedBlockingQueue<>());
+              all.forEach(each -> each.addAll(notValueBased()));
+              return all;
+            });
+    root.on(
+        bob,
+        all -> {
+          for (Collection<Object> each : all) {
+            synchronized (each) {
+              assertThat(notValueBased()).allMatch(each::remove);
+              assertThat(each).isEmpty();
+            }
+          }
+        });
+  }
+
+  enum Tier {
+    SILVER("0.1"),
+    GOLD("0.2");
+
+    static final BigDecimal[] STEPS = {new BigDecimal("0.5"), new BigDecimal("0.7")};
+    final BigDecimal discount;
+
+    Tier(String discount) {
+      this.discount = new BigDecimal(discount);
+    }
+  }
+
+  @Test
+  void compareAndSetTellsEqualInstancesApart() {
+    share(() -> new AtomicReference<>(new BigDecimal("0.2")))
+        .on(
+            bob,
+            cell -> {
+              assertThat(cell.compareAndSet(new BigDecimal("0.2"), null)).isFalse();
+              assertThat(cell.compareAndSet(cell.get(), null)).isTrue();
+            });
+  }
+
+  @Test
+  void aDecimalInAnEnumConstantOrAStaticTableStaysItself() {
+    Maker<List<Object>> all =
+        () -> List.of(Tier.SILVER.discount, Tier.GOLD.discount, Tier.STEPS[1]);
+    share(all).on(bob, stored -> assertSameHere(stored, all.get()));
   }
 
   private static void wake(Booking booking) {
