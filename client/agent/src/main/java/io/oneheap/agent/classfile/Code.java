@@ -43,7 +43,7 @@ public final class Code {
     for (Type type : Type.getArgumentTypes(call.desc)) {
       Temporary argument = Temporary.in(method, type);
       before.insert(argument.store());
-      before.add(argument.load());
+      before.add(argument.take());
     }
     method.instructions.insertBefore(call, before);
   }
