@@ -58,7 +58,7 @@ from two JVMs, each the best of 150 rounds, on four cores of a busy machine.
 | 80 mixed appends | 263, 369 | 462, 570 | 300, 318 | 344, 350 | 277, 280 | 329, 339 |
 | A chain of three | 31, 34 | 43, 54 | 27, 29 | 33, 49 | 19, 29 | 17, 28 |
 
-That is 0 to 5 ns a call. A request takes about 200 microseconds, so a thousand appends add about 1% to it.
+That is 0 to 5 ns an append. A request takes about 200 microseconds, so by arithmetic a thousand appends add up to 2.5% to it. Whole requests were not timed.
 
 ## Copies that outlived their sessions
 
@@ -67,6 +67,8 @@ But the node takes a weak reference for the program's, and keeps its object. `lo
 
 Clearing them at the logout misses every other node that served the session. Reading the session at each look would keep it cached for ever.
 So an object goes when the cache drops its stored form, which happens for room and for garbage alike. A last look comes first, which an eviction used to skip.
+With the attributes listed, the node used 79, 75, 72 and 85 MB after 1,000 to 4,000 sessions, and the ended sessions left under 1 MB in the store.
+Shared, the same results take it to 46 MB. The cache weighs only a copy's stored form, and its objects are several times larger.
 Tests: `CopiesIT.aLogoutOnAnyNodeFreesTheCopies` and `aNodeKeepsNoCopyThatItsCacheHasDropped`.
 
 ## What is left
