@@ -152,7 +152,7 @@
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|shipping|collections|coordination)" regex="true"/>
     </subpackage>
     <subpackage name="quartz">
-      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|fields|collections|quartz)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|fields|collections|coordination|quartz)" regex="true"/>
     </subpackage>
     <subpackage name="boot">
       <allow pkg="io.oneheap.runtime"/>

@@ -1,4 +1,4 @@
-# Fencing tokens fell after a restore if a clock had been ahead (fixed for servers' clocks; no fix is possible for those of restores)
+# Fencing tokens fell after a restore if a clock had been ahead (fixed)
 
 - **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** one start with the clock a day ahead, then a backup, two restarts and a restore gave out old tokens again.
@@ -7,8 +7,11 @@
   A restored heap's eras then only count views, so an old copy of its directories would open the same era twice. Each era therefore has a name with some bits of the time, by which a node's check-in shows that.
 - **Test:** `LostNumbersTest`, and `SavedStateTest.anOldCopyThatCountsToTheEraWhichANodeSawDoesNotIncludeIt`.
 - **Cost:** on a heap that was once restored, tokens can fall if all three directories are then put back from old copies, which is outside the assumptions. `restore` is the way back.
-- **What is left, and why no fix is possible:** restore one file with the clock ahead, and then again with it right. The file and the clock are all that a restore is given, and its result must rise with the clock, or two restores at right times would give the same tokens.
+- **What that left:** restore one file with the clock ahead, and then again with it right. The file and the clock are all that a restore is given, and its result must rise with the clock, or two restores at right times would give the same tokens.
 - **Tried first:** a margin of three days. It covered a wrong time zone, but not a wrong year. It had no names either, so `rolled-back-under-node` came back for three days after each restore.
 - **Wrong guess:** always adding the margin to the saved era. Margins then pile up, and restoring an older backup after a newer one lowers the tokens.
 - **The backup's clock counts too.** A model acting as a tester of the operator's tools took one backup on a clock an hour ahead, restored it, and then restored an older one. A restore goes by the later of its own date and the file's,
   which guards against a restoring clock that is behind. It cannot tell those two mistakes apart. The release, which used no file's date, passes this one.
+- **Only new input could end it,** so `restore` and `recover` ask for the highest token seen, or for the operator's word that no clock ran ahead. They skip 262,144 views past that token, since a paused holder may have a higher one.
+  Every grant has a token, so the servers cannot tell whether a program reads any. A node says so at its first `fencingToken`, and each stripe saves that. `OperationsIT` tests both commands.
+- **Asking at every restore** would also cover data from before the first token. But most heaps never use one, and their operators would learn to pass the flag unread.

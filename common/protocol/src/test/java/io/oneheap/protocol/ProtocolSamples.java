@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** One of every value, step and message, with the means to record them. */
 final class ProtocolSamples {
@@ -154,6 +153,7 @@ final class ProtocolSamples {
     to.fixMoment(17, 59);
     to.closeMoment(17);
     to.done(3, 7);
+    to.tokensUsed();
     to.keepLocks(new long[] {21, 22});
     to.askOutcome(-64, 65);
     to.askAnswer(-66, 67);
@@ -175,8 +175,7 @@ final class ProtocolSamples {
     to.pong();
     to.rejected("no");
     to.era(1_800_000_000);
-    to.welcome(
-        3, 3_000_000_000L, 18, new ActiveClock(1_800_000_000_000L, 7, -1, OptionalLong.of(-5)));
+    to.welcome(3, 3_000_000_000L, 18, new ActiveClock(1_800_000_000_000L, 7, -1));
     to.through(18);
     to.expired(ToNode.FORGOTTEN, 19);
     to.renewed(-4);

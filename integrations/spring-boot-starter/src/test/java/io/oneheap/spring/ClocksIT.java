@@ -70,7 +70,10 @@ class ClocksIT {
     idler.get(ahead, "/open?lines=0");
     idler.get(ahead, "/timeout?seconds=8");
     ahead.process().kill();
+    servers.killAll();
     Thread.sleep(9000); // The time with no node is what is tested.
+    servers.startAll();
+    servers.awaitServing();
     SiteNode behind = launch(library, "behind", -3);
     assertThat(idler.get(behind, "/id")).isEqualTo("none");
     assertThat(user.get(behind, "/id")).isEqualTo(id);

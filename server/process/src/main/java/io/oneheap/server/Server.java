@@ -96,6 +96,7 @@ final class Server {
         disk,
         peers,
         System::nanoTime,
+        BootId.read(),
         InstantSource.system(),
         new SecureRandom(),
         memory,

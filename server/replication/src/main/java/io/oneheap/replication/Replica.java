@@ -13,11 +13,13 @@ import io.oneheap.replication.base.ReplicaStatus;
 import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.replication.base.Timing;
+import io.oneheap.replication.base.Uptime;
 import io.oneheap.replication.disk.Directory;
 import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.election.Workload;
 import io.oneheap.replication.link.Link;
 import io.oneheap.replication.link.Message;
+import io.oneheap.replication.link.Message.Pong;
 import io.oneheap.replication.link.MessageCodec;
 import io.oneheap.replication.role.ActiveRole;
 import io.oneheap.replication.role.Roles;
@@ -33,6 +35,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -57,7 +60,7 @@ public final class Replica {
    * Reads the directory, blocking. The state machine is loaded later, by {@link #flush}.
    *
    * @param servers one address or three, in the same order on every server
-   * @param calendar is only shown to the peers
+   * @param uptime is only shown to the peers
    * @throws IOException if the directory cannot be used; the message says why
    */
   public Replica(
@@ -67,6 +70,7 @@ public final class Replica {
       Network network,
       LongSupplier clockNanos,
       InstantSource calendar,
+      Supplier<Uptime> uptime,
       RandomGenerator random,
       ReplicaSettings settings,
       StateMachine machine)
@@ -83,7 +87,7 @@ public final class Replica {
             self,
             disk,
             network,
-            calendar,
+            uptime,
             random,
             settings,
             machine,
@@ -170,9 +174,9 @@ public final class Replica {
     return link;
   }
 
-  /** Returns the dates that the connected peers have lately shown. */
-  public long[] peersWallMillis() {
-    return roles.peersWallMillis();
+  /** Returns the latest answer to a ping from each connected peer. */
+  public List<Pong> pongs() {
+    return roles.pongs();
   }
 
   /** Returns a frame that any thread may send to a peer, to stand in for a late heartbeat. */

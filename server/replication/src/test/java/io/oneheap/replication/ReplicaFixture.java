@@ -6,6 +6,7 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.base.StateMachine;
+import io.oneheap.replication.base.Uptime;
 import io.oneheap.replication.disk.Directory;
 import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.disk.FileDirectory;
@@ -52,6 +53,7 @@ final class ReplicaFixture implements Disk, StateMachine, AutoCloseable {
               none,
               () -> nowNanos,
               () -> Instant.EPOCH,
+              () -> new Uptime(0, 0),
               new SplittableRandom(1),
               settings,
               this);

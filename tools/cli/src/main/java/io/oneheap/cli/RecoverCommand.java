@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -49,6 +50,8 @@ final class RecoverCommand extends Subcommand {
   @Option(names = "--accept-data-loss", description = "Goes ahead.")
   boolean accepted;
 
+  @Mixin TokenOptions tokens;
+
   @Override
   boolean run() {
     require(
@@ -59,9 +62,11 @@ final class RecoverCommand extends Subcommand {
       return false;
     }
     if (survivor == null) {
-      report(ServerDisks.restartFrom(directory));
+      report(ServerDisks.restartFrom(directory, tokens.read(this)));
     } else {
-      report(LocalCluster.open(directory, ClusterSpec.defaults()).restartFrom(survivor));
+      report(
+          LocalCluster.open(directory, ClusterSpec.defaults())
+              .restartFrom(survivor, tokens.read(this)));
       print("The other servers' directories are moved aside. `oneheap up` starts the cluster.");
     }
     return true;

@@ -6,6 +6,7 @@ import io.oneheap.cluster.ServerDisks;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -47,6 +48,8 @@ final class RestoreCommand extends Subcommand {
           "With --local, the first server's port. Default: " + UpCommand.DEFAULT_PORT + ".")
   @Nullable Integer port;
 
+  @Mixin TokenOptions tokens;
+
   @Override
   boolean run() {
     require(local || port == null, "--port goes with --local");
@@ -56,9 +59,13 @@ final class RestoreCommand extends Subcommand {
       if (local) {
         int first = port == null ? UpCommand.DEFAULT_PORT : port;
         LocalCluster.restore(
-            directory, ClusterSpec.defaults().withStripes(count).withPort(first), file, bar);
+            directory,
+            ClusterSpec.defaults().withStripes(count).withPort(first),
+            file,
+            tokens.read(this),
+            bar);
       } else {
-        ServerDisks.restore(directory, count, file, bar);
+        ServerDisks.restore(directory, count, file, tokens.read(this), bar);
       }
     }
     print("Restored " + file + " as a new heap in " + directory);

@@ -11,6 +11,7 @@ import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.Survivor;
+import io.oneheap.stripe.backup.LostTokens;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -95,6 +96,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Makes a new cluster's directory, with a heap from a backup, and starts nothing. */
   public static void restore(
       Path directory, ClusterSpec spec, Path backup, BackupFile.Gauge gauge) {
+    restore(directory, spec, backup, LostTokens.UNKNOWN, gauge);
+  }
+
+  /** The same, for a heap that may have given out fencing tokens. */
+  public static void restore(
+      Path directory, ClusterSpec spec, Path backup, LostTokens tokens, BackupFile.Gauge gauge) {
     ClusterProperties layout = ClusterProperties.choose(spec);
     List<LocalServer> servers = new LocalCluster(directory, layout, spec).servers;
     if (existsIn(directory)
@@ -103,7 +110,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new ClusterException(
           directory + " already holds a cluster. Restore into a new directory.");
     }
-    ServerDisks.restore(servers.get(0).data(), layout.stripes(), backup, gauge);
+    ServerDisks.restore(servers.get(0).data(), layout.stripes(), backup, tokens, gauge);
     try {
       layout.write(directory);
     } catch (IOException e) {
@@ -233,6 +240,11 @@ public final class LocalCluster implements AutoCloseable {
    * directories, so that they start empty. Every server must be stopped.
    */
   public List<Survivor> restartFrom(int index) {
+    return restartFrom(index, LostTokens.UNKNOWN);
+  }
+
+  /** The same, for a heap that may have given out fencing tokens. */
+  public List<Survivor> restartFrom(int index, LostTokens tokens) {
     if (index < 0 || index >= servers(0).size()) {
       throw new ClusterException(directory + " has no server " + index + ".");
     }
@@ -240,7 +252,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new ClusterException("A server is still running. Stop it first with `oneheap down`.");
     }
     requireDirectoriesFree();
-    List<Survivor> survivors = ServerDisks.restartFrom(server(index).data());
+    List<Survivor> survivors = ServerDisks.restartFrom(server(index).data(), tokens);
     for (LocalServer other : servers(0)) {
       Path disk = other.data();
       if (other.index() != index && Files.exists(disk)) {

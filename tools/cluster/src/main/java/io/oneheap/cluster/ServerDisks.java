@@ -7,8 +7,10 @@ import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.replication.backup.RestoredDirectory;
 import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.replication.storage.DirectoryContents;
 import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.replication.storage.Survivor;
+import io.oneheap.stripe.backup.LostTokens;
 import io.oneheap.stripe.backup.Restriping;
 import io.oneheap.stripe.locks.Tokens;
 import io.oneheap.stripe.log.Records;
@@ -78,7 +80,7 @@ public final class ServerDisks {
    * hold a server's files for every stripe, since they all take the new id. If it is cut short, it
    * can be repeated.
    */
-  public static List<Survivor> restartFrom(Path data) {
+  public static List<Survivor> restartFrom(Path data, LostTokens tokens) {
     Path found = StripeDirectories.find(data, 0, 1);
     if (!Files.isDirectory(found)) {
       throw new ClusterException(data + " is not a server's directory.");
@@ -98,16 +100,16 @@ public final class ServerDisks {
                       + " stripe-N directory of each of the %d stripes in one data directory.")
                   .formatted(path, stripe, stripes));
         }
-        try (FileDirectory directory = FileDirectory.open(path)) {
-          DataDirectory.requireFitToSurvive(directory);
-        }
+      }
+      for (Path path : paths) {
+        requireFitToSurvive(path, tokens);
       }
       long random = newHeapId();
       if (stripes > 1) {
         note.add(StripeId.heap(first), StripeId.of(random, 0, stripes));
       }
       Instant now = Await.nextSecond();
-      List<Survivor> survivors = restartFrom(paths, random, id -> markOfRecovery(id, now));
+      List<Survivor> survivors = restartFrom(paths, random, id -> markOfRecovery(id, now, tokens));
       note.delete();
       return survivors;
     } catch (IOException e) {
@@ -115,10 +117,24 @@ public final class ServerDisks {
     }
   }
 
-  private static Input[] markOfRecovery(long stripeId, Instant now) {
-    Output record = new Output();
-    Records.recovered(record, stripeId, Tokens.eraAt(now));
-    return new Input[] {record.toInput()};
+  private static void requireFitToSurvive(Path path, LostTokens tokens) throws IOException {
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      DirectoryContents contents = DataDirectory.requireFitToSurvive(directory);
+      if (!tokens.areAccountedFor()
+          && DataDirectory.holdsAny(directory, contents, Records::isTokensUsed)) {
+        tokens.require();
+      }
+    }
+  }
+
+  private static Input[] markOfRecovery(long stripeId, Instant now, LostTokens tokens) {
+    Output mark = new Output();
+    Records.recovered(mark, stripeId, Tokens.eraAt(now), tokens.seenEra());
+    Output used = new Output();
+    Records.tokensUsed(used);
+    return tokens.highest() > 0
+        ? new Input[] {mark.toInput(), used.toInput()}
+        : new Input[] {mark.toInput()};
   }
 
   private static List<Survivor> restartFrom(
@@ -143,13 +159,14 @@ public final class ServerDisks {
    * Creates a heap with a new id from a backup, for one server of each stripe, which the other two
    * will copy. A backup that is not sound leaves no heap behind.
    */
-  public static void restore(Path data, int stripes, Path backup, BackupFile.Gauge gauge) {
+  public static void restore(
+      Path data, int stripes, Path backup, LostTokens tokens, BackupFile.Gauge gauge) {
     if (LocalCluster.existsIn(data)) {
       throw new ClusterException(data + " already holds a cluster. Restore into a new directory.");
     }
     requireNoHeap(data);
     try {
-      restoreInto(data, stripes, new ArrayList<>(), backup, gauge);
+      restoreInto(data, stripes, new ArrayList<>(), backup, tokens, gauge);
     } catch (FileSystemException | UncheckedIOException e) {
       throw new ClusterException("Could not restore " + backup + " into " + data, e);
     } catch (IOException e) {
@@ -159,14 +176,19 @@ public final class ServerDisks {
 
   /** Opens one more stripe's directory with each call, and fills them once all are open. */
   private static void restoreInto(
-      Path data, int stripes, List<RestoredDirectory> open, Path backup, BackupFile.Gauge gauge)
+      Path data,
+      int stripes,
+      List<RestoredDirectory> open,
+      Path backup,
+      LostTokens tokens,
+      BackupFile.Gauge gauge)
       throws IOException {
     if (open.size() < stripes) {
       try (FileDirectory files =
               FileDirectory.open(StripeDirectories.of(data, open.size(), stripes));
           RestoredDirectory directory = new RestoredDirectory(files)) {
         open.add(directory);
-        restoreInto(data, stripes, open, backup, gauge);
+        restoreInto(data, stripes, open, backup, tokens, gauge);
       }
       return;
     }
@@ -174,6 +196,7 @@ public final class ServerDisks {
         backup,
         gauge,
         Await.nextSecond(),
+        tokens,
         open.stream().<Consumer<Input>>map(one -> one::add).toList());
     for (RestoredDirectory directory : open) {
       directory.complete();

@@ -11,6 +11,7 @@ import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DirectoryContents;
 import io.oneheap.replication.storage.Survivor;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.backup.LostTokens;
 import io.oneheap.stripe.commit.LostNumbers;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.locks.Tokens;
@@ -47,11 +48,12 @@ class ServerDisksTest {
     long before = ServerDisks.init(data, 3);
     for (String stripe : List.of("stripe-1", "stripe-2")) {
       Path obstacle = Files.createDirectories(data.resolve(stripe + "/identity.draft/in-the-way"));
-      assertThatThrownBy(() -> ServerDisks.restartFrom(data)).hasMessageContaining("Could not");
+      assertThatThrownBy(() -> ServerDisks.restartFrom(data, LostTokens.UNKNOWN))
+          .hasMessageContaining("Could not");
       Directories.delete(obstacle.getParent());
     }
 
-    List<Survivor> survivors = ServerDisks.restartFrom(data);
+    List<Survivor> survivors = ServerDisks.restartFrom(data, LostTokens.UNKNOWN);
 
     assertThat(survivors.stream().map(one -> StripeId.heap(one.newHeap())).distinct())
         .hasSize(1)
@@ -64,7 +66,7 @@ class ServerDisksTest {
     long backup = Tokens.eraAt(Instant.now());
     ServerDisks.init(data, 1);
     for (int i = 0; i < 3; i++) {
-      ServerDisks.restartFrom(data);
+      ServerDisks.restartFrom(data, LostTokens.UNKNOWN);
     }
 
     SavedState state =
@@ -76,7 +78,7 @@ class ServerDisksTest {
       log.segments().readBlocks(directory, 0, end, Block.MAX_BYTES).forEach(reader::read);
     }
 
-    long restored = LostNumbers.eraAfter(backup, backup, Tokens.eraAt(Instant.now()) + 1);
+    long restored = LostNumbers.eraAfter(backup, backup, Tokens.eraAt(Instant.now()) + 1, 0);
     assertThat(state.tokenEra()).isGreaterThan(backup).isLessThan(restored);
   }
 

@@ -4,7 +4,6 @@ import io.oneheap.protocol.Incarnations;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToStripe;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -31,7 +30,8 @@ public final class Membership {
   private boolean joined;
   private long connections;
   private boolean welcomed;
-  private ActiveClock atWelcome = new ActiveClock(0, 0, 0, OptionalLong.empty());
+  private boolean usesTokens;
+  private ActiveClock atWelcome = new ActiveClock(0, 0, 0);
   private long welcomedAtNanos;
   private long highestStamp;
   private long lastChange;
@@ -108,17 +108,25 @@ public final class Membership {
     link.flush(); // The stripe must know whose bytes are arriving, if a large batch comes next.
     link.send(declare.andThen(ToStripe::checkedIn));
     stampWaits.askAgain();
+    if (usesTokens) {
+      link.send(ToStripe::tokensUsed);
+    }
     renew();
+  }
+
+  /** Tells the stripe, once on each connection, that the program asks for fencing tokens. */
+  public void useTokens() {
+    if (!usesTokens) {
+      usesTokens = true;
+      link.send(ToStripe::tokensUsed);
+    }
   }
 
   /** Returns what the clocks of the active that last welcomed this node read by now. */
   public ActiveClock activeClock() {
     long since = TimeUnit.NANOSECONDS.toMillis(lease.nowNanos() - welcomedAtNanos);
     return new ActiveClock(
-        atWelcome.startedMillis(),
-        atWelcome.uptimeMillis() + since,
-        atWelcome.wallMillis() + since,
-        atWelcome.mirrorsLeadMillis());
+        atWelcome.timeline(), atWelcome.elapsedMillis() + since, atWelcome.wallMillis() + since);
   }
 
   public void onWelcome(long leaseNanos, ActiveClock clock) {

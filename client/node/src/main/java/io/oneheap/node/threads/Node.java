@@ -9,6 +9,7 @@ import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.core.NodeSettings;
 import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
+import io.oneheap.node.link.Membership;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.state.Edit;
@@ -168,6 +169,11 @@ public final class Node implements AutoCloseable {
 
   public int stripeOf(long id) {
     return core.memberships().stripeOf(id);
+  }
+
+  /** Tells every stripe that the program has been given a fencing token. */
+  public void useTokens() {
+    runner.run(() -> core.memberships().all().forEach(Membership::useTokens));
   }
 
   /** Returns the clocks of the active that has this object, which the node must have read. */

@@ -2,6 +2,7 @@ package io.oneheap.runtime.quartz;
 
 import io.oneheap.Heap;
 import io.oneheap.HeapException;
+import io.oneheap.runtime.coordination.LockOperations;
 import io.oneheap.runtime.jvm.Background;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,7 @@ final class Presence {
     try {
       SHOWN.complete(true);
       for (; ; pause()) {
-        heap.fencingToken(lock); // Throws once the lease is lost.
+        LockOperations.fencingToken(lock); // Throws once the lease is lost.
       }
     } finally {
       lock.unlock();

@@ -1,13 +1,8 @@
 package io.oneheap.protocol.message;
 
-import java.util.OptionalLong;
-
 /**
  * What an active's clocks read. Nothing in the protocol rests on them.
  *
- * @param startedMillis its wall clock when its process started, which tells processes apart
- * @param uptimeMillis the time since then, by its monotonic clock
- * @param mirrorsLeadMillis how far its two mirrors' date is ahead of its own, if both agree
+ * @param timeline names the stripe's count of elapsed time. Only readings of one can be compared
  */
-public record ActiveClock(
-    long startedMillis, long uptimeMillis, long wallMillis, OptionalLong mirrorsLeadMillis) {}
+public record ActiveClock(long timeline, long elapsedMillis, long wallMillis) {}

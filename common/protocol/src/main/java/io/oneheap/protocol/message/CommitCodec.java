@@ -20,6 +20,7 @@ public final class CommitCodec {
   private static final int DONE = Tags.COMMIT + 8;
   private static final int ASK_OUTCOME = Tags.COMMIT + 9;
   private static final int DECIDED_LATE = Tags.COMMIT + 10;
+  private static final int TOKENS_USED = Tags.COMMIT + 11;
   private static final int KEEP_LOCKS = Tags.COMMIT + 12;
   private static final int COUNTED = Tags.COMMIT + 13;
 
@@ -52,6 +53,11 @@ public final class CommitCodec {
     }
 
     @Override
+    default void tokensUsed() {
+      begin(TOKENS_USED);
+    }
+
+    @Override
     default void keepLocks(long[] ids) {
       Ids.writeAll(begin(KEEP_LOCKS), ids);
     }
@@ -73,6 +79,7 @@ public final class CommitCodec {
         to.part(number, number - in.readVar(), Part.read(in), Premises.read(in), in.readSized());
       }
       case OUTCOME -> to.outcome(in.readVar(), in.readVar());
+      case TOKENS_USED -> to.tokensUsed();
       case KEEP_LOCKS -> to.keepLocks(Ids.readAll(in));
       case ASK_OUTCOME -> to.askOutcome(in.readFixed(), in.readVar());
       case DONE -> to.done(in.readVar(), in.readVar());

@@ -47,6 +47,9 @@ public final class CommitMessages {
      */
     void keepLocks(long[] ids);
 
+    /** The node's program has asked for a fencing token, which a restore must allow for. */
+    void tokensUsed();
+
     /**
      * Asks for the outcome of a part that was undecided when an earlier incarnation of this node
      * expired. It belongs in a check-in, so that the answer comes before any copy that shows it.

@@ -3,7 +3,6 @@ package io.oneheap.protocol.message;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Topology;
-import java.util.OptionalLong;
 
 /** Writes and reads {@link SessionMessages}. */
 public final class SessionCodec {
@@ -124,11 +123,9 @@ public final class SessionCodec {
           .writeVar(lastBatch)
           .writeVar(leaseNanos)
           .writeVar(through)
-          .writeSigned(clock.startedMillis())
-          .writeSigned(clock.uptimeMillis())
-          .writeSigned(clock.wallMillis())
-          .writeSigned(clock.mirrorsLeadMillis().orElse(0))
-          .writeBoolean(clock.mirrorsLeadMillis().isPresent());
+          .writeFixed(clock.timeline())
+          .writeSigned(clock.elapsedMillis())
+          .writeSigned(clock.wallMillis());
     }
 
     @Override
@@ -172,11 +169,6 @@ public final class SessionCodec {
   }
 
   private static ActiveClock readClock(Input in) {
-    long started = in.readSigned();
-    long uptime = in.readSigned();
-    long wall = in.readSigned();
-    long lead = in.readSigned();
-    return new ActiveClock(
-        started, uptime, wall, in.readBoolean() ? OptionalLong.of(lead) : OptionalLong.empty());
+    return new ActiveClock(in.readFixed(), in.readSigned(), in.readSigned());
   }
 }

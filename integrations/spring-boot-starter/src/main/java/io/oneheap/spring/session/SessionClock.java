@@ -39,7 +39,8 @@ final class SessionClock {
   private final String node = UUID.randomUUID().toString();
   private long notedLead;
   private long nextNote = Long.MIN_VALUE;
-  private long notedServer;
+  private long notedTimeline;
+  private long notedServerLead;
   private long nextServerNote = Long.MIN_VALUE;
 
   SessionClock(StoredClock published, Lock office, Supplier<ServerClock> server) {
@@ -94,13 +95,17 @@ final class SessionClock {
     }
   }
 
-  /** A new active is noted at once, and the same one now and then, since clocks drift. */
+  /** Another timeline or date is noted at once, and the same now and then, since clocks drift. */
   private void noteServer() {
     ServerClock clock = server.get();
     long now = millis();
-    if (clock.process() != notedServer || now >= nextServerNote) {
+    long lead = clock.wallMillis() - now;
+    if (clock.timeline() != notedTimeline
+        || Math.abs(lead - notedServerLead) > TICK.toMillis()
+        || now >= nextServerNote) {
       published.noteServer(clock, now);
-      notedServer = clock.process();
+      notedTimeline = clock.timeline();
+      notedServerLead = lead;
       nextServerNote = now + StoredClock.NOTE_MILLIS;
     }
   }

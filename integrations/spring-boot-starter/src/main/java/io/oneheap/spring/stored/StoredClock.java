@@ -4,7 +4,6 @@ import io.oneheap.FrameworkHooks.ServerClock;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +31,13 @@ public final class StoredClock {
   /** The active that last served this clock. Null until a node has noted one. */
   private @Nullable Server server;
 
-  /** How far a server's two clocks were ahead of this one. */
+  /**
+   * How far a stripe's elapsed time and its active's date were ahead of this clock. Heaps hold
+   * these names.
+   *
+   * @param process the {@linkplain ServerClock#timeline timeline}
+   */
   private record Server(long process, long uptimeLeadMillis, long wallLeadMillis) {}
-
-  /** How far the date of that active's mirrors was ahead of this clock, if they showed one. */
-  private @Nullable Long mirrorsLeadMillis;
 
   /** Needs no lock. */
   public long millis() {
@@ -64,14 +65,12 @@ public final class StoredClock {
   public synchronized void noteServer(ServerClock clock, long nowMillis) {
     server =
         new Server(
-            clock.process(), clock.uptimeMillis() - nowMillis, clock.wallMillis() - nowMillis);
-    OptionalLong mirrors = mirrorsDateBy(clock);
-    mirrorsLeadMillis = mirrors.isPresent() ? mirrors.getAsLong() - nowMillis : null;
+            clock.timeline(), clock.elapsedMillis() - nowMillis, clock.wallMillis() - nowMillis);
   }
 
   /**
-   * Adds the time for which no node ran. The nodes' wall clocks tell it, and so do the server's
-   * clocks, so one wrong clock is outvoted.
+   * Adds the time for which no node ran. The stripe has counted it, unless all its machines have
+   * rebooted. Then the wall clocks of the nodes and the server tell it, and outvote a wrong one.
    *
    * @throws IllegalStateException if either this node's clock is wrong or the server's
    */
@@ -81,19 +80,18 @@ public final class StoredClock {
   }
 
   private long downtime(long[] byNodes, Server then, ServerClock now) {
+    if (now.timeline() == then.process) {
+      return now.elapsedMillis() - millis - then.uptimeLeadMillis;
+    }
     long byWall = now.wallMillis() - millis - then.wallLeadMillis;
-    long byUptime = now.uptimeMillis() - millis - then.uptimeLeadMillis;
     boolean wallsAgree = Arrays.stream(byNodes).anyMatch(each -> agree(each, byWall));
     long ownLead = System.currentTimeMillis() - now.wallMillis();
-    if (now.process() == then.process) {
-      // A monotonic clock stands still while its machine is suspended.
-      return wallsAgree && byWall > byUptime + TOLERANCE_MILLIS ? byWall : byUptime;
-    } else if (wallsAgree) {
+    if (wallsAgree) {
       return byWall;
     } else if (agree(ownLead, 0)) {
-      // So the wrong clock was an earlier one. A single node needs the mirrors to beat the server.
+      // So the wrong clock was an earlier one. A single node does not beat the server.
       if (byNodes.length == 1 && byWall >= 0) {
-        return mirrorsConfirm(byNodes[0], now) ? byNodes[0] : byWall;
+        return byWall;
       }
       return middleOf(LongStream.concat(Arrays.stream(byNodes), LongStream.of(byWall)).toArray());
     }
@@ -102,18 +100,6 @@ public final class StoredClock {
                 + " is %d s %s the active server's. Correct the wrong one and restart that"
                 + " process, or start a node whose clock is right.")
             .formatted(Math.abs(ownLead) / 1000, ownLead > 0 ? "ahead of" : "behind"));
-  }
-
-  /** Their date is compared only with their own earlier one, so a steady error cancels out. */
-  private boolean mirrorsConfirm(long downtime, ServerClock now) {
-    OptionalLong date = mirrorsDateBy(now);
-    return date.isPresent()
-        && mirrorsLeadMillis != null
-        && agree(downtime, date.getAsLong() - millis - mirrorsLeadMillis);
-  }
-
-  private static OptionalLong mirrorsDateBy(ServerClock clock) {
-    return clock.mirrorsLeadMillis().stream().map(lead -> clock.wallMillis() + lead).findAny();
   }
 
   private static boolean agree(long one, long other) {

@@ -3,8 +3,8 @@ package io.oneheap.replication.base;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.disk.Disk;
-import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** What a replica was given, and what lasts as long as it does. */
@@ -13,7 +13,7 @@ public record ReplicaContext(
     int self,
     Disk disk,
     Network network,
-    InstantSource calendar,
+    Supplier<Uptime> uptime,
     RandomGenerator random,
     ReplicaSettings settings,
     StateMachine machine,

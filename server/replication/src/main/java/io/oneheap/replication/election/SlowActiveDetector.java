@@ -61,7 +61,7 @@ public final class SlowActiveDetector {
     this.judgedAtNanos = timing.clockNanos();
   }
 
-  public void measure(Log log, List<Link> links, long wallMillis) {
+  public void measure(Log log, List<Link> links, long uptimeMillis) {
     // A write that ended while this process stood still was not late.
     long gapNanos = timing.since(measuredAtNanos);
     measuredAtNanos = timing.nowNanos();
@@ -72,7 +72,7 @@ public final class SlowActiveDetector {
         for (Link other : links) {
           otherNanos = other.equals(link) ? otherNanos : other.pings().delayNanos();
         }
-        link.send(new Ping(disk.nanos(), link.pings().delayNanos(), otherNanos, wallMillis));
+        link.send(new Ping(disk.nanos(), link.pings().delayNanos(), otherNanos, uptimeMillis));
       }
     }
   }

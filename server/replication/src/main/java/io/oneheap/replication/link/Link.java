@@ -42,6 +42,7 @@ public final class Link implements Connection.Listener {
   /** Whether its process is on record, which it must be before it is told anything. */
   private boolean met;
 
+  private boolean pinged;
   private boolean closed;
   private boolean fellSilent;
   private @Nullable State state;
@@ -133,6 +134,10 @@ public final class Link implements Connection.Listener {
     if (met && (!own.report().equals(told) || timing.since(toldNanos) >= timing.beatNanos())) {
       tellNow(own);
     }
+    if (!pinged && isTold() && isUp()) { // At once, so the peer's uptime is known before its vote.
+      pinged = true;
+      send(new Ping(0, 0, 0, context.uptime().get().millis()));
+    }
   }
 
   public void tellNow(State own) {
@@ -223,9 +228,9 @@ public final class Link implements Connection.Listener {
     }
     if (message instanceof Ping ping) {
       pings.received(ping);
-      send(new Pong());
-    } else if (message instanceof Pong) {
-      pings.answered();
+      send(new Pong(ping.sentMillis(), context.uptime().get()));
+    } else if (message instanceof Pong pong) {
+      pings.answered(pong);
     } else {
       handler.received(this, message);
     }

@@ -1,6 +1,7 @@
 package io.oneheap.replication.link;
 
 import io.oneheap.replication.base.StampDates;
+import io.oneheap.replication.base.Uptime;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.storage.DiskTrust;
 import java.util.List;
@@ -62,13 +63,13 @@ public sealed interface Message {
    * Asks for a {@link Pong}, and gives the {@link AverageDelay}s that the sender sees: of its own
    * disk, of the receiver, and of the third server.
    *
-   * @param wallMillis the sender's date, which replication itself never uses
+   * @param sentMillis the sender's {@link Uptime}, which the answer repeats
    */
-  record Ping(long diskNanos, long receiverNanos, long otherNanos, long wallMillis)
+  record Ping(long diskNanos, long receiverNanos, long otherNanos, long sentMillis)
       implements Message {}
 
-  /** Answers a {@link Ping} at once. */
-  record Pong() implements Message {}
+  /** Answers a {@link Ping} at once. Replication itself uses neither time. */
+  record Pong(long pingSentMillis, Uptime uptime) implements Message {}
 
   /** The sender is in one long pass. It says nothing else, and may come at any time. */
   record Busy() implements Message {}

@@ -4,6 +4,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.replication.base.StampDates;
+import io.oneheap.replication.base.Uptime;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.link.Message.AskDates;
 import io.oneheap.replication.link.Message.Busy;
@@ -80,14 +81,15 @@ public final class MessageCodec {
       out.writeByte(INVITE).writeVar(m.view()).writeBoolean(m.slow());
     } else if (message instanceof Ping m) {
       out.writeByte(PING).writeVar(m.diskNanos());
-      out.writeVar(m.receiverNanos()).writeVar(m.otherNanos()).writeFixed(m.wallMillis());
+      out.writeVar(m.receiverNanos()).writeVar(m.otherNanos()).writeSigned(m.sentMillis());
+    } else if (message instanceof Pong m) {
+      out.writeByte(PONG).writeSigned(m.pingSentMillis());
+      out.writeFixed(m.uptime().boot()).writeSigned(m.uptime().millis());
     } else if (message instanceof AskDates m) {
       out.writeByte(ASK_DATES).writeVar(m.view());
     } else if (message instanceof Dates m) {
       out.writeByte(DATES).writeVar(m.view()).writeVar(m.samples().size());
       m.samples().forEach(sample -> out.writeSigned(sample.afterNanos()).writeVar(sample.stamp()));
-    } else if (message instanceof Pong) {
-      out.writeByte(PONG);
     } else if (message instanceof Busy) {
       out.writeByte(BUSY);
     }
@@ -108,10 +110,10 @@ public final class MessageCodec {
           case START -> new Start(number(in), point(in), number(in));
           case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
           case INVITE -> new Invite(number(in), in.readBoolean());
-          case PING -> new Ping(number(in), number(in), number(in), in.readFixed());
+          case PING -> new Ping(number(in), number(in), number(in), in.readSigned());
+          case PONG -> new Pong(in.readSigned(), new Uptime(in.readFixed(), in.readSigned()));
           case ASK_DATES -> new AskDates(number(in));
           case DATES -> new Dates(number(in), samples(in));
-          case PONG -> new Pong();
           case BUSY -> new Busy();
           default -> throw new MalformedException("unknown kind of message");
         };

@@ -2,6 +2,9 @@ package io.oneheap.replication.link;
 
 import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.link.Message.Ping;
+import io.oneheap.replication.link.Message.Pong;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Times one link's round trips, one at a time, and keeps what the peer has timed. */
 public final class Pings {
@@ -10,7 +13,7 @@ public final class Pings {
   private final Timing timing;
   private final AverageDelay delay;
   private Ping heard = new Ping(0, 0, 0, 0);
-  private boolean hasHeard;
+  private @Nullable Pong answer;
   private boolean awaited;
   private long sinceNanos;
 
@@ -30,7 +33,8 @@ public final class Pings {
     return true;
   }
 
-  void answered() {
+  void answered(Pong pong) {
+    answer = pong;
     awaited = false;
     sinceNanos = timing.nowNanos();
   }
@@ -41,11 +45,11 @@ public final class Pings {
 
   void received(Ping ping) {
     heard = ping;
-    hasHeard = true;
   }
 
-  public boolean hasHeard() {
-    return hasHeard;
+  /** Returns the peer's latest answer. */
+  public Optional<Pong> answer() {
+    return Optional.ofNullable(answer);
   }
 
   /** Returns the peer's latest ping. */

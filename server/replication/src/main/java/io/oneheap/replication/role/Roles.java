@@ -17,6 +17,7 @@ import io.oneheap.replication.link.LinkTable;
 import io.oneheap.replication.link.Message;
 import io.oneheap.replication.link.Message.Invite;
 import io.oneheap.replication.link.Message.Offer;
+import io.oneheap.replication.link.Message.Pong;
 import io.oneheap.replication.link.Message.State;
 import io.oneheap.replication.link.Message.Vote;
 import io.oneheap.replication.link.Message.VoteRequest;
@@ -94,12 +95,9 @@ public final class Roles implements Link.Handler {
     return active != null && active.isServing() ? active : null;
   }
 
-  /** Returns the dates in the latest pings of the peers that are up. */
-  public long[] peersWallMillis() {
-    return peers.up().stream()
-        .filter(link -> link.pings().hasHeard())
-        .mapToLong(link -> link.pings().heard().wallMillis())
-        .toArray();
+  /** Returns the latest answer to a ping from each peer that is up. */
+  public List<Pong> pongs() {
+    return peers.up().stream().flatMap(link -> link.pings().answer().stream()).toList();
   }
 
   public Link accept(Connection connection) {
@@ -179,7 +177,7 @@ public final class Roles implements Link.Handler {
   private void handOverIfSlow(Workload workload) {
     List<Link> links = peers.up();
     links.removeIf(link -> !link.isTold());
-    slowActive.measure(storage.log(), links, context.calendar().millis());
+    slowActive.measure(storage.log(), links, context.uptime().get().millis());
     workload.advance(context.timing().clockNanos());
     String reason = serving() == null ? null : slowActive.judge(links, workload);
     if (reason != null && handOver(any -> true, true).isPresent()) {

@@ -5,6 +5,7 @@ import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.BlockBuilder;
 import io.oneheap.replication.block.Point;
+import io.oneheap.replication.block.RecordReader;
 import io.oneheap.replication.disk.Directory;
 import io.oneheap.replication.log.SegmentMap;
 import io.oneheap.replication.log.SegmentMap.Segment;
@@ -12,6 +13,8 @@ import io.oneheap.replication.snapshot.SnapshotFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The explicit commands on a stopped server's directory. Their exceptions are fit to show. */
@@ -109,8 +112,24 @@ public final class DataDirectory {
     if (contents.identity().heap() == 0) {
       throw unfit(directory, "it holds no heap");
     }
-    verify(directory, contents.snapshot());
+    read(directory, contents.snapshot(), sound -> {});
     return contents;
+  }
+
+  /** Returns whether a test holds for any chunk of a survivor's snapshot, or record of its log. */
+  public static boolean holdsAny(
+      Directory directory, DirectoryContents contents, Predicate<Input> test) throws IOException {
+    boolean[] found = {false};
+    RecordReader reader =
+        new RecordReader(coming -> {}, (position, record) -> found[0] |= test.test(record));
+    read(directory, contents.snapshot(), reader::read);
+    long end = contents.history().end().position();
+    for (long at = contents.snapshot().point().position(); at < end; ) {
+      List<Block> blocks = contents.segments().readBlocks(directory, at, end, Block.MAX_BYTES);
+      blocks.forEach(reader::read);
+      at = blocks.get(blocks.size() - 1).end();
+    }
+    return found[0];
   }
 
   /** Returns the id of the stripe that the directory belongs to, or 0. */
@@ -118,12 +137,14 @@ public final class DataDirectory {
     return Identity.read(directory, directory.list().getOrDefault(Identity.FILE, 0L)).heap();
   }
 
-  private static void verify(Directory directory, SnapshotFile snapshot) throws IOException {
+  private static void read(Directory directory, SnapshotFile snapshot, Consumer<Block> to)
+      throws IOException {
     for (long at = 0; at < snapshot.bytes(); ) {
       List<Block> blocks = snapshot.readBlocks(directory, at, snapshot.bytes(), Block.MAX_BYTES);
       if (blocks.isEmpty()) {
         throw unfit(directory, "the file \"" + snapshot.name() + "\" is damaged");
       }
+      blocks.forEach(to);
       at = blocks.get(blocks.size() - 1).end();
     }
   }

@@ -37,7 +37,8 @@ import java.util.function.Consumer;
  *
  * <p>A backup is what the stripes would hold had they all crashed at one instant. So it decides the
  * parts that were undecided then, by the rule that the stripes would have used. Of the rest it
- * keeps only the highest stamp and token, since no node of the old heap can join the new one.
+ * keeps only the highest stamp and token and the elapsed time, since no node of the old heap can
+ * join the new one.
  */
 public final class Restriping {
   private static final int CHUNK_BYTES = 128 << 10;
@@ -57,10 +58,14 @@ public final class Restriping {
    * @throws IOException if the file is not a sound backup; the message is fit to show
    */
   public static void restore(
-      Path file, BackupFile.Gauge gauge, Instant now, List<Consumer<Input>> stripes)
+      Path file,
+      BackupFile.Gauge gauge,
+      Instant now,
+      LostTokens tokens,
+      List<Consumer<Input>> stripes)
       throws IOException {
     try {
-      new Restriping(stripes).read(file, gauge, now);
+      new Restriping(stripes).read(file, gauge, now, tokens);
     } catch (MalformedException | IllegalStateException e) {
       throw unreadable(file, e);
     }
@@ -100,15 +105,30 @@ public final class Restriping {
     return sources.stream().anyMatch(other -> !sources.get(stripe).includes(other.seenOf(stripe)));
   }
 
-  private void read(Path file, BackupFile.Gauge gauge, Instant now) throws IOException {
+  private void read(Path file, BackupFile.Gauge gauge, Instant now, LostTokens tokens)
+      throws IOException {
     Backup head = readStates(file);
+    boolean hasGivenTokens =
+        tokens.highest() > 0 || sources.stream().anyMatch(SavedState::hasGivenTokens);
+    if (hasGivenTokens) {
+      tokens.require();
+    }
     long lastStamp = sources.stream().mapToLong(SavedState::stampBound).max().orElse(0);
     long savedEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
-    long tokenEra = LostNumbers.eraAfter(savedEra, Tokens.eraAt(head.begun()), Tokens.eraAt(now));
+    long tokenEra =
+        LostNumbers.eraAfter(
+            savedEra, Tokens.eraAt(head.begun()), Tokens.eraAt(now), tokens.seenEra());
     int level = sources.stream().mapToInt(SavedState::level).max().orElse(Release.FIRST_LEVEL);
     targets.forEach(target -> target.chunks.accept(SnapshotChunks.levelChunk(level)));
     targets.forEach(
         target -> target.chunks.accept(SnapshotChunks.clocksChunk(lastStamp, tokenEra)));
+    for (int stripe = 0; stripe < targets.size(); stripe++) {
+      Consumer<Input> chunks = targets.get(stripe).chunks;
+      chunks.accept(SnapshotChunks.timelineChunk(sources.get(stripe % sources.size()).timeline()));
+      if (hasGivenTokens) {
+        chunks.accept(SnapshotChunks.tokensUsedChunk());
+      }
+    }
     BackupFile.read(file, gauge, this::readObjects);
     sources.forEach(this::decideParts);
     targets.forEach(Target::endChunk);

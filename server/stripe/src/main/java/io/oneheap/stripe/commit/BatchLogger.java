@@ -136,6 +136,12 @@ public final class BatchLogger {
     }
   }
 
+  public void tokensUsed() {
+    if (!saved.hasGivenTokens()) {
+      log.append(Records::tokensUsed);
+    }
+  }
+
   /** A refusal is saved. If it is a part's, that needs no outcome. */
   public void refused(Records.Batch batch) {
     openParts.close(PartId.of(batch));

@@ -39,12 +39,14 @@ public final class LostNumbers {
    *
    * @param then the calendar's era when that state was saved
    * @param now the calendar's era
+   * @param seen the era of the highest token that the operator has seen, or 0
    */
-  public static long eraAfter(long saved, long then, long now) {
+  public static long eraAfter(long saved, long then, long now, long seen) {
     long beyondClocks = Eras.LATEST - Eras.EARLIEST + VIEWS;
     // Adding to an era that an earlier restore explains would outrun a later, older restore.
     long lead = saved - then - beyondClocks;
-    return Math.max(then, now) + beyondClocks + (lead < 0 ? 0 : lead + VIEWS);
+    long byClocks = Math.max(then, now) + beyondClocks + (lead < 0 ? 0 : lead + VIEWS);
+    return Math.max(byClocks, seen + VIEWS); // A paused holder may have a token that nobody saw.
   }
 
   /** Moves a stripe's counter for ids, and the type table if it has that, past what is lost. */

@@ -74,6 +74,8 @@ public final class SavedState implements Records.Visitor {
   private SavedAnswers answers = new SavedAnswers(roster);
   private SavedParts parts = new SavedParts(roster);
   private Eras eras = new Eras();
+  private Timeline timeline = new Timeline();
+  private boolean hasGivenTokens;
   private long lastStamp;
   private long ceiling;
   private int level = Release.FIRST_LEVEL;
@@ -141,6 +143,15 @@ public final class SavedState implements Records.Visitor {
   /** Returns a stamp that no view's {@link Clock#through} has passed. */
   public long stampBound() {
     return Math.max(lastStamp, ceiling);
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  /** Returns whether a program is known to have asked for a fencing token. */
+  public boolean hasGivenTokens() {
+    return hasGivenTokens;
   }
 
   public long tokenEra() {
@@ -390,11 +401,21 @@ public final class SavedState implements Records.Visitor {
   }
 
   @Override
-  public void recovered(long stripeId, long clockEra) {
+  public void tokensUsed() {
+    hasGivenTokens = true;
+  }
+
+  @Override
+  public void uptime(long name, long boot, long leadMillis) {
+    timeline.add(name, boot, leadMillis);
+  }
+
+  @Override
+  public void recovered(long stripeId, long clockEra, long seenEra) {
     stripesInUse = 0; // The operator has accepted that a stripe may have lost everything.
     seen.clear();
     grace = new Grace(grace.leftNanos());
-    tokenEra(LostNumbers.eraAfter(tokenEra(), clockEra, clockEra));
+    tokenEra(LostNumbers.eraAfter(tokenEra(), clockEra, clockEra, seenEra));
     if (StripeId.count(stripeId) > 1) {
       lastStamp = stampBound() + 1;
       LostNumbers.skip(store, stripeId, lastStamp);
@@ -483,6 +504,10 @@ public final class SavedState implements Records.Visitor {
     clocks.writeFixed(stripesInUse);
     grace.writeRest(clocks);
     eras.write(clocks);
+    timeline.write(chunks.begin(SnapshotChunks.TIMELINE));
+    if (hasGivenTokens) {
+      chunks.begin(SnapshotChunks.TOKENS_USED);
+    }
     Output others = chunks.begin(SnapshotChunks.SEEN);
     seen.forEach((stripe, progress) -> progress.write(others.writeByte(stripe)));
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
@@ -508,6 +533,8 @@ public final class SavedState implements Records.Visitor {
     startPastAfter(0);
     eraName = 0;
     eras = new Eras();
+    timeline = new Timeline();
+    hasGivenTokens = false;
     grace = new Grace(0);
     stripesInUse = 0;
     seen.clear();
@@ -550,6 +577,8 @@ public final class SavedState implements Records.Visitor {
           inUse(Records.EVERY_STRIPE);
         }
       }
+      case SnapshotChunks.TIMELINE -> timeline.restore(chunk);
+      case SnapshotChunks.TOKENS_USED -> tokensUsed();
       case SnapshotChunks.ANSWERS -> calls(chunk);
       case SnapshotChunks.PARTS -> parts.restore(chunk);
       case SnapshotChunks.TRAILS -> roster.restoreTrails(chunk);

@@ -24,6 +24,8 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   static final int TRAILS = 21;
   static final int PARTS = 22;
   static final int LOCK_HISTORY = 30;
+  static final int TIMELINE = 31;
+  static final int TOKENS_USED = Records.TOKENS_USED;
 
   private static final int CHUNK_BYTES = 1 << 20;
 
@@ -44,6 +46,14 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   /** Returns what follows the level, in a snapshot that will have nothing else but objects. */
   public static Input clocksChunk(long lastStamp, long tokenEra) {
     return Records.begin(new Output(), CLOCKS).writeVar(lastStamp).writeVar(tokenEra).toInput();
+  }
+
+  public static Input timelineChunk(Timeline timeline) {
+    return timeline.write(Records.begin(new Output(), TIMELINE)).toInput();
+  }
+
+  public static Input tokensUsedChunk() {
+    return Records.begin(new Output(), TOKENS_USED).toInput();
   }
 
   public static Output beginObjectsChunk(Output out) {

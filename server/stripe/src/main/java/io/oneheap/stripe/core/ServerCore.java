@@ -31,6 +31,7 @@ import io.oneheap.stripe.session.ActiveView;
 import io.oneheap.stripe.session.NodeSession;
 import io.oneheap.stripe.session.OperatorSession;
 import io.oneheap.stripe.session.PeerSession;
+import io.oneheap.stripe.session.Timekeeper;
 import io.oneheap.stripe.settings.ActiveSpread;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.ServerSettings;
@@ -81,7 +82,6 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
   private final ServerSettings settings;
   private final Host host;
-  private final ServerClocks clocks;
   private final Counters counters = new Counters();
   private final ThrottledLog notices = new ThrottledLog();
   private final Outboxes outboxes;
@@ -109,7 +109,6 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     this.settings = settings;
     this.host = host;
     this.outboxes = new Outboxes(counters, Capacity.workingBytes(settings) / 8);
-    this.clocks = new ServerClocks(host);
     this.saved =
         new SavedState(
             new ObjectStore(host.memory(), settings.pastBytes()),
@@ -125,6 +124,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             PeerLink.counting(host.network(), counters),
             host.clockNanos(),
             host.calendar(),
+            () -> host.uptime(settings.self()),
             host.random(),
             settings.replica(),
             new Machine());
@@ -484,13 +484,19 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     public void activated(long view) {
       Network network = PeerLink.counting(host.network(), counters);
       OtherStripes others = new OtherStripes(settings.topology(), replica.heap(), view, network);
+      Appender log = new Appender(replica);
       active =
           new ActiveView(
               view,
               host.calendar(),
-              () -> clocks.read(replica.peersWallMillis()),
+              new Timekeeper(
+                  saved.timeline(),
+                  log,
+                  () -> host.uptime(settings.self()),
+                  replica::pongs,
+                  host.calendar()),
               saved,
-              new Appender(replica),
+              log,
               others,
               outboxes,
               settings,

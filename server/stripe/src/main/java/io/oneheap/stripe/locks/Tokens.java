@@ -30,6 +30,10 @@ public final class Tokens {
     return Math.max(Eras.EARLIEST, Math.min(time.getEpochSecond(), Eras.LATEST));
   }
 
+  public static long eraOf(long token) {
+    return token >> COUNT_BITS;
+  }
+
   public void eraSaved(long saved) {
     era = saved;
     count = 0;

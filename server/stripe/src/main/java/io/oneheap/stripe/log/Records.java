@@ -21,7 +21,7 @@ public final class Records {
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
    * 4 added past eras, the history of locks, the stripes in use and their progress, standing
    * doubts, blocked batches and the mark of a recovery. Format 5 added each object's identity hash
-   * and common locks.
+   * and common locks, the servers' uptimes, and the use of tokens.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -52,6 +52,10 @@ public final class Records {
   private static final int FORGET_COMMIT = 25;
   private static final int BLOCKED_BATCH = 26;
   private static final int KEEP_LOCKS = 30;
+  private static final int UPTIME = 31;
+
+  /** It is also the kind of a snapshot's chunk. */
+  public static final int TOKENS_USED = 32;
 
   private Records() {}
 
@@ -163,7 +167,13 @@ public final class Records {
     void seen(int stripe, Progress progress);
 
     /** See {@link Records#recovered}. */
-    void recovered(long stripeId, long clockEra);
+    void recovered(long stripeId, long clockEra, long seenEra);
+
+    /** A program has asked for a fencing token. */
+    void tokensUsed();
+
+    /** A count of elapsed time is this far ahead of one boot's monotonic clock. */
+    void uptime(long timeline, long boot, long leadMillis);
 
     void calls(Input record);
   }
@@ -267,9 +277,23 @@ public final class Records {
    * Marks where the log of a survivor ends, after which records may have been lost.
    *
    * @param clockEra the era that the calendar gave at the time
+   * @param seenEra that of the highest token that the operator has seen, or 0
    */
-  public static void recovered(Output out, long stripeId, long clockEra) {
-    begin(out, RECOVERED).writeFixed(stripeId).writeVar(clockEra);
+  public static void recovered(Output out, long stripeId, long clockEra, long seenEra) {
+    begin(out, RECOVERED).writeFixed(stripeId).writeVar(clockEra).writeVar(seenEra);
+  }
+
+  public static void tokensUsed(Output out) {
+    begin(out, TOKENS_USED);
+  }
+
+  /** Returns whether a record is that one, without consuming it. A snapshot has it as a chunk. */
+  public static boolean isTokensUsed(Input record) {
+    return readKind(record.duplicate()) == TOKENS_USED;
+  }
+
+  public static void uptime(Output out, long timeline, long boot, long leadMillis) {
+    begin(out, UPTIME).writeFixed(timeline).writeFixed(boot).writeSigned(leadMillis);
   }
 
   /** Starts a record that {@code SavedAnswers} writes and reads. */
@@ -310,7 +334,10 @@ public final class Records {
       case LEVEL -> to.level(Release.readLevel(in));
       case IN_USE -> to.inUse(in.readFixed());
       case SEEN -> to.seen(in.readByte(), Progress.read(in));
-      case RECOVERED -> to.recovered(in.readFixed(), in.readVar());
+      case RECOVERED ->
+          to.recovered(in.readFixed(), in.readVar(), in.hasRemaining() ? in.readVar() : 0);
+      case TOKENS_USED -> to.tokensUsed();
+      case UPTIME -> to.uptime(in.readFixed(), in.readFixed(), in.readSigned());
       case CALLS -> to.calls(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }

@@ -34,6 +34,7 @@ public final class MemoryServer implements Disk {
       MemoryDirectory directory,
       Network network,
       LongSupplier clock,
+      long boot,
       InstantSource calendar,
       RandomGenerator random,
       IntFunction<ByteBuffer> memory) {
@@ -43,7 +44,7 @@ public final class MemoryServer implements Disk {
     try {
       core =
           new ServerCore(
-              settings, new Host(this, dialler, clock, calendar, random, memory, 1, clock));
+              settings, new Host(this, dialler, clock, boot, calendar, random, memory, 1, clock));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

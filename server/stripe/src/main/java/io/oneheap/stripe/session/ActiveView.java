@@ -4,7 +4,6 @@ import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
-import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.BatchLogger;
 import io.oneheap.stripe.commit.Clock;
@@ -43,7 +42,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * A server's work as the active of one view. It builds the features from the saved state when the
@@ -58,7 +56,7 @@ public final class ActiveView implements SavedState.Observer {
   final Meters meters;
   final Ownership own;
   final Clock clock;
-  final Supplier<ActiveClock> time;
+  final Timekeeper time;
   final NodeStreams streams;
   final BatchLogger batches;
   final Resolver resolver;
@@ -83,7 +81,7 @@ public final class ActiveView implements SavedState.Observer {
   public ActiveView(
       long view,
       InstantSource calendar,
-      Supplier<ActiveClock> time,
+      Timekeeper time,
       SavedState saved,
       Appender log,
       OtherStripes others,
@@ -176,6 +174,7 @@ public final class ActiveView implements SavedState.Observer {
     long renewableNanos = log.isStalledAfter(elapsedNanos) || !servesNodes ? 0 : elapsedNanos;
     others.tick(elapsedNanos);
     inUse.tick();
+    time.tick();
     admissions.tick(renewableNanos);
     resolver.tick(elapsedNanos);
     batches.tick(elapsedNanos);

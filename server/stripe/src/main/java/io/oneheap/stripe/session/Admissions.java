@@ -181,7 +181,7 @@ final class Admissions {
     to.era(saved.eraName());
     incarnation.tellResults(to);
     saved.parts().retell(incarnation.id, to);
-    to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through(), active.time.get());
+    to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through(), active.time.read());
     NodeStream stream = active.streams.open(session.outbox());
     node.member.setStream(stream);
     active.copies.open(stream);

@@ -119,6 +119,12 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void tokensUsed() {
+    session.checkedInNode();
+    active().batches.tokensUsed();
+  }
+
+  @Override
   public void keepLocks(long[] ids) {
     session.checkedInNode();
     active().batches.keepLocks(own().check(ids));

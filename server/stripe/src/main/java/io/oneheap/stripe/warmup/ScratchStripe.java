@@ -146,6 +146,7 @@ public final class ScratchStripe {
         directory,
         this::dial,
         () -> nowNanos,
+        0,
         () -> Instant.EPOCH,
         random,
         ByteBuffer::allocateDirect); // Code compiled for another kind would be thrown away.

@@ -81,7 +81,7 @@ class SavedStateTest {
 
   @Test
   void anOldCopyThatCountsToTheEraWhichANodeSawDoesNotIncludeIt() {
-    long number = LostNumbers.eraAfter(0, 1_800_000_000, 1_800_000_000);
+    long number = LostNumbers.eraAfter(0, 1_800_000_000, 1_800_000_000, 0);
     Instant first = Instant.parse("2027-02-01T00:00:00Z");
     long lost = Eras.name(number, first);
     long reopened = Eras.name(number, first.plusSeconds(60));
@@ -151,7 +151,7 @@ class SavedStateTest {
     SavedState copy = restored(state.snapshot());
     assertThat(copy.stripesInUse()).isEqualTo(0b110);
 
-    apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1));
+    apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1, 0));
 
     assertThat(copy.stripesInUse()).isZero();
   }
@@ -162,7 +162,7 @@ class SavedStateTest {
     SavedState copy = restored(state.snapshot());
     assertThat(copy.seenOf(2)).isEqualTo(new Progress(7, 9));
 
-    apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1));
+    apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1, 0));
 
     assertThat(copy.seenOf(2)).isEqualTo(Progress.NONE);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.stripe.backup.LostTokens;
 import io.oneheap.stripe.backup.Restriping;
 import io.oneheap.stripe.memory.MemoryDirectory;
 import io.oneheap.stripe.settings.GarbageSettings;
@@ -49,7 +50,13 @@ class KeptDirectoryTest {
     assertThatThrownBy(() -> Restriping.requireEveryStripe(file))
         .hasMessageContaining("lacks the data of stripe 1");
     assertThatThrownBy(
-            () -> Restriping.restore(file, (done, all) -> {}, Instant.EPOCH, List.of(chunk -> {})))
+            () ->
+                Restriping.restore(
+                    file,
+                    (done, all) -> {},
+                    Instant.EPOCH,
+                    LostTokens.UNKNOWN,
+                    List.of(chunk -> {})))
         .hasMessageContaining("lacks the data of stripe 1");
   }
 

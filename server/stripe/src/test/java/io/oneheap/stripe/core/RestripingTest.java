@@ -14,6 +14,7 @@ import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.CommonLocks;
+import io.oneheap.stripe.backup.LostTokens;
 import io.oneheap.stripe.backup.Restriping;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.metrics.Counters;
@@ -117,6 +118,7 @@ class RestripingTest {
         file,
         (done, total) -> {},
         Instant.EPOCH,
+        LostTokens.UNKNOWN,
         restored.stream().<Consumer<Input>>map(state -> state::restore).toList());
   }
 

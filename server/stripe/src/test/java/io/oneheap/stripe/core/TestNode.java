@@ -31,7 +31,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Says what a story tells it to, and notes what it hears in words. */
@@ -59,7 +58,7 @@ final class TestNode implements Connection.Listener, ToNode {
   long era;
   long through;
   long lockStamp;
-  ActiveClock welcomeClock = new ActiveClock(0, 0, 0, OptionalLong.empty());
+  ActiveClock welcomeClock = new ActiveClock(0, 0, 0);
   long lastBatch;
   long lastTicket;
   int frames;

@@ -28,6 +28,9 @@ final class TestStripe {
   /** Each server's date, which stands still. */
   final long[] wallMillis = new long[3];
 
+  /** When each server's machine last booted. Its monotonic clock starts there. */
+  private final long[] bootNanos = new long[3];
+
   private final TestHeap heap;
   private boolean disksHeld;
 
@@ -94,7 +97,8 @@ final class TestStripe {
         settings,
         directory,
         (address, listener) -> heap.dial(settings.stripe(), address, listener),
-        () -> heap.nowNanos,
+        () -> heap.nowNanos - bootNanos[settings.self()],
+        bootNanos[settings.self()],
         () -> Instant.ofEpochMilli(wallMillis[settings.self()]),
         heap.random,
         ByteBuffer::allocate);
@@ -156,6 +160,11 @@ final class TestStripe {
   void restart(MemoryServer server, MemoryDirectory directory) {
     server.kill();
     servers.set(server.settings.self(), start(server.settings, directory));
+  }
+
+  void reboot(MemoryServer server) {
+    bootNanos[server.settings.self()] = heap.nowNanos;
+    restart(server, server.directory);
   }
 
   void awaitServing() {

@@ -56,6 +56,8 @@ public final class Census {
           "Contention.hottest",
           "Roster.expired",
           "Eras.ended",
+          "Timeline.leadsByBoot",
+          "Timekeeper.logged",
           "Incarnation.unconfirmed",
           "UnconfirmedBatches.stamps");
 

@@ -7,6 +7,7 @@ import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Replica;
 import io.oneheap.replication.base.ReplicaStatus;
 import io.oneheap.replication.base.ReplicaStatus.Phase;
+import io.oneheap.replication.base.Uptime;
 import io.oneheap.simulator.world.FakeDisk;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.FakeProcess.Death;
@@ -130,6 +131,7 @@ final class ToyServer {
           stripe.network.of(process),
           process::clockNanos,
           () -> Instant.EPOCH,
+          () -> new Uptime(0, 0),
           world.random().split(),
           stripe.settings,
           machine);

@@ -80,7 +80,16 @@ class OperationsIT {
     node.process().kill();
     cluster.servers().killAll();
     String port = Integer.toString(Ports.free(3));
-    String[] restore = {"restore", "heap.backup", "--dir", "restored", "--local", "--port", port};
+    String[] restore = {
+      "restore",
+      "heap.backup",
+      "--dir",
+      "restored",
+      "--local",
+      "--port",
+      port,
+      "--no-clock-ran-ahead"
+    };
     oneheap(restore).succeeded();
     assertThat(oneheap(restore).err()).contains("already holds");
     ClusterSpec spec = ClusterSpec.defaults().withJvm(TestCluster.jvm());
@@ -170,6 +179,39 @@ class OperationsIT {
     servers.awaitServing();
 
     assertThat(cluster.node().<Long>call(OperationsIT::token)).isGreaterThan(lastToken);
+  }
+
+  @Test
+  void aHeapThatHasGivenOutTokensGoesOnAboveTheHighestThatWasSeen() {
+    TestNode node = cluster.node();
+    node.run(heap -> heap.root("ballast", Ballast::new));
+    long seen =
+        node.<Long>call(OperationsIT::token) + (1L << 52); // As if by a clock two years ahead.
+    node.run(heap -> Tally.of(heap, "saved after the token").add(1));
+    order("backup", "tokens.backup").succeeded();
+    node.process().kill();
+    cluster.servers().killAll();
+
+    String port = Integer.toString(Ports.free(3));
+    assertTokensPass(seen, "restore tokens.backup --dir fenced --local --port " + port);
+    assertTokensPass(seen + (1L << 52), "recover --dir fenced --survivor 0 --accept-data-loss");
+    assertThatThrownBy(() -> cluster.servers().restartFrom(0))
+        .hasStackTraceContaining("--highest-token");
+  }
+
+  private void assertTokensPass(long seen, String command) {
+    Program.Outcome refused = oneheap(command.split(" ", -1));
+    assertThat(refused.exitCode()).isOne();
+    assertThat(refused.err()).contains("--highest-token", "--no-clock-ran-ahead");
+    oneheap((command + " --highest-token " + seen).split(" ", -1)).succeeded();
+    ClusterSpec spec = ClusterSpec.defaults().withJvm(TestCluster.jvm());
+    try (LocalCluster servers = LocalCluster.start(folder.resolve("fenced"), spec)) {
+      TestNode node =
+          cluster.node(
+              new NodeSpec(TestCluster.jvm(), "io.oneheap.systemtests", servers.addresses()));
+      assertThat(node.<Long>call(OperationsIT::token)).isGreaterThan(seen);
+      node.process().kill();
+    }
   }
 
   private static long token(Heap heap) {

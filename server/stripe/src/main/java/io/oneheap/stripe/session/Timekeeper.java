@@ -1,0 +1,105 @@
+package io.oneheap.stripe.session;
+
+import io.oneheap.protocol.message.ActiveClock;
+import io.oneheap.replication.base.Uptime;
+import io.oneheap.replication.link.Message.Pong;
+import io.oneheap.stripe.commit.Timeline;
+import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.log.Records;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Carries the saved {@link Timeline} on during one view. It takes the time from any server whose
+ * boot is on record, and logs the clocks of the others. If none is, a new timeline starts.
+ */
+public final class Timekeeper {
+  /** A mirror read its clock at some time since the ping, so an older answer is of no use. */
+  private static final long FRESH_MILLIS = 500;
+
+  /** A clock that has drifted this far from its record is logged again. */
+  private static final long DRIFT_MILLIS = 2 * FRESH_MILLIS;
+
+  private final Timeline saved;
+  private final Appender log;
+  private final Supplier<Uptime> uptime;
+  private final Supplier<List<Pong>> pongs;
+  private final InstantSource calendar;
+
+  /** The leads that this view has logged, by boot. They may not be saved yet. */
+  private final Long2LongMap logged = new Long2LongArrayMap();
+
+  private boolean knowsTime;
+  private long timeline;
+  private long ownLeadMillis;
+
+  public Timekeeper(
+      Timeline saved,
+      Appender log,
+      Supplier<Uptime> uptime,
+      Supplier<List<Pong>> pongs,
+      InstantSource calendar) {
+    this.saved = saved;
+    this.log = log;
+    this.uptime = uptime;
+    this.pongs = pongs;
+    this.calendar = calendar;
+  }
+
+  /** Only this starts a timeline. Until a node asks, a server that knows the old one may return. */
+  ActiveClock read() {
+    tick();
+    Uptime now = uptime.get();
+    if (!knowsTime) {
+      follow(HashCommon.mix(now.boot()) + now.millis(), -now.millis());
+      tick();
+    }
+    return new ActiveClock(timeline, now.millis() + ownLeadMillis, calendar.millis());
+  }
+
+  void tick() {
+    Uptime now = uptime.get();
+    List<Uptime> clocks = clocksAt(now);
+    if (!knowsTime) {
+      // A suspended machine's clock falls behind, so the latest time is the true one.
+      clocks.stream()
+          .flatMapToLong(clock -> saved.millisAt(clock).stream())
+          .max()
+          .ifPresent(millis -> follow(saved.name(), millis - now.millis()));
+    }
+    if (knowsTime) {
+      clocks.forEach(clock -> note(clock, now.millis() + ownLeadMillis));
+    }
+  }
+
+  private List<Uptime> clocksAt(Uptime now) {
+    List<Uptime> clocks = new ArrayList<>(List.of(now));
+    for (Pong pong : pongs.get()) {
+      long ageMillis = now.millis() - pong.pingSentMillis();
+      if (ageMillis < FRESH_MILLIS) {
+        clocks.add(new Uptime(pong.uptime().boot(), pong.uptime().millis() + ageMillis));
+      }
+    }
+    return clocks;
+  }
+
+  private void follow(long name, long leadMillis) {
+    knowsTime = true;
+    timeline = name;
+    ownLeadMillis = leadMillis;
+  }
+
+  private void note(Uptime clock, long elapsedMillis) {
+    long lead = elapsedMillis - clock.millis();
+    if (!logged.containsKey(clock.boot())
+        || Math.abs(lead - logged.get(clock.boot())) > DRIFT_MILLIS) {
+      logged.put(clock.boot(), lead);
+      log.append(out -> Records.uptime(out, timeline, clock.boot(), lead));
+    }
+  }
+}
