@@ -4,7 +4,7 @@
 - **How it showed:** `get` missed, and `putIfAbsent` made a second entry, for a program's own `Map.Entry`, a record whose accessor copies an array, and registered values that are equal but have different texts.
 - **Cause:** each was placed by something other than what its `equals` compares.
 - **Fix:** the first two are refused. Placing them otherwise would move stored keys. For the third, `KeyTexts` lists each such key in a second table, by `hashCode`. A miss or a new key that finds an equal one there, with another text, throws.
-- **Test:** `EditedKeysIT`.
+- **Test:** `EditedKeysIT`, `KeyTextsIT`.
 - **Cost:** For a key with a registered value, a second bucket at each miss, insertion and removal, and one batch for each key of a bulk change.
 
 `registerValue` asks that equal values give equal text, and one value cannot show that they do not. Refusing all such keys would stop programs that are right. Trying variants of a text would call the program's parser with invented input, which for an `InetAddress` is a look-up in the DNS.
@@ -19,7 +19,19 @@ The commit "Try walking the whole map for an equal key where its list cannot fin
 | 100 | 0.2 and 4.5 ms | 12 and 16 ms |
 | 2,000 | 0.1 and 16 ms | 6 and 45 ms |
 
-That is 6 µs a key, so filling a large map would take quadratic time, in programs that keep `registerValue`'s rule. So the walk stops at 1,024 entries, and in an outage. `soItIsInALargeMap` is expected to fail.
+That is 6 µs a key, so filling a large map would take quadratic time, in programs that keep `registerValue`'s rule. So the walk stops at 1,024 entries, and in an outage. 
 Refusing such a large map would stop those same programs.
 
-**Left to try:** listing a large older map's keys in the heap, once. It would write an entry for each key at the upgrade. Where hashes differ between JVMs, nothing: only `equals` can find the key, and that takes the walk measured above.
+**The fix that ended it** replaces all those walks. Where hashes differ, or the map is older than its index, the keys go in one shared `HashMap`, which each node hashes for itself. One walk fills it.
+
+The index used to change in the key's own batch. So an atomic body kept its lock, which took a timer and [a way to give up](bug-turn-to-add-text-deadlocks.md), and others could not see the body's key.
+A key is now saved in the index first, on a strand of its own, and is dropped by a later write once its bucket is seen to lack it. An entry is only a hint, which the bucket confirms.
+
+| Option | Why not |
+|---|---|
+| One object for every such map | Simplest, but a right program with millions of `InetAddress` keys would meet its 32 MB |
+| Drop the entry with the key | If the removal were then refused, the map would have a key that the index lacks |
+
+**Cost.** One more save for each such key that is added or removed.
+
+**What it cannot see.** Each node tests its hash code on the first key of each class. A class whose hash differs between JVMs for only some values passes that, and those values are not found. It must also break `registerValue`'s rule to matter.

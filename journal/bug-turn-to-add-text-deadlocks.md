@@ -8,5 +8,6 @@
   - An atomic body walks the map with no turn. Its task does not walk over the body's unsaved keys.
   - A write that has waited 3 s for the list's lock gives the list up, and goes on.
   - Each node walks an older map once, and notes its keys' hashes. After that the map needs no walk and no turn.
-- **Test:** `EditedKeysIT.anAtomicBodyKeepsNobodyFromAddingAValueWhoseHashCodeDiffers` and the two after it. `StoredRailwayIT.aKeyThatIsEqualToAnOldOneWithAnotherTextIsRefusedAsTheMapGrows` has a map that the release made.
+- **Test:** `KeyTextsIT.anAtomicBodyKeepsNobodyFromAddingAValueWhoseHashCodeDiffers` and the two after it. `StoredRailwayIT.aKeyThatIsEqualToAnOldOneWithAnotherTextIsRefusedAsTheMapGrows` has a map that the release made.
 - **Cost:** a map that has given up its list is walked at each miss, while it is small. There an atomic body and another thread can add two equal keys at once, if those have different texts, which `registerValue` forbids.
+- **Since then** the turn and the walks have gone, and that cost with them: see [the later fix](bug-equal-keys-in-different-buckets.md).

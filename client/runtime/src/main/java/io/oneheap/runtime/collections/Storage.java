@@ -98,7 +98,7 @@ record Storage(
   static final Storage BUCKETS =
       new Storage(
           BucketMap.class,
-          BucketMap::new,
+          contents -> new BucketMap<>(contents, Substitute.HASH_MAP::create),
           collection -> BucketMap.requireKeys(PlainContents.pairs(collection)),
           (map, pairs) -> BucketMap.image());
 

@@ -8,27 +8,19 @@ import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
-import java.math.MathContext;
 import java.time.Duration;
-import java.util.EventObject;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A concurrent map finds its keys or throws, whatever a release has done to their class. */
 class EditedKeysIT extends TwoVersions {
@@ -82,7 +74,7 @@ class EditedKeysIT extends TwoVersions {
     return deployed.getMethod("key", int.class).invoke(null, id);
   }
 
-  private static void assertRefused(ThrowingCallable call, String reason) {
+  static void assertRefused(ThrowingCallable call, String reason) {
     assertThatThrownBy(call).isInstanceOf(UnshareableException.class).hasMessageContaining(reason);
   }
 
@@ -177,7 +169,7 @@ class EditedKeysIT extends TwoVersions {
   }
 
   /** Fills a map, before it is shared, with so many keys that a sample would meet no other. */
-  private static Map<Object, Integer> crowded() {
+  static Map<Object, Integer> crowded() {
     Map<Object, Integer> map = new ConcurrentHashMap<>();
     IntStream.range(0, 2000).forEach(id -> map.put(new Unedited(id), id));
     return map;
@@ -267,16 +259,16 @@ class EditedKeysIT extends TwoVersions {
     }
   }
 
-  private static final Semaphore HAS_PAUSED = new Semaphore(0);
-  private static final Semaphore MAY_GO_ON = new Semaphore(0);
+  static final Semaphore HAS_PAUSED = new Semaphore(0);
+  static final Semaphore MAY_GO_ON = new Semaphore(0);
 
-  private static int pause() {
+  static int pause() {
     HAS_PAUSED.release();
     MAY_GO_ON.acquireUninterruptibly();
     return 1;
   }
 
-  private static <T> Pending<Void> start(Root<T> root, TestNode node, Use<T> use) {
+  static <T> Pending<Void> start(Root<T> root, TestNode node, Use<T> use) {
     return node.start(heap -> use.accept(heap.<T>root(root.name(), () -> null)));
   }
 
@@ -364,173 +356,6 @@ class EditedKeysIT extends TwoVersions {
           assertRefused(() -> map.put(new Header("Host", "a"), 1), "ConcurrentHashMap's key");
           assertThat(map).isEmpty();
         });
-  }
-
-  private static LdapName ldap(String text) {
-    try {
-      return new LdapName(text);
-    } catch (InvalidNameException e) {
-      throw new IllegalArgumentException(e);
-    }
-  }
-
-  @Test
-  void aRegisteredValueIsRefusedOnlyBesideAnEqualOneWithAnotherText() {
-    for (TestNode node : List.of(alice, bob)) {
-      node.run(heap -> heap.registerValue(LdapName.class, LdapName::toString, text -> ldap(text)));
-    }
-    Root<Map<Object, Integer>> root =
-        share(() -> new ConcurrentHashMap<>(Map.of(ldap("CN=Ann"), 1)));
-    root.on(alice, map -> map.put(List.of(ldap("CN=Bo"), 2), 2));
-    root.on(
-        bob,
-        map -> {
-          for (Object equal : List.of(ldap("cn=ann"), List.of(ldap("cn=bo"), 2))) {
-            assertRefused(() -> map.get(equal), "another text");
-            assertRefused(() -> map.putIfAbsent(equal, 0), "another text");
-            assertRefused(() -> map.putAll(Map.of(equal, 0)), "another text");
-          }
-          assertThat(map).hasSize(2);
-          assertThat(map.get(ldap("CN=Cy"))).isNull();
-          assertThat(map.remove(ldap("CN=Ann"))).isOne();
-          assertThat(map.put(ldap("cn=ann"), 3)).isNull();
-          map.keySet().removeIf(key -> key instanceof List);
-          assertThat(map.put(List.of(ldap("cn=bo"), 2), 4)).isNull();
-          map.clear();
-          assertThat(map.put(ldap("CN=ANN"), 5)).isNull();
-        });
-    root.on(alice, map -> assertRefused(() -> map.get(ldap("CN=Ann")), "another text"));
-  }
-
-  @Test
-  void aRegisteredValueWhoseHashCodeDiffersBetweenNodesIsStillAKey() {
-    // Its hashCode is that of an enum of the JDK's, and so an identity hash.
-    for (TestNode node : List.of(alice, bob)) {
-      node.run(
-          heap ->
-              heap.registerValue(
-                  MathContext.class, MathContext::toString, text -> new MathContext(text)));
-    }
-    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
-    root.on(alice, map -> map.putAll(Map.of(new MathContext(1), 1, new MathContext(2), 2)));
-    root.on(bob, map -> assertThat(map.remove(new MathContext(1))).isOne());
-    root.on(alice, map -> assertThat(map.put(new MathContext(1), 3)).isNull());
-    root.on(bob, map -> assertThat(map.get(new MathContext(1))).isEqualTo(3));
-    root.on(alice, map -> assertThat(map).hasSize(2));
-  }
-
-  /** Its unwoven superclass keeps it from being shared as an object. */
-  @SuppressWarnings("serial")
-  static final class Station extends EventObject {
-    Station(String name) {
-      super(name);
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Station that && toString().equalsIgnoreCase(that.toString());
-    }
-
-    @Override
-    public int hashCode() {
-      return Objects.hash(toString().toLowerCase(Locale.ROOT), ProcessHandle.current().pid());
-    }
-
-    @Override
-    public String toString() {
-      return (String) source;
-    }
-  }
-
-  @Test
-  void aRegisteredValueWithSeveralTextsAndSeveralHashCodesIsRefused() {
-    assertAnEqualStationIsRefused(share(() -> new ConcurrentHashMap<>()));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "equal-keys-in-different-buckets: each miss would walk the whole of a large map",
-      withExceptions = AssertionError.class)
-  void soItIsInALargeMap() {
-    assertAnEqualStationIsRefused(share(() -> crowded()));
-  }
-
-  private static void assertAnEqualStationIsRefused(Root<Map<Object, Integer>> root) {
-    for (TestNode node : List.of(alice, bob)) {
-      node.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
-    }
-    root.on(alice, map -> map.put(new Station("York"), 1));
-    root.on(bob, map -> assertRefused(() -> map.get(new Station("YORK")), "another text"));
-    root.on(
-        bob,
-        map -> assertRefused(() -> map.putAll(Map.of(new Station("york"), 2)), "another text"));
-    root.on(bob, map -> assertThat(map.put(new Station("Leeds"), 2)).isNull());
-    root.on(alice, map -> assertRefused(() -> map.put(new Station("LEEDS"), 3), "another text"));
-  }
-
-  @Test
-  void anAtomicBodyKeepsNobodyFromAddingAValueWhoseHashCodeDiffers() throws Exception {
-    addBesideBody(stations(), () -> new Station("Hull"), () -> new Station("Bath"));
-  }
-
-  @Test
-  void norOneWithTheHashCodeOfItsOwn() throws Exception {
-    for (TestNode node : List.of(alice, bob)) {
-      node.run(heap -> heap.registerValue(LdapName.class, LdapName::toString, text -> ldap(text)));
-    }
-    assertThat(ldap("CN=B0")).hasSameHashCodeAs(ldap("CN=AO"));
-    addBesideBody(share(() -> new ConcurrentHashMap<>()), () -> ldap("CN=B0"), () -> ldap("CN=AO"));
-  }
-
-  @Test
-  void norItsOwnTask() {
-    stations()
-        .on(
-            bob,
-            map -> {
-              Runnable body =
-                  () -> {
-                    map.put(new Station("Hull"), 1);
-                    CompletableFuture.runAsync(() -> map.put(new Station("Bath"), 2)).join();
-                  };
-              Heap.connect().atomically(List.of(map), body);
-              assertThat(map).hasSize(3);
-            });
-  }
-
-  private static Root<Map<Object, Integer>> stations() {
-    for (TestNode node : List.of(alice, bob)) {
-      node.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
-    }
-    return share(() -> new ConcurrentHashMap<>(Map.of(new Station("York"), 1)));
-  }
-
-  /** Bob's atomic body adds two keys. Between them, Alice locks the second to add it. */
-  private static void addBesideBody(
-      Root<Map<Object, Integer>> root, Maker<Object> first, Maker<Object> second) throws Exception {
-    Pending<Void> body =
-        start(
-            root,
-            bob,
-            map ->
-                Heap.connect()
-                    .atomically(
-                        List.of(map),
-                        () -> {
-                          map.put(first.get(), 1);
-                          map.merge(second.get(), pause(), Integer::sum);
-                        }));
-    bob.run(heap -> HAS_PAUSED.acquire());
-    Pending<Void> other =
-        start(root, alice, map -> map.computeIfAbsent(second.get(), key -> pause()));
-    alice.run(heap -> HAS_PAUSED.acquire());
-    List.of(alice, bob).forEach(node -> node.run(heap -> MAY_GO_ON.release()));
-    assertThat(Await.within(Duration.ofSeconds(40), () -> body.isDone() && other.isDone()))
-        .isTrue();
-    body.get();
-    other.get();
-    root.on(
-        alice, map -> assertThat(map).containsEntry(first.get(), 1).containsEntry(second.get(), 2));
   }
 
   /** An open-addressed set that leaves the hashing to another class, as some libraries' do. */

@@ -127,10 +127,12 @@ class StoredRailwayIT {
     }
   }
 
-  @Test
-  void aKeyThatIsEqualToAnOldOneWithAnotherTextIsRefusedAsTheMapGrows(@TempDir Path directory) {
+  @ParameterizedTest
+  @CsvSource({"3-names.backup", "4-on-1.backup"})
+  void aKeyThatIsEqualToAnOldOneWithAnotherTextIsRefusedAsTheMapGrows(
+      String file, @TempDir Path directory) {
     ClusterSpec lone = spec.withSize(1);
-    LocalCluster.restore(directory, lone, STORED.resolve("3-names.backup"), (done, total) -> {});
+    LocalCluster.restore(directory, lone, STORED.resolve(file), (done, total) -> {});
     try (LocalCluster servers = LocalCluster.open(directory, lone)) {
       start(servers)
           .run(

@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +49,13 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   private final Node node;
   private final BulkWrites<K, V> bulk;
 
-  public BucketMap(Contents contents) {
+  /** {@code newHashMap} makes a {@code HashMap} that can be shared. */
+  public BucketMap(Contents contents, Supplier<Map<Object, Long>> newHashMap) {
     super(contents);
     node = contents.node();
     table = new BucketTable(node, contents.handle());
     storedKeys = new StoredKeys(this);
-    texts = new KeyTexts(this);
+    texts = new KeyTexts(this, newHashMap);
     clears = new Clears(node, contents.handle(), table);
     additions = new CountedAdditions(node, contents.handle(), table);
     bulk = new BulkWrites<>(this);

@@ -1,324 +1,268 @@
 package io.oneheap.runtime.collections.buckets;
 
-import static io.oneheap.protocol.BucketLayout.KEY;
-import static io.oneheap.protocol.BucketLayout.VALUE;
-import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static io.oneheap.runtime.collections.buckets.MapHeader.KEY_TEXTS;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
-import io.oneheap.runtime.calls.CallMoments;
-import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Shared;
-import io.oneheap.runtime.types.StableHash;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A key with a registered value in it is placed by that value's text, so an equal key with another
- * text would not find it. A second table therefore lists such keys by {@code hashCode}, and the
- * equal key is refused. The lock of a bucket there is taken inside that of the entry's own.
+ * text would not find it. A {@link TextIndex} therefore has all such keys, and the equal key is
+ * refused. It is {@link KeysByHashCode} at first. It becomes {@link KeysInOneObject} if two nodes
+ * have different hash codes, or the map has keys from before it had an index.
  *
- * <p>A {@code hashCode} may differ between JVMs. The list then finds nothing, and is given up once
- * its first key or a removal shows so. Then each miss walks the map while that is small. A map that
- * is older than such lists has keys that are in none, so each node walks it once to note them.
+ * <p>A key is saved in the index before it is added to the map, and leaves after it has gone, each
+ * time under the lock of its bucket. So the index may have too many keys, and never too few. Its
+ * own locks are held only for one change, even in an atomic body.
  */
 final class KeyTexts {
-  private static final int MOST_WALKED = 1024;
+  /** How long an equal key's bucket may stay locked, before that key counts as present. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The same for a removed key, which then stays in the index until a later write. */
+  private static final long TIDYING_NANOS = Duration.ofMillis(50).toNanos();
+
   private static final String WITNESS = "a key and its hash";
 
-  private final Contents contents;
+  private final BucketMap<?, ?> map;
   private final Node node;
   private final MapHeader header;
+  private final Supplier<Map<Object, Long>> newHashMap;
 
-  /** The header's slot as last read: null, the object that owns the list, or false if given up. */
-  private volatile @Nullable Object owner;
+  /** The names of the kept keys that this node hashes as their first node did. */
+  private final Set<String> agreed = ConcurrentHashMap.newKeySet(1);
 
-  private final BucketMap<?, ?> map;
+  /** The keys that this node has removed from the map, and not yet from the index. */
+  private final Queue<Object> removed = new ConcurrentLinkedQueue<>();
 
-  /** Whether this node has found its hashCode of a key to be that of the JVM that stored it. */
-  private volatile boolean agrees;
+  /** As last read. */
+  private volatile @Nullable TextIndex index;
 
-  private volatile boolean wasTooLarge;
-
-  /** The hashes that placed an old map's keys, by this node's {@link KeyHash#byHashCodes}. */
-  private volatile @Nullable Map<Long, List<Long>> oldKeys;
-
-  KeyTexts(BucketMap<?, ?> map) {
+  KeyTexts(BucketMap<?, ?> map, Supplier<Map<Object, Long>> newHashMap) {
+    this.newHashMap = newHashMap;
     this.map = map;
-    contents = map.contents;
-    node = contents.node();
-    header = new MapHeader(node, contents.handle());
+    node = map.contents.node();
+    header = new MapHeader(node, map.contents.handle());
   }
 
   /** Precedes taking a key for absent. */
   void beforeMiss(Object key) {
+    if (KeyHash.hasRegisteredValue(key) && prepare(key, false)) {
+      Long place = use(Mode.READ, keys -> keys.get(key));
+      if (place != null
+          && place != KeyHash.of(key)
+          && map.holds(map.table.read(node.strand(), place), key)) {
+        throw refusal(key);
+      }
+    }
+  }
+
+  /** Makes the writes that add a key, under its bucket's lock. */
+  void adding(Strand strand, Object key, Runnable writes) {
     if (KeyHash.hasRegisteredValue(key)) {
-      BucketTable list = list(false);
-      if (list != null) {
-        find(list, list.read(node.strand(), KeyHash.byHashCodes(key)), key);
-      }
-      if (mustWalk(list)) {
-        walk(key);
-      } else {
-        requireNoEqualOldKey(key);
-      }
-    }
-  }
-
-  /** Tells whether the list may not lead to an equal key, and a walk is not too costly. */
-  private boolean mustWalk(@Nullable BucketTable list) {
-    if (!mayWalk()) {
-      return false;
-    } else if (list != null && !agrees) {
-      Slots version = list.read(node.strand(), StableHash.ofText(WITNESS));
-      int entry = list.find(version, at -> WITNESS.equals(version.get(at + KEY)));
-      List<?> witness = entry == ABSENT ? null : contents.get(version, entry + VALUE);
-      agrees = witness != null && witness.get(1).equals(KeyHash.byHashCodes(witness.get(0)));
-      if (witness != null && !agrees) {
-        giveUp();
-      }
-    }
-    return Boolean.FALSE.equals(owner) && isSmall();
-  }
-
-  /** A task that walked over the unsaved entries of its parent could not save its own. */
-  private boolean mayWalk() {
-    Strand strand = node.strand();
-    return !wasTooLarge
-        && !node.lookUps.isAnyStripeAway()
-        && (!strand.isTask() || node.lookUps.draftedBuckets(strand).isEmpty());
-  }
-
-  private boolean isSmall() {
-    wasTooLarge = CallMoments.call(() -> map.table.count(node.strand())) > MOST_WALKED;
-    return !wasTooLarge;
-  }
-
-  private void walk(Object key) {
-    forEachKey(
-        stored -> {
-          if (key.equals(stored) && KeyHash.of(key) != KeyHash.of(stored)) {
-            throw refusal(stored, key);
-          }
-        });
-  }
-
-  private void forEachKey(Consumer<Object> action) {
-    for (var cursor = new BucketCursor<>(map, null); cursor.hasNext(); ) {
-      cursor.advance();
-      Object stored = StoredKeys.readableKey(cursor);
-      if (stored != null && KeyHash.hasRegisteredValue(stored)) {
-        action.accept(stored);
-      }
-    }
-    CallMoments.renew(); // A page fixes the moment.
-  }
-
-  private void requireNoEqualOldKey(Object key) {
-    for (long hash : oldKeysLike(key)) {
-      // The first read takes no lock, so a key that only has the same hashCode makes nobody wait.
-      if (hash != KeyHash.of(key)
-          && map.holds(Shared.read(node.handle(map.table.bucketId(hash))), key)) {
-        Slots latest = map.table.read(node.strand(), hash);
-        int entry = map.find(latest, key);
-        if (entry != ABSENT) {
-          throw refusal(contents.get(latest, entry + KEY), key);
+      prepare(key, true);
+      tidy(strand);
+      long own = KeyHash.of(key);
+      Function<TextIndex, @Nullable Long> enter = keys -> keys.putIfAbsent(key, own);
+      for (Long other = use(Mode.WRITE, enter);
+          other != null && other != own;
+          other = use(Mode.WRITE, enter)) {
+        if (dropIfAbsent(key, other, PATIENCE_NANOS) != Finding.ABSENT) {
+          throw refusal(key);
         }
       }
     }
+    writes.run();
   }
 
-  /** Returns the hashes that placed the old keys with this one's {@code hashCode}. */
-  private List<Long> oldKeysLike(Object key) {
-    Map<Long, List<Long>> known = oldKeys;
-    if (known == null) {
-      if (!mayWalk()) {
-        return List.of();
-      }
-      Map<Long, List<Long>> found = new HashMap<>();
-      if (map.storedKeys.isMapOld() && isSmall()) {
-        forEachKey(
-            old ->
-                found
-                    .computeIfAbsent(KeyHash.byHashCodes(old), any -> new ArrayList<>(1))
-                    .add(KeyHash.of(old)));
-      }
-      known = found;
-      oldKeys = known;
-    }
-    return known.getOrDefault(KeyHash.byHashCodes(key), List.of());
-  }
-
-  /** Makes the writes that add a key, and publishes them with the list's. */
-  void adding(Strand strand, Object key, Runnable writes) {
-    if (!KeyHash.hasRegisteredValue(key)) {
-      writes.run();
-      return;
-    }
-    BucketTable list = list(true);
-    if (list != null && !agrees && !node.lookUps.isAnyStripeAway()) {
-      addWitness(list, key);
-    }
-    Runnable all = list == null ? writes : () -> addToList(strand, list, key, writes);
-    if (!mustWalk(list)) {
-      requireNoEqualOldKey(key);
-      all.run();
-    } else if (strand.isAtomic()) {
-      walk(key); // It would keep the turn, and deadlock with a thread that has its next key.
-      all.run();
-    } else {
-      map.table.write(
-          strand,
-          map.table.bucket("the turn to add a text"),
-          any -> {
-            walk(key);
-            all.run();
-            return true;
-          });
-    }
-  }
-
-  /** Keeps the list's first key with its hash, by which each other node can test its own. */
-  private void addWitness(BucketTable list, Object key) {
-    Object witness = List.of(key, KeyHash.byHashCodes(key));
-    IntFunction<Object> encode =
-        partition -> requireNonNull(Shared.encode(witness, partition, contents.name()));
-    node.apart(strand -> list.computeIfAbsent(strand, WITNESS, encode));
-  }
-
-  private void addToList(Strand strand, BucketTable list, Object key, Runnable writes) {
-    Handle bucket = node.handle(list.bucketId(KeyHash.byHashCodes(key)));
-    Object stored = Shared.encode(key, Ids.partition(bucket.id()), contents.name());
-    boolean isWritten =
-        tryToWrite(
-            strand,
-            bucket,
-            version -> {
-              boolean isListed = find(list, version, key) != ABSENT;
-              writes.run();
-              if (!isListed) {
-                list.append(strand, bucket, stored, KeyHash.of(key));
-              }
-              return true;
-            });
-    if (!isWritten) {
-      giveUp();
-      writes.run();
-    }
-  }
-
-  /**
-   * Returns the result of a change to a bucket of the list, or false if its lock is kept for long.
-   * An atomic body keeps it for one key, and may be waiting for another with the same hashCode.
-   */
-  private boolean tryToWrite(Strand strand, Handle bucket, Predicate<Slots> change) {
-    Runnable release = () -> node.release(strand, bucket);
-    Supplier<Boolean> work = () -> change.test(node.read(strand, bucket));
-    return node.lookUps.acquireUnlessKept(strand, bucket, Mode.WRITE, PATIENCE_NANOS)
-        && Unwinding.releasing(release, work);
-  }
-
-  /** Makes the writes that remove a key, and publishes them with the list's. */
+  /** Makes the writes that remove a key, under its bucket's lock. */
   void removing(Strand strand, @Nullable Object key, Runnable writes) {
-    BucketTable list = key != null && KeyHash.hasRegisteredValue(key) ? list(false) : null;
-    if (key == null || list == null) {
-      writes.run();
-      return;
-    }
-    Handle bucket = node.handle(list.bucketId(KeyHash.byHashCodes(key)));
-    boolean wasListed =
-        tryToWrite(
-            strand,
-            bucket,
-            version -> {
-              int entry = list.find(version, at -> key.equals(contents.get(version, at + KEY)));
-              if (entry != ABSENT) {
-                writes.run();
-                list.remove(strand, bucket, entry);
-              }
-              return entry != ABSENT;
-            });
-    if (!wasListed) {
-      if (oldKeysLike(key).isEmpty()) {
-        giveUp();
+    if (key != null && KeyHash.hasRegisteredValue(key) && exist()) {
+      if (index instanceof KeysByHashCode && use(Mode.READ, keys -> keys.get(key)) == null) {
+        moveToOneObject(); // This key's hash code differs, though the tested ones may not.
       }
-      writes.run();
+      tidy(strand);
+      removed.add(key);
     }
+    writes.run();
   }
 
-  /** Tells whether the map has a list, and so whether {@link #removing} needs to know each key. */
+  /** Tells whether the map has an index, and so whether {@link #removing} needs each key. */
   boolean exist() {
-    return header.locked(Mode.READ, () -> header.get(KEY_TEXTS) instanceof Ref);
+    return index != null || header.locked(Mode.READ, () -> readIndex() != null);
   }
 
-  private int find(BucketTable list, Slots version, Object key) {
-    int entry = list.find(version, at -> key.equals(contents.get(version, at + KEY)));
-    if (entry != ABSENT && !Long.valueOf(KeyHash.of(key)).equals(version.get(entry + VALUE))) {
-      throw refusal(contents.get(version, entry + KEY), key);
-    }
-    return entry;
-  }
-
-  private static UnshareableException refusal(@Nullable Object stored, Object key) {
-    return new UnshareableException(
-        ("This shared ConcurrentHashMap has the key %s, which is equal to %s but has another text,"
-                + " so the two would not find each other. Give Heap.registerValue a toText that"
-                + " returns one text for equal values, and copy the entries to a new map.")
-            .formatted(stored, key));
-  }
-
-  /** Returns null if there is no list, unless {@code toAdd} calls for the first. */
-  private @Nullable BucketTable list(boolean toAdd) {
-    if (owner == null) {
-      header.locked(Mode.READ, this::readOwner);
-      if (owner == null && toAdd) {
-        header.locked(Mode.WRITE, this::makeOwner);
-        header.locked(Mode.READ, this::readOwner);
-      }
-    } else if (owner instanceof Ref && !node.lookUps.isAnyStripeAway()) {
-      if (Boolean.FALSE.equals(header.peek(KEY_TEXTS))) {
-        owner = false;
+  /** Each write drops two removed keys from the index, so they do not pile up. */
+  private void tidy(Strand writer) {
+    for (int i = 0; i < 2 && !node.lookUps.isAnyStripeAway(); i++) {
+      Object key = removed.poll();
+      if (key != null
+          && (writer.holds(bucketAt(KeyHash.of(key)))
+              || dropIfAbsent(key, KeyHash.of(key), TIDYING_NANOS) == Finding.LOCKED)) {
+        removed.add(key);
       }
     }
-    return owner instanceof Handle handle ? new BucketTable(node, handle) : null;
   }
 
-  private boolean readOwner() {
-    Object stored = header.get(KEY_TEXTS);
-    owner = stored instanceof Ref ref ? node.handle(ref.id()) : stored;
+  private enum Finding {
+    ABSENT,
+    PRESENT,
+    LOCKED
+  }
+
+  private Finding dropIfAbsent(Object key, long place, long patienceNanos) {
+    Strand strand = node.newStrand();
+    Handle bucket = bucketAt(place);
+    if (!node.lookUps.acquireUnlessKept(strand, bucket, Mode.READ, patienceNanos)) {
+      return Finding.LOCKED;
+    }
+    return Unwinding.releasing(
+        () -> node.release(strand, bucket),
+        () -> {
+          // The lock may have come behind a removal that is not saved yet, and could be refused.
+          if (node.blocks.unsavedWrites(strand).getAsBoolean()) {
+            return Finding.LOCKED;
+          } else if (map.holds(node.read(strand, bucket), key)) {
+            return Finding.PRESENT;
+          }
+          use(
+              Mode.WRITE,
+              keys -> {
+                keys.remove(key, place);
+                return null;
+              });
+          return Finding.ABSENT;
+        });
+  }
+
+  private Handle bucketAt(long place) {
+    return node.handle(map.table.bucketId(place));
+  }
+
+  /** A table's buckets have their own locks, so its users only keep it from being replaced. */
+  private @Nullable Long use(Mode mode, Function<TextIndex, @Nullable Long> work) {
+    @Nullable Long[] result = {null};
+    for (boolean isDone = false; !isDone; ) {
+      boolean wasOneObject = index instanceof KeysInOneObject;
+      isDone =
+          header.locked(
+              wasOneObject ? mode : Mode.READ,
+              () -> {
+                TextIndex keys = requireNonNull(readIndex());
+                boolean isLockedRightly = wasOneObject || keys instanceof KeysByHashCode;
+                result[0] = isLockedRightly ? work.apply(keys) : null;
+                return isLockedRightly;
+              });
+    }
+    return result[0];
+  }
+
+  /** Sees to it that the index can find a key like this. Returns false if none is needed yet. */
+  private boolean prepare(Object key, boolean toAdd) {
+    while (!(index instanceof KeysInOneObject)) {
+      if (map.storedKeys.isMapOld()
+          || !header.locked(Mode.READ, () -> hashCodesWillDo(key, toAdd))) {
+        moveToOneObject();
+      } else if (index == null && toAdd) {
+        header.locked(Mode.WRITE, this::makeTable);
+      } else {
+        break;
+      }
+    }
+    return index != null;
+  }
+
+  /** Tests the index's first key, and its first with the classes of this one. */
+  private boolean hashCodesWillDo(Object key, boolean toAdd) {
+    if (!(readIndex() instanceof KeysByHashCode table)) {
+      return !Boolean.FALSE.equals(header.get(KEY_TEXTS)); // So data format 4 gave up an index.
+    }
+    for (String name :
+        List.of(WITNESS, WITNESS + KeyHash.editableClassesIn(key).stream().distinct().toList())) {
+      Boolean agrees = agreed.contains(name) ? null : table.agreesOn(name, toAdd ? key : null);
+      if (Boolean.FALSE.equals(agrees)) {
+        return false;
+      } else if (agrees != null) {
+        agreed.add(name);
+      }
+    }
     return true;
   }
 
-  private boolean makeOwner() {
+  private boolean makeTable() {
     header.setToNewObjectIfNull(KEY_TEXTS);
     return true;
   }
 
-  private void giveUp() {
+  private void moveToOneObject() {
+    boolean isOld = map.storedKeys.isMapOld();
     header.locked(
         Mode.WRITE,
         () -> {
-          header.set(KEY_TEXTS, false);
+          TextIndex present = readIndex();
+          if (!(present instanceof KeysInOneObject)) {
+            store(!isOld && present instanceof KeysByHashCode table ? table.all() : keysOfMap());
+          }
           return true;
         });
-    owner = false;
+    header.locked(Mode.READ, () -> readIndex() != null);
+  }
+
+  private Map<Object, Long> keysOfMap() {
+    Map<Object, Long> places = new HashMap<>();
+    for (var cursor = new BucketCursor<>(map, null); cursor.hasNext(); ) {
+      cursor.advance();
+      Object stored = StoredKeys.readableKey(cursor);
+      if (stored != null && KeyHash.hasRegisteredValue(stored)) {
+        places.put(stored, KeyHash.of(stored));
+      }
+    }
+    return places;
+  }
+
+  private void store(Map<Object, Long> places) {
+    Map<Object, Long> shareable = newHashMap.get();
+    shareable.putAll(places);
+    header.set(
+        KEY_TEXTS, Shared.encode(shareable, Ids.partition(header.map().id()), map.contents.name()));
+  }
+
+  /** Needs the guard. The slot has the object that owns the table, or else the one object. */
+  @SuppressWarnings("unchecked")
+  private @Nullable TextIndex readIndex() {
+    if (header.get(KEY_TEXTS) instanceof Ref owner) {
+      index =
+          Shared.decode(owner) instanceof Map<?, ?> places
+              ? new KeysInOneObject((Map<Object, Long>) places)
+              : new KeysByHashCode(new BucketTable(node, node.handle(owner.id())), map.contents);
+    }
+    return index;
+  }
+
+  private static UnshareableException refusal(Object key) {
+    return new UnshareableException(
+        ("This shared ConcurrentHashMap has a key that is equal to %s but has another text,"
+                + " so the two would not find each other. Give Heap.registerValue a toText that"
+                + " returns one text for equal values, and copy the entries to a new map.")
+            .formatted(key));
   }
 }
