@@ -59,8 +59,8 @@ class UpgradeIT {
   @ParameterizedTest
   @CsvSource({
     "third-format-sessions, 92439801-09a0-4d0b-ab90-dc4c59fb15c1, bb32515f-9f32-463b-a0a8-faec6d6ad376",
-    "fourth-format-sessions-on-1, 6b4daa51-b35b-40b8-a7a3-6438a80d783e, 84699f9c-e434-43cd-b413-f4a471d0b6ad",
-    "fourth-format-sessions-on-3, 86e948f7-8c44-4061-ae50-98da2a982804, f48ea16c-07a6-41f3-8bca-29b70f450053"
+    "fourth-format-sessions-on-1, b0dbd115-94d7-417a-acaf-095e40f647f1, f6fb71e9-8a78-474f-86b7-1af79c842f7f",
+    "fourth-format-sessions-on-3, eeacb2bc-48dd-4d5e-b79d-6c17c42530d2, 4b837f77-91b1-44e0-97e5-5d3a85103d4a"
   })
   void sessionsOfLaterFormatsOpenWhole_andExpire(
       String file, String lasting, String overdue, @TempDir Path directory) throws IOException {

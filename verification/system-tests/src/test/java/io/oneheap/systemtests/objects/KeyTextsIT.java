@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -187,12 +188,16 @@ class KeyTextsIT extends TwoNodes {
         .on(
             bob,
             map -> {
-              Runnable body =
+              Supplier<CompletableFuture<Void>> body =
                   () -> {
                     map.put(new Station("Hull"), 1);
-                    CompletableFuture.runAsync(() -> map.put(new Station("Bath"), 2)).join();
+                    assertThat(
+                            CompletableFuture.supplyAsync(() -> map.get(new Station("Bath")))
+                                .join())
+                        .isNull();
+                    return CompletableFuture.runAsync(() -> map.put(new Station("Bath"), 2));
                   };
-              Heap.connect().atomically(List.of(map), body);
+              Heap.connect().atomically(List.of(map), body).join();
               assertThat(map).hasSize(3);
             });
   }
