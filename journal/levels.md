@@ -34,7 +34,20 @@ the message that tells of level 2 is itself of level 2.
 `LevelsIT` rolls servers and nodes under counted load, goes back, rolls again and finishes. Its later release is a stand-in: this code with another `ThisRelease`.
 That tests the refusals and the command. It does not test that a release keeps to a lower level, which needs a real second one.
 
-## Stamps
+## What moving partitions needs of level 1
+
+A saved table of partitions, a saved list of stripes and a saved flag for several stripes only add records and messages. Nothing would write them until
+partitions move, so they are left for that level. Ownership is already asked in one place, `Topology.stripeOf`, and nodes and servers now ask
+`isStriped()` in place of counting stripes. Two other changes replace something, and so are in level 1.
+
+### Each stripe's own locks
+
+A concurrent map has a fence, and a count of clears, on each stripe. Their names were found by trying names until one hashed to that stripe.
+Two nodes that disagreed on the layout for a moment would take different locks. They now lie in partition *k* for stripe *k*, which never moves.
+That also ends a search for each map. The marks of disputed keys are entries, so they still search for a key, once for each class. Marks under the old keys
+need no copying: they only tell running nodes of a dispute, and a node that starts reads it in the table of types.
+
+### Stamps
 
 Stripes took their remainders modulo the number of stripes, at 8 stamps a microsecond. A heap that gains a stripe while it runs would change the modulus,
 and two batches could share a stamp. A level cannot add that change, since all stripes must make it at once, so it is part of level 1.

@@ -121,6 +121,10 @@ public final class Ids {
     return (int) (id & (PARTITIONS - 1));
   }
 
+  public static long inPartition(long id, int partition) {
+    return id - partition(id) + partition;
+  }
+
   /** Reads an id, which is always positive. */
   public static long read(Input in) {
     long id = in.readVar();

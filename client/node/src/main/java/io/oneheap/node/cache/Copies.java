@@ -330,7 +330,7 @@ public final class Copies {
   /** Asks a stripe for those of these objects that it owns. */
   private void send(Membership owner, List<Want> all) {
     List<Want> wants =
-        memberships.count() == 1
+        !memberships.isStriped()
             ? all
             : all.stream().filter(want -> memberships.of(want.id()) == owner).toList();
     for (int from = 0; from < wants.size(); from += Limits.IDS_PER_MESSAGE) {

@@ -138,7 +138,7 @@ public final class Batches {
   }
 
   private long lockStripesOf(Strand strand, @Nullable Callers callers) {
-    if (memberships.count() == 1) {
+    if (!memberships.isStriped()) {
       return 1;
     }
     long stripes = 0;
@@ -166,7 +166,7 @@ public final class Batches {
 
   private boolean mayLeave(Strand strand, long stripes) {
     Batch awaited =
-        memberships.count() == 1 ? null : strand.dependencies.unsettledBeyond(homeOf(stripes));
+        !memberships.isStriped() ? null : strand.dependencies.unsettledBeyond(homeOf(stripes));
     if (awaited != null) {
       awaited.wakeWhenSettled(strand.waiter);
       return false;

@@ -99,7 +99,7 @@ public final class Results {
   Supplier<HeapException> explain(Batch batch, Share share, Refusal reason) {
     if (reason == Refusal.STORE_FULL) {
       for (Membership stripe : memberships.all()) {
-        if (memberships.count() > 1 && !stripe.link.hasActive()) {
+        if (memberships.isStriped() && !stripe.link.hasActive()) {
           return Failures.fullWhileAway(stripe.stripe);
         }
       }

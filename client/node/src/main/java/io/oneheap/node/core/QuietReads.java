@@ -82,7 +82,7 @@ public final class QuietReads {
 
   /** On one stripe every copy suits a lock's stamp, which is then not worth loading. */
   private @Nullable Slots readBehind(Strand strand, Handle lock, Handle object) {
-    if (memberships.count() > 1) {
+    if (memberships.isStriped()) {
       Lock grant = lock.lock;
       if (grant == null) {
         return null;

@@ -28,7 +28,7 @@ public final class CallNeeds {
   }
 
   boolean spanStripes() {
-    return memberships.count() > 1;
+    return memberships.isStriped();
   }
 
   /** Asks for all that a call is likely to wait for, in one round trip. */

@@ -248,7 +248,7 @@ public final class Calls {
    * callers.
    */
   boolean areStripesUp(Strand strand, Handle lock) {
-    if (memberships.count() == 1 || strand.section.awaitingResult) {
+    if (!memberships.isStriped() || strand.section.awaitingResult) {
       return true;
     }
     long stripes = memberships.of(lock.id()).bit() | strand.holds.stripes();
@@ -262,7 +262,7 @@ public final class Calls {
   /** The call's body must also see everything up to {@code stamp}. */
   Origin originOf(Strand strand, Handle target, @Nullable Object[] arguments, long stamp) {
     List<Origin.Holding> held = new ArrayList<>(0);
-    for (Lock lock : memberships.count() == 1 ? List.<Lock>of() : Batches.locksOf(strand)) {
+    for (Lock lock : !memberships.isStriped() ? List.<Lock>of() : Batches.locksOf(strand)) {
       held.add(new Origin.Holding(lock.handle.id(), memberships.get(lock.stripe).id()));
     }
     return new Origin(
@@ -348,7 +348,7 @@ public final class Calls {
    * on only once this node has heard from every stripe that was written.
    */
   private boolean hearsWrittenStripes(Strand strand, Call call) {
-    return memberships.count() == 1
+    return !memberships.isStriped()
         || call.answer.length == 0
         || !(call.answer[0] instanceof Composite receipt)
         || memberships.haveReached(

@@ -88,7 +88,7 @@ final class RunAnswers {
   }
 
   private long otherStripes(Answer answer) {
-    if (memberships.count() == 1) {
+    if (!memberships.isStriped()) {
       return 0;
     }
     long stripes = 0;

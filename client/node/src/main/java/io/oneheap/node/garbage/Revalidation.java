@@ -44,7 +44,7 @@ public final class Revalidation {
   public void onExpired(Membership stripe) {
     asked &= ~stripe.bit();
     walks.clear();
-    memberships.unchecked = memberships.count() == 1 ? 0 : memberships.everyStripe();
+    memberships.unchecked = !memberships.isStriped() ? 0 : memberships.everyStripe();
   }
 
   public void onCheckIn(Membership stripe) {

@@ -70,6 +70,11 @@ public final class Memberships {
     return members.length;
   }
 
+  /** Returns whether the rules for several stripes apply. Any thread may ask. */
+  public boolean isStriped() {
+    return count() > 1;
+  }
+
   public Membership get(int stripe) {
     return members[stripe];
   }
@@ -194,7 +199,7 @@ public final class Memberships {
 
   /** Moves {@link #recentStampAt} on, once the renewals have shown every stripe the next stamp. */
   public void tick() {
-    if (count() > 1 && (coming == null || coming.stamp() <= lowestThrough())) {
+    if (isStriped() && (coming == null || coming.stamp() <= lowestThrough())) {
       reached = coming;
       coming = RenewalMark.of(stamps.renewed(), members);
     }

@@ -312,7 +312,7 @@ public final class Grants {
   /** Returns what should come with a grant. A stripe can bring only its own objects. */
   public List<Handle> likelyUnder(Handle lock) {
     List<Handle> likely = Wants.underLock(lock);
-    if (memberships.count() > 1) {
+    if (memberships.isStriped()) {
       likely.removeIf(handle -> memberships.of(handle.id()) != memberships.of(lock.id()));
     }
     return likely;
@@ -353,7 +353,7 @@ public final class Grants {
    * batch is settled.
    */
   private boolean mayLeave(Lock lock) {
-    Batch awaited = memberships.count() == 1 ? null : lock.dependencies().newestUnsettled();
+    Batch awaited = !memberships.isStriped() ? null : lock.dependencies().newestUnsettled();
     if (awaited != null) {
       awaited.pin(lock);
     }

@@ -304,7 +304,7 @@ public final class Moments {
       if (moment.unheard == 0) {
         asking.remove(number);
         moment.strand.viewpoint().openSnapshot(moment);
-        if (memberships.count() > 1) {
+        if (memberships.isStriped()) {
           sendToAll(stripe -> stripe.fixMoment(number, moment.stamp));
           memberships.all().forEach(each -> each.stampWaits.ask(moment.stamp));
         }

@@ -102,7 +102,7 @@ public final class Scans {
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
       if (view.isInMoment()) {
         scan.moment = moments.moveOn(strand) ? null : moments.pin(strand);
-        scan.asksOnlyForStamps = scan.moment == null && memberships.count() > 1;
+        scan.asksOnlyForStamps = scan.moment == null && memberships.isStriped();
       }
       byStrand.put(strand, scan);
       unanswered.put(scan.request, scan);

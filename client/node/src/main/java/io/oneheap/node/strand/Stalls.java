@@ -59,7 +59,7 @@ public final class Stalls {
   /** In an outage, wakes the calls that must end, and looks into why the queued ones wait. */
   public void tick(Consumer<Waiter> lookForHolder) {
     if (!memberships.hasLeases(memberships.everyStripe()) || isAnyAway(memberships.everyStripe())) {
-      if (memberships.count() > 1 && outageTicks++ % TICKS_BETWEEN_LOOKS == 0) {
+      if (memberships.isStriped() && outageTicks++ % TICKS_BETWEEN_LOOKS == 0) {
         stalled.stream()
             .filter(Stalls::isQueued)
             .forEach(each -> lookForHolder.accept(each.waiter));

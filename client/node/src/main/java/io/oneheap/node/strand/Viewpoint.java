@@ -132,7 +132,7 @@ public final class Viewpoint {
     if (seen > floor) {
       floor = seen;
       reads.noted.forgetStripes();
-      if (memberships.count() > 1) {
+      if (memberships.isStriped()) {
         memberships.stamps.raiseFloor(seen);
       }
     }

@@ -170,7 +170,7 @@ public final class Signals {
     if (strand.hasDrafts() && strand.drafts.signalled instanceof Sent own) {
       own.entries.add(entryOf(place));
     }
-    long latest = memberships.count() == 1 ? memberships.stamps.highest() : view.floor();
+    long latest = !memberships.isStriped() ? memberships.stamps.highest() : view.floor();
     raise(entryOf(place), view.isOpen() ? view.stamp : latest);
   }
 
@@ -182,7 +182,7 @@ public final class Signals {
     hear(place);
     if (view.isOpen()) {
       // On one stripe, a moment shows all that had come by its first read.
-      long shown = memberships.count() == 1 && !view.isPinned ? view.shown.lowest() : view.stamp;
+      long shown = !memberships.isStriped() && !view.isPinned ? view.shown.lowest() : view.stamp;
       if (stamps.get(entryOf(place)) > shown || !before.containsAll(strand.signals.all())) {
         view.renew();
       }

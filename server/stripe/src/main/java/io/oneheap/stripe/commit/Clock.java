@@ -60,7 +60,7 @@ public final class Clock {
   private final Appender log;
   private final InstantSource calendar;
   private final int stripe;
-  private final int stripes;
+  private final boolean isStriped;
   private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
   private long lastGiven;
   private long given;
@@ -73,7 +73,7 @@ public final class Clock {
   public Clock(SavedState saved, Appender log, InstantSource calendar, ServerSettings settings) {
     this.calendar = calendar;
     this.stripe = settings.stripe();
-    this.stripes = settings.topology().count();
+    this.isStriped = settings.isStriped();
     this.saved = saved;
     this.log = log;
     this.lastGiven = saved.lastStamp();
@@ -83,14 +83,14 @@ public final class Clock {
 
   /** Returns a stamp for the next record. Applying that must make it the last saved stamp. */
   public long next() {
-    long least = stripes == 1 ? highestShown : Math.max(highestShown, stampOfDate());
+    long least = isStriped ? Math.max(highestShown, stampOfDate()) : highestShown;
     if (least > lastGiven) {
       gaps.add(new Gap(lastGiven, least));
       lastGiven = least;
     }
     given++;
     // Each stripe has its own remainder, so no two batches in the heap share a stamp.
-    lastGiven += 1 + (stripes == 1 ? 0 : Math.floorMod(stripe - lastGiven - 1, STAMPS_PER_MICRO));
+    lastGiven += 1 + (isStriped ? Math.floorMod(stripe - lastGiven - 1, STAMPS_PER_MICRO) : 0);
     return lastGiven;
   }
 

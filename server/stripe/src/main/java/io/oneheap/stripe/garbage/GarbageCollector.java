@@ -280,7 +280,7 @@ public final class GarbageCollector {
   }
 
   private boolean isAlone() {
-    return settings.topology().count() == 1;
+    return !settings.isStriped();
   }
 
   private boolean isIdle() {

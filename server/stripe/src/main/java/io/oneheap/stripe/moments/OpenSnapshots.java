@@ -58,7 +58,7 @@ public final class OpenSnapshots {
   private long keptBytes;
 
   public OpenSnapshots(ObjectStore store, ServerSettings settings) {
-    this.isOnlyStripe = settings.topology().count() == 1;
+    this.isOnlyStripe = !settings.isStriped();
     this.maxBytes = Math.min(MAX_BYTES, Capacity.workingBytes(settings) / 4);
     this.store = store;
   }

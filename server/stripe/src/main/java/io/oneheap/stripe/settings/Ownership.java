@@ -14,7 +14,7 @@ public final class Ownership {
 
   public Ownership(ServerSettings settings) {
     this.settings = settings;
-    this.ownsAll = settings.topology().count() == 1;
+    this.ownsAll = !settings.isStriped();
   }
 
   /** Returns the id, or throws {@link MalformedException}. So do the others. */

@@ -98,6 +98,11 @@ public record ServerSettings(
     return topology.servers(stripe);
   }
 
+  /** Returns whether the rules for several stripes apply. */
+  public boolean isStriped() {
+    return topology.count() > 1;
+  }
+
   /** Returns whether this server's stripe owns an object or a lock. */
   public boolean owns(long id) {
     return topology.stripeOf(id) == stripe;

@@ -100,18 +100,22 @@ public final class BucketTable {
     return node.handle(bucketId(StableHash.ofText(name)));
   }
 
-  /** Returns, for each stripe, a name that begins with {@code start} and has its bucket there. */
-  List<String> namesByStripe(String start) {
-    String[] names = new String[node.stripes()];
-    for (int found = 0, tried = 0; found < names.length; tried++) {
-      String name = start + " " + tried;
-      int stripe = node.stripeOf(bucketId(StableHash.ofText(name)));
-      if (names[stripe] == null) {
-        names[stripe] = name;
-        found++;
+  /**
+   * Returns a stripe's own bucket for a name. Stripe <i>k</i> always has partition <i>k</i>, so the
+   * bucket does not depend on where the other partitions are.
+   */
+  Handle bucketOn(int stripe, String name) {
+    return node.handle(Ids.inPartition(bucketId(StableHash.ofText(name)), stripe));
+  }
+
+  /** Like {@link #bucketOn}, for an entry: searches for a key that begins with {@code start}. */
+  String keyOn(int stripe, String start) {
+    for (int tried = 0; ; tried++) {
+      String key = start + " " + tried;
+      if (Ids.partition(bucketId(StableHash.ofText(key))) == stripe) {
+        return key;
       }
     }
-    return List.of(names);
   }
 
   long bucketId(long keyHash) {

@@ -15,7 +15,6 @@ import io.oneheap.runtime.sharing.Hold;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets {@code clear} overtake the <i>loads</i>: functions that are making values for absent keys,
@@ -29,13 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Clears {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The names of the buckets, by stripe. */
-  private record Names(List<String> running, List<String> counts) {}
-
   private final Node node;
   private final Handle map;
   private final BucketTable table;
-  private volatile @Nullable Names names;
 
   Clears(Node node, Handle map, BucketTable table) {
     this.node = node;
@@ -43,23 +38,14 @@ final class Clears {
     this.table = table;
   }
 
-  private Names names() {
-    Names known = names;
-    if (known == null) {
-      known = new Names(table.namesByStripe("the loads"), table.namesByStripe("the clears"));
-      names = known;
-    }
-    return known;
-  }
-
   private Handle running(int stripe) {
-    Handle lock = table.bucket(names().running.get(stripe));
+    Handle lock = table.bucketOn(stripe, "the loads");
     lock.isOnlyTried = true;
     return lock;
   }
 
   private Handle counter(int stripe) {
-    return table.bucket(names().counts.get(stripe));
+    return table.bucketOn(stripe, "the clears");
   }
 
   /** Goes by the key alone, since only the stripe of the map itself knows the owner. */

@@ -7,9 +7,10 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The locks that keep a walk of one map from passing a key that is about to be saved. A class of
@@ -24,7 +25,6 @@ final class Fences {
 
   private final Node node;
   private final BucketTable table;
-  private final Map<KeyPlacement, List<String>> names = new ConcurrentHashMap<>(2);
 
   Fences(Node node, BucketTable table) {
     this.node = node;
@@ -32,18 +32,16 @@ final class Fences {
   }
 
   Handle of(KeyPlacement way, int stripe) {
-    return table.bucket(namesOf(way).get(stripe));
+    return table.bucketOn(stripe, "the fence of " + way.className());
   }
 
-  private List<String> namesOf(KeyPlacement way) {
-    return names.computeIfAbsent(
-        way, any -> table.namesByStripe("the fence of " + way.className()));
+  private Stream<Handle> allOf(KeyPlacement way) {
+    return IntStream.range(0, node.stripes()).mapToObj(stripe -> of(way, stripe));
   }
 
   /** Tells whether the strand keeps every version from a walk, and so from a new key. */
   boolean isHeld(Strand strand, KeyPlacement way) {
-    return strand.holds.count() > 0
-        && namesOf(way).stream().anyMatch(name -> strand.holds.on(table.bucket(name)) != null);
+    return strand.holds.count() > 0 && allOf(way).anyMatch(fence -> strand.holds.on(fence) != null);
   }
 
   /**
@@ -51,7 +49,7 @@ final class Fences {
    */
   void close(List<KeyPlacement> ways, Runnable walk) {
     List<Handle> fences =
-        ways.stream().flatMap(way -> namesOf(way).stream()).sorted().map(table::bucket).toList();
+        ways.stream().flatMap(this::allOf).sorted(Comparator.comparingLong(Handle::id)).toList();
     boolean wasInterrupted = false;
     try {
       for (int tries = 0; tries < TRIES; tries++) {

@@ -13,6 +13,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +95,11 @@ final class KeyPlacement {
 
   private List<String> marks(Node node) {
     if (marks.isEmpty()) {
-      marks = tableOfMarks(node).namesByStripe(className);
+      BucketTable table = tableOfMarks(node);
+      marks =
+          IntStream.range(0, node.stripes())
+              .mapToObj(stripe -> table.keyOn(stripe, className))
+              .toList();
     }
     return marks;
   }
