@@ -4,6 +4,7 @@ import io.oneheap.runtime.spi.ArrayView;
 import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.SessionValues;
 import java.lang.reflect.Array;
 import java.util.Arrays;
 import java.util.Collection;
@@ -58,8 +59,7 @@ final class Immutability {
       boolean byElements = isInValuesOnly && isReadOnlyCollection(part);
       return areImmutable(byElements ? elementsOf(part) : value.parts(part), isInValuesOnly);
     }
-    // A part that cannot be shared is refused for that reason.
-    return kind instanceof Kinds.Refusal || isEmptyArray(part);
+    return kind instanceof Kinds.Refusal ? SessionValues.INSTANCE.cover(part) : isEmptyArray(part);
   }
 
   private boolean areImmutable(@Nullable Object @Nullable [] parts, boolean areInValuesOnly) {
