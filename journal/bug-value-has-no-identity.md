@@ -29,7 +29,7 @@ This also tells of `library-sees-two-strings`.
 - A value takes its number along to a shipped section, which may store it.
 - `compareAndSet` tells numbered instances apart. That would have lost a decimal in an enum's field or a static table, which each node makes for itself, so those are named too.
 
-COST
+Each such value takes about 12 bytes more, for its number and its type. A node keeps two weak entries for it, where it kept one and its encoding. The time was not measured.
 
 ## What is left
 
