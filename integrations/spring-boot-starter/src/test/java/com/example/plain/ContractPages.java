@@ -36,16 +36,26 @@ final class ContractPages extends HttpServlet {
       writeWhenReady(request.startAsync(), response.getOutputStream());
       return;
     }
-    RequestDispatcher other =
-        request.getServletContext().getRequestDispatcher("/contract/?page=short");
     PrintWriter out = response.getWriter();
     out.print("€ " + page + ";");
     switch (page) {
       case "pieces" -> Collections.nCopies(1200, "0123456789").forEach(out::print);
       case "long" -> Collections.nCopies(20_000, "0123456789").forEach(out::print);
-      case "forward" -> other.forward(request, response);
-      case "include" -> {
-        other.include(request, response);
+      case "lateLength" -> {
+        response.setContentLength(15);
+        response.setHeader("X-Late", "true");
+      }
+      case "keptRedirect" -> response.sendRedirect("/items", false);
+      case "error" -> {
+        response.sendError(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
+        out.print("after");
+      }
+      case "close" -> {
+        out.close();
+        out.print("after");
+      }
+      case "worker" -> {
+        CompletableFuture.runAsync(() -> out.print("worker;")).join();
         out.print("after");
       }
       case "reset" -> {
@@ -80,6 +90,32 @@ final class ContractPages extends HttpServlet {
                   request.isRequestedSessionIdValid(),
                   String.valueOf(request.getRequestedSessionId()).startsWith(session.getId()),
                   session.isNew()));
+      default -> combine(page, request, response);
+    }
+  }
+
+  private static void combine(String page, HttpServletRequest request, HttpServletResponse response)
+      throws IOException, ServletException {
+    RequestDispatcher other =
+        request.getServletContext().getRequestDispatcher("/contract/?page=short");
+    PrintWriter out = response.getWriter();
+    switch (page) {
+      case "forward" -> other.forward(request, response);
+      case "include" -> {
+        other.include(request, response);
+        out.print("after");
+      }
+      case "includeReset", "includeResetBuffer", "includeLength" -> {
+        request.getRequestDispatcher("/contract/?page=" + page + "Part").include(request, response);
+        out.print("after");
+      }
+      case "includeResetPart" -> response.reset();
+      case "includeResetBufferPart" -> response.resetBuffer();
+      case "includeLengthPart" -> response.setContentLength(1);
+      case "forwardAndWrite" -> {
+        other.forward(request, response);
+        out.print("after");
+      }
       default -> out.print("end");
     }
   }

@@ -135,6 +135,7 @@ final class ResponseGate {
   /** Saves, and runs the writes that are held and then {@code step}. */
   void commit(Step step) throws IOException {
     requireUnfailed();
+    visit.saveOtherThread();
     pass(0, step, () -> step);
   }
 
@@ -144,6 +145,7 @@ final class ResponseGate {
    */
   void write(int length, int room, Step step, Supplier<Step> later) throws IOException {
     requireUnfailed();
+    visit.saveOtherThread(); // The dispatcher, which may send this write, could not.
     if (!hold(Math.max(1, length), room, later)) {
       pass(length, step, later);
     }

@@ -37,7 +37,10 @@ final class ServletContainer {
     return List.of();
   }
 
-  /** Returns the attributes of the container's own session cookie, for a request without TLS. */
+  /**
+   * Returns the attributes of the container's own session cookie, for a request without TLS. They
+   * include {@code HttpOnly} unless the application has turned that off.
+   */
   static Map<String, String> cookieAttributes(ServletContext context) {
     SessionCookieConfig config = context.getSessionCookieConfig();
     Object resources = context.getAttribute(TOMCAT_RESOURCES);
@@ -52,8 +55,17 @@ final class ServletContainer {
     // Jetty lists the name too, and spells these two in its own way.
     cookie.setAttribute("name", null);
     cookie.setSecure(config.isSecure());
-    cookie.setHttpOnly(config.isHttpOnly());
+    cookie.setHttpOnly(config.isHttpOnly() || !hasSetHttpOnly(context));
     return cookie.getAttributes();
+  }
+
+  /** The servlet API reports an unset attribute as false. */
+  private static boolean hasSetHttpOnly(ServletContext context) {
+    if (findMethod(context.getClass(), JETTY_HANDLER) == null) {
+      return false;
+    }
+    Object sessions = call(call(context, JETTY_HANDLER), "getSessionHandler");
+    return ((Map<?, ?>) call(sessions, "getSessionCookieAttributes")).containsKey("HttpOnly");
   }
 
   static Object call(Object target, String getter) {

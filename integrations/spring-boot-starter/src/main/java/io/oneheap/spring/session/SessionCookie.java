@@ -14,7 +14,7 @@ import org.springframework.session.web.http.HttpSessionIdResolver;
  * commit, since the response may have been reset, and "remember me" changes its age. Thread-safe.
  */
 final class SessionCookie {
-  private static final String SET_COOKIE = "Set-Cookie";
+  static final String SET_COOKIE = "Set-Cookie";
 
   private final HttpSessionIdResolver resolver;
   private final HttpServletRequest request;
@@ -58,9 +58,14 @@ final class SessionCookie {
     }
     if (replaces) {
       cookies.addAll(sent);
-      response.setHeader(SET_COOKIE, cookies.remove(0));
-      cookies.forEach(cookie -> response.addHeader(SET_COOKIE, cookie));
+      setAll(response, cookies);
     }
+  }
+
+  /** Replaces a response's cookies with at least one. */
+  static void setAll(HttpServletResponse response, List<String> cookies) {
+    response.setHeader(SET_COOKIE, cookies.get(0));
+    cookies.stream().skip(1).forEach(cookie -> response.addHeader(SET_COOKIE, cookie));
   }
 
   /** Spring Session notes an id in the request, and then does not set it a second time. */
