@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A block counts a hit and wants a monitor, whose holder sees the hit and reads the block's field.
+ * Each would wait for the other, so the read must throw, and the block then end.
  */
 public class Workers {
   static class Order {
@@ -95,6 +96,7 @@ public class Workers {
                 return order.paid;
               }
             });
-    Kit.expect("the read returns: " + read, read instanceof Integer);
+    Kit.expect("the read is refused: " + read, read.toString().contains("signalled from inside"));
+    Kit.expect("the block is saved", Kit.outcome(10, write).equals(true) && order.paid == 1);
   }
 }

@@ -42,7 +42,7 @@ class StripesSabotageTest {
   void ifAReturnRidesBehindABatchThatIsTurnedAwayTheLockPassesOn() throws Exception {
     assertBreaks(
         DID_NOT_WAIT,
-        new Cut("node.locks.Grants", "mayLeave", "count", 1),
+        new Cut("node.locks.Grants", "mayLeave", "isStriped", false),
         TurnedAwayScenariosTest.class,
         "itsLockStaysOnItsNodeThroughAFailover");
   }
@@ -202,11 +202,15 @@ class StripesSabotageTest {
 
   @Test
   void withoutItsAnswersStampACallerMissesItsOwnCall() throws Exception {
-    assertBreaks(
-        Promise.ACQUIRER_SEES_EARLIER_RELEASES,
-        new Cut("node.delegation.Calls", "await", "raiseFloor", Sabotage.NOTHING),
-        StripeCallScenariosTest.class,
-        "theAnswerWaitsForEveryStripesVote");
+    // The stamp is used twice, and either use is enough here.
+    Sabotage sabotage =
+        new Sabotage(
+            new Cut("node.delegation.Calls", "await", "raiseFloor", Sabotage.NOTHING),
+            new Cut("node.delegation.Calls", "await", "hearsWrittenStripes", true));
+
+    assertThatThrownBy(
+            () -> sabotage.play(StripeCallScenariosTest.class, "theAnswerWaitsForEveryStripesVote"))
+        .hasMessageContaining(Promise.ACQUIRER_SEES_EARLIER_RELEASES.toString());
   }
 
   private static void assertBreaks(Object what, Cut cut, Class<? extends Story> type, String story)

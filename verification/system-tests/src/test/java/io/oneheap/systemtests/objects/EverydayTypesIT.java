@@ -326,16 +326,21 @@ class EverydayTypesIT extends TwoNodes {
   }
 
   @Test
-  void aListThatJacksonOrGsonMadeIsRefusedWithItsRemedy() {
-    share(Box::new)
-        .on(
-            alice,
-            box -> {
-              for (Order order : parsedOrders()) {
-                assertRefused(() -> box.set(order.lines), "new ArrayList<>(it)");
-                box.set(new ArrayList<>(order.lines));
-              }
-            });
+  void aListThatJacksonOrGsonMadeIsShared() {
+    Root<Box> root = share(Box::new);
+    root.locked(
+        alice,
+        box -> {
+          List<List<String>> lists = parsedOrders().stream().map(order -> order.lines).toList();
+          box.value = lists;
+          lists.forEach(lines -> lines.add("added"));
+        });
+    root.locked(
+        bob,
+        box ->
+            assertThat(box.<List<List<String>>>get())
+                .hasSameSizeAs(parsedOrders())
+                .allSatisfy(lines -> assertThat(lines).hasSizeGreaterThan(1).endsWith("added")));
   }
 
   static final class Squares extends AbstractList<Integer> {
