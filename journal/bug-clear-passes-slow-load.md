@@ -34,8 +34,19 @@ The JDK gives the same if the load ends just before the clear.
 | Where is the count? | A first version had it in the map's own object, so each load needed that stripe. Each stripe has one, beside its keys |
 | A full store | It would refuse the first count, and so the very `clear` that should free it. Running loads share a lock, which `clear` only tries. If that is unused, it writes nothing. Otherwise a full store may refuse it before it removes anything |
 | A `clear` in an atomic body that is undone | The count is part of that batch. A load that waits for it lets its key go after 1 s, since the body may want that, and stores afterwards if the count is unchanged |
-| A load in an atomic body | It keeps the count's read lock until it is published, so `clear` waits for that body, as for any key that it has written |
+| A load in an atomic body | The body reads the count again as it ends: see below |
 
 Not built: no count at all, with a recall of the shared lock as the news. A grant is also recalled to be lent back, and an undone clear could not take the news back. Either would drop an entry that nobody had cleared.
 
 **Cost:** three cached read locks for each load, where there was one. **Tests:** `ReadsBesideWritersIT`, `FullStoreIT`.
+
+## An attempt to break it
+
+Loaders and a clearer on two and three nodes, with a pause of 7 s or on three stripes, saw no stale entry. But the fix had made two deadlocks.
+
+| Deadlock | Fix |
+|---|---|
+| An atomic body loaded, kept the count's read lock, and then wanted a lock under which another thread cleared. All later loads stood behind that `clear`. It took under 3 s on three nodes | The body keeps no such lock. It reads the count as it ends, and removes its entry if that has risen. If it has written the key again, that write may be meant to follow the `clear`, so it is refused |
+| A body cleared, and then wanted a lock under which another thread loaded | A load whose thread has any other lock is refused after 5 s. Storing nothing would lose the entry if the `clear` were undone |
+
+Refusing every overtaken body would be simpler, but would fail a plain cache at each `clear`. With the fix, the first program made 53 bodies and 40 clears in 8 s, with no refusal.

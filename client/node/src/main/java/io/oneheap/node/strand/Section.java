@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How one strand's work stands, from taking its first lock to releasing its last. */
 public final class Section {
-  /** What may refuse an atomic body as it ends, under a lock that stays until it has published. */
+  /**
+   * What may refuse an atomic body as it ends. The check takes the lock, which then stays until the
+   * body has published. So checks run in the order of their locks.
+   */
   public record LastCheck(Handle lock, Runnable check) {}
 
   /** Those of the atomic body that is running. */

@@ -52,7 +52,8 @@ public final class Blocks {
       begun = true;
       T result = LooseHolders.run(sorted, body::get);
       if (isOutermost) {
-        runLastChecks(strand);
+        checks.sort(Comparator.comparingLong(each -> each.lock().id()));
+        List.copyOf(checks).forEach(each -> each.check().run());
       }
       completed = true;
       return result;
@@ -65,17 +66,6 @@ public final class Blocks {
         checks.remove(checks.size() - 1);
       }
       endAtomically(strand, sorted, held, begun, completed);
-    }
-  }
-
-  /** Their locks come after all others, and in one order. The body keeps each that it leaves. */
-  private void runLastChecks(Strand strand) {
-    strand.section.lastChecks.sort(Comparator.comparingLong(each -> each.lock().id()));
-    for (LastCheck each : strand.section.lastChecks) {
-      node.acquire(strand, each.lock(), Mode.WRITE);
-
-      node.release(strand, each.lock());
-      each.check().run();
     }
   }
 
@@ -93,14 +83,8 @@ public final class Blocks {
     }
   }
 
-  /** Lets go of a read lock that the body has left and kept, if it has, so that it can write. */
-  public void releaseKeptReadLock(Strand strand, Handle lock) {
-    Hold hold = strand.holds.on(lock);
-    if (hold != null
-        && hold.mode == Mode.READ
-        && runner.call(() -> strand.holds.kept.remove(lock))) {
-      node.releaseUnchanged(strand, lock);
-    }
+  public boolean hasDraftOf(Strand strand, Handle object) {
+    return runner.call(() -> strand.drafts.get(object) != null);
   }
 
   /** A body keeps a write lock that it leaves. If the thread still reads, only that part stays. */

@@ -176,17 +176,7 @@ class ReadsBesideWritersIT {
     TestNode clearer = cluster.node();
     for (String key : List.of("a", "b", "c", "d")) {
       Pending<Integer> loaded =
-          loader.submit(
-              heap ->
-                  session(heap, "far")
-                      .map
-                      .computeIfAbsent(
-                          key,
-                          any -> {
-                            LOADING.release();
-                            CLEARED.acquireUninterruptibly();
-                            return 10;
-                          }));
+          loader.submit(heap -> session(heap, "far").map.computeIfAbsent(key, any -> pause()));
       loader.run(heap -> LOADING.acquire());
       clearer.run(heap -> session(heap, "far").map.clear());
       loader.run(heap -> session(heap, "far").map.computeIfAbsent("later", any -> 1));
@@ -225,6 +215,92 @@ class ReadsBesideWritersIT {
               assertThat(loader.get()).isEqualTo(10);
               assertThat(session.map).isEqualTo(Map.of("key", 1, "fare", 10));
             });
+  }
+
+  @Test
+  void aClearOvertakesAnAtomicBodyThatHasLoadedAndNeedsItsLock() {
+    TestNode loader = cluster.node();
+    TestNode clearer = cluster.node();
+    for (boolean writesAgain : List.of(false, true)) {
+      Pending<Void> clear =
+          clearer.start(
+              heap -> {
+                Session session = session(heap, "body");
+                synchronized (session) {
+                  pause();
+                  session.map.clear();
+                }
+              });
+      clearer.run(heap -> LOADING.acquire());
+      Pending<Void> load = loader.start(heap -> loadAndTouch(heap, writesAgain));
+      loader.run(heap -> LOADING.acquire());
+      clearer.run(heap -> CLEARED.release());
+
+      clear.get();
+      if (writesAgain) {
+        assertThatThrownBy(load::get).hasStackTraceContaining("write the key once");
+      } else {
+        load.get();
+      }
+      clearer.run(heap -> assertThat(session(heap, "body").map).isEmpty());
+    }
+    clearer.run(heap -> assertThat(session(heap, "body").touch()).isEqualTo(2));
+  }
+
+  private static void loadAndTouch(Heap heap, boolean writesAgain) {
+    Session session = session(heap, "body");
+    heap.atomically(
+        List.of(session(heap, "outer")),
+        () -> {
+          session.map.computeIfAbsent("fare", key -> 10);
+          assertThat(session.map.get("fare")).isEqualTo(10);
+          LOADING.release();
+          session.touch();
+          if (writesAgain) {
+            session.map.put("fare", 10);
+          }
+        });
+  }
+
+  private static int pause() {
+    LOADING.release();
+    CLEARED.acquireUninterruptibly();
+    return 10;
+  }
+
+  @Test
+  void aLoadIsRefusedIfAnAtomicBodyHasClearedAndNeedsItsLock() {
+    TestNode loader = cluster.node();
+    TestNode clearer = cluster.node();
+    Pending<Void> load =
+        loader.start(
+            heap -> {
+              Session session = session(heap, "crossed");
+              synchronized (session) {
+                session.map.computeIfAbsent("fare", key -> pause());
+              }
+            });
+    loader.run(heap -> LOADING.acquire());
+    Pending<Void> clear =
+        clearer.start(
+            heap -> {
+              Session session = session(heap, "crossed");
+              heap.atomically(
+                  List.of(session(heap, "outer")),
+                  () -> {
+                    session.map.computeIfAbsent("own", key -> 1);
+                    session.map.clear();
+                    session.map.computeIfAbsent("own", key -> 1);
+                    CLEARED.release();
+                    session.touch();
+                  });
+            });
+    clearer.run(heap -> CLEARED.acquire());
+    loader.run(heap -> CLEARED.release());
+
+    assertThatThrownBy(load::get).hasStackTraceContaining("outside heap.atomically");
+    clear.get();
+    loader.run(heap -> assertThat(session(heap, "crossed").map).containsOnlyKeys("own"));
   }
 
   private static void removeBesideLoad(

@@ -56,7 +56,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     table = new BucketTable(node, contents.handle());
     storedKeys = new StoredKeys(this);
     texts = new KeyTexts(this, newHashMap);
-    clears = new Clears(node, contents.handle(), table);
+    clears = new Clears(this);
     additions = new CountedAdditions(node, contents.handle(), table);
     bulk = new BulkWrites<>(this);
   }
@@ -360,6 +360,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
             if (entry == ABSENT && after != null) {
               newKeys.add(key, bucket);
               adding.add(strand, bucket, () -> texts.adding(strand, key, writes));
+              load.stored(key);
             } else if (entry != ABSENT && after == null) {
               texts.removing(strand, key, writes);
             } else if (isBlind && Places.isUnread(bucket.id(), null)) {

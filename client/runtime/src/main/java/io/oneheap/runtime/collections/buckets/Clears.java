@@ -6,12 +6,16 @@ import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.BatchRefusedException;
+import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Section.LastCheck;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Hold;
+import io.oneheap.runtime.sharing.ThreadLocks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,18 +28,26 @@ import java.util.List;
  * <p>Each stripe has a count of clears, which a load reads before and after its function. It also
  * has a lock that running loads share. A clear that finds that unused need not raise the count, and
  * so works in a full store.
+ *
+ * <p>No clear waits for an atomic body that has loaded, either: the body may yet want a lock of the
+ * clearing thread. So the body reads the count once more as it ends.
  */
 final class Clears {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Outlasts the lease of a dead node that has a count's grant. */
+  private static final long DEADLOCK_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final BucketMap<?, ?> entries;
   private final Node node;
   private final Handle map;
   private final BucketTable table;
 
-  Clears(Node node, Handle map, BucketTable table) {
-    this.node = node;
-    this.map = map;
-    this.table = table;
+  Clears(BucketMap<?, ?> entries) {
+    this.entries = entries;
+    node = entries.contents.node();
+    map = entries.contents.handle();
+    table = entries.table;
   }
 
   private Handle running(int stripe) {
@@ -73,7 +85,6 @@ final class Clears {
       if (node.acquireUnlessUsed(probe, running, Mode.WRITE)) {
         node.releaseSpent(probe, running);
       } else if (caller.isAtomic()) {
-        node.blocks.releaseKeptReadLock(caller, counter); // What the body loaded is about to go.
         raise(caller, counter); // If the body is undone, so is this.
       } else {
         node.apart(strand -> raise(strand, counter));
@@ -107,51 +118,108 @@ final class Clears {
   }
 
   Load newLoad(Strand strand, Handle bucket) {
-    return new Load(strand, node.stripeOf(bucket.id()));
+    return new Load(strand, bucket);
   }
 
   /** One call, which may turn out to load. Close it once the key's bucket is released. */
   final class Load implements AutoCloseable {
     private final Strand strand;
+    private final Handle bucket;
     private final int stripe;
     private final List<Handle> held = new ArrayList<>(0);
     private long countBefore;
     private boolean isUndecided;
 
-    private Load(Strand strand, int stripe) {
+    private Load(Strand strand, Handle bucket) {
       this.strand = strand;
-      this.stripe = stripe;
+      this.bucket = bucket;
+      stripe = node.stripeOf(bucket.id());
     }
 
     /** Precedes the function. */
-    @SuppressWarnings("try") // The hold is only to be closed.
     void begin() {
       hold(running(stripe));
+      countBefore = glanceAtCount();
+    }
+
+    @SuppressWarnings("try") // The hold is only to be closed.
+    private long glanceAtCount() {
       Handle counter = counter(stripe);
       try (Hold unused = Hold.toReadUnlessKept(counter)) {
-        countBefore = countIn(node.read(strand, counter));
+        return countIn(node.read(strand, counter));
       }
     }
 
-    /** Follows the function. After a true, no clear begins until the entry is saved. */
+    /** Follows the function. After a true, no clear misses the entry. */
     boolean mayStore() {
       if (held.isEmpty()) {
         return true;
+      } else if (strand.isAtomic()) {
+        return glanceAtCount() == countBefore;
       }
-      Handle counter = counter(stripe);
       // An atomic body that has cleared keeps this lock, and may be waiting for the key's.
-      isUndecided = !node.lookUps.acquireUnlessKept(strand, counter, Mode.READ, PATIENCE_NANOS);
-      return !isUndecided && held.add(counter) && isCountAsBefore();
+      isUndecided = !holdCounterWithin(PATIENCE_NANOS);
+      return !isUndecided && isCountAsBefore();
+    }
+
+    /** Follows the writes that add the key. */
+    void stored(Object key) {
+      if (!held.isEmpty() && strand.isAtomic()) {
+        Slots loaded = node.read(strand, bucket);
+        strand.section.lastChecks.add(
+            new LastCheck(counter(stripe), () -> removeIfOvertaken(key, loaded)));
+      }
+    }
+
+    private void removeIfOvertaken(Object key, Slots loaded) {
+      try (this) {
+        holdCounterOrRefuse();
+        // The body's own clear has removed what it loaded before, and kept all others out since.
+        if (isCountAsBefore() || node.blocks.hasDraftOf(strand, counter(stripe))) {
+          return;
+        } else if (node.read(strand, bucket) != loaded) {
+          throw refusal(
+              "Another thread cleared a concurrent map after this atomic body had computed an absent"
+                  + " key, which the body also wrote again. Repeat the body, or write the key once.");
+        }
+        int entry = entries.find(loaded, key);
+        entries.texts.removing(strand, key, () -> table.remove(strand, bucket, entry));
+      }
     }
 
     /**
      * Follows the bucket's release. Returns whether a clear has stopped the store, and been undone.
      */
     boolean mustStoreAfterAll() {
-      if (isUndecided) {
+      if (!isUndecided) {
+        return false;
+      } else if (strand.holds.count() > held.size()
+          || strand.isTask()
+          || ThreadLocks.current().any()) {
+        holdCounterOrRefuse();
+      } else {
         hold(counter(stripe));
       }
-      return isUndecided && isCountAsBefore();
+      return isCountAsBefore();
+    }
+
+    private void holdCounterOrRefuse() {
+      if (!holdCounterWithin(DEADLOCK_NANOS)) {
+        throw refusal(
+            "It computed an absent key of a concurrent map that another thread has cleared inside"
+                + " heap.atomically. That body has not ended in 5 s, and may be waiting for a lock of"
+                + " this thread. Repeat the work, or clear the map outside heap.atomically.");
+      }
+    }
+
+    private boolean holdCounterWithin(long patienceNanos) {
+      Handle counter = counter(stripe);
+      return node.lookUps.acquireUnlessKept(strand, counter, Mode.READ, patienceNanos)
+          && held.add(counter);
+    }
+
+    private HeapException refusal(String cause) {
+      return node.fail(strand, new BatchRefusedException("None of the batch was saved. " + cause));
     }
 
     private boolean isCountAsBefore() {

@@ -14,6 +14,7 @@ import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -126,21 +127,25 @@ final class CountedAdditions {
             }
           };
       Handle turn = table.bucket("the turn to add");
+      Consumer<Runnable> checkBefore =
+          then ->
+              Unwinding.locked(
+                  node,
+                  strand,
+                  turn,
+                  Mode.WRITE,
+                  () -> {
+                    check.run();
+                    then.run();
+                    return true;
+                  });
       if (strand.isAtomic()) {
         // Taken now, the turn would be kept, and deadlock with a thread that has the next key.
-        strand.section.lastChecks.add(new Section.LastCheck(turn, check));
+        strand.section.lastChecks.add(
+            new Section.LastCheck(turn, () -> checkBefore.accept(() -> {})));
         writes.run();
       } else {
-        Unwinding.locked(
-            node,
-            strand,
-            turn,
-            Mode.WRITE,
-            () -> {
-              check.run();
-              writes.run();
-              return true;
-            });
+        checkBefore.accept(writes);
       }
     }
 
