@@ -47,3 +47,17 @@ Nodes that share no lock can lose an update, past these checks. `n = getSold(); 
 So it is with a limit on other data and a setting. One process with both services loses the same update.
 
 **Tests:** `KeptGrantScenariosTest`, `NeedlessRefusalsIT`, `UsedNumbersIT`, `LocalLockIT`.
+
+## An attempt to break it
+
+Right programs ran on each of two nodes' one-thread executors, for 3 to 8 s on a very busy machine. None was refused at `6a3c0785`.
+
+| Program | Showed | Done |
+|---|---|---|
+| `n = adder.sum()`, 5 ms of work, `adder.add(-n)` | 57 of 61 refused. The other node's cell is never written here, so it counted as only read, and was not kept | Cells are kept with the adder's guard: 1 of 483 |
+| A worker's endless loop, as one task, that adds to a counter and then formats its value | 6 of 16 refused, over the read of the job before | Coming back to the first queue that it waited at begins a new task. A wait at another queue, such as a pool of connections, excuses nothing. A loop that sleeps or reads a socket is still one task: a sale that waits for its payment looks the same |
+| A sweep over a `ConcurrentHashMap`, and then a new key | 19 of 44 refused | Left. A search for a free seat makes the same calls |
+| A gauge and then a `put` in a queue; a heartbeat; a limit that is tested before and after the addition | About 1 in 100 refused | Left. A test of the addition's result proves nothing, since `== limit` only reports the last sale |
+| A scan of 5,000 cached objects | A tenth of the speed | Left, as under any unshared lock |
+
+The refusal spoke of a monitor that such a program does not have. It names the executor too, and the remedy.

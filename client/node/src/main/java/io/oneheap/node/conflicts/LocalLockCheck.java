@@ -25,7 +25,8 @@ public final class LocalLockCheck {
   private static final String REMEDY =
       " An unshared lock, such as a service's or a class's monitor, stops no other node. Hold one"
           + " shared lock from the read to the write, or use one atomic call, such as"
-          + " incrementAndGet or merge.";
+          + " incrementAndGet or merge, with no read before it. A Timer, or an executor with one thread"
+          + " such as Spring's scheduler, counts as such a lock: if its tasks need no order, give it two.";
 
   private final RecentChanges recent;
   private final Conflicts conflicts;

@@ -59,6 +59,9 @@ public final class UnsharedLocks {
   private @Nullable Chain others;
   private final IdentityHashMap<Object, Chain> byLock = new IdentityHashMap<>(2);
 
+  /** The first queue that the task of {@link #runAlone} has waited at. */
+  private @Nullable Object jobs;
+
   /** Numbers the stretches for which the thread has held one with no break. */
   long stretch;
 
@@ -77,7 +80,22 @@ public final class UnsharedLocks {
     try {
       task.run();
     } finally {
+      jobs = null;
       left(SoleThread.LOCK);
+    }
+  }
+
+  /**
+   * Precedes a wait for a queue's next element. An executor's task that comes back to the first
+   * queue that it waited at is a worker's loop, and each of its jobs counts as a task.
+   */
+  public void awaitsNextOf(Object queue) {
+    if (!isOnlyExecutor()) {
+      return;
+    } else if (jobs == null) {
+      jobs = queue;
+    } else if (jobs == queue) {
+      waits();
     }
   }
 

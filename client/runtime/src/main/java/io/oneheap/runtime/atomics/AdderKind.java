@@ -132,6 +132,10 @@ final class AdderKind extends AtomicKind<LongAdder> {
       if (!Places.areNoted()) {
         return number(version, COUNT) + sumOfCells(version, cell -> true);
       }
+      if (!guard.isOnlyRead()) {
+        // This node never writes the others' cells, but must keep them for as long as the guard.
+        cellsOf(version).forEach(Handle::noteUpdate);
+      }
       long others = sumOfOthers(version);
       long own = sumOfCells(version, cell -> Objects.equals(cell, ownCell(version)));
       Places.sawLength(adder.id(), others, -own, 1);
@@ -157,14 +161,19 @@ final class AdderKind extends AtomicKind<LongAdder> {
     }
   }
 
+  private static List<Handle> cellsOf(Slots adder) {
+    List<Handle> cells = new ArrayList<>();
+    for (int owner = FIRST_OWNER; owner < adder.length(); owner += 2) {
+      cells.add(Shared.node().resolve(adder, owner + 1));
+    }
+    return cells;
+  }
+
   /** Holds all the cells at once, so the sum is of one moment. The caller holds the guard. */
   private static long sumOfCells(Slots adder, Predicate<Handle> counts) {
     Node node = Shared.node();
     Strand strand = node.strand();
-    List<Handle> cells = new ArrayList<>();
-    for (int owner = FIRST_OWNER; owner < adder.length(); owner += 2) {
-      cells.add(node.resolve(adder, owner + 1));
-    }
+    List<Handle> cells = cellsOf(adder);
     cells.removeIf(counts.negate());
     if (!strand.isInSnapshot()) {
       cells.forEach(cell -> node.request(cell, Mode.READ));

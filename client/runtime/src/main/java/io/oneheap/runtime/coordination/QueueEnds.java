@@ -9,6 +9,7 @@ import io.oneheap.runtime.collections.lists.BinaryHeap;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.AbstractQueue;
 import java.util.Deque;
 import java.util.NoSuchElementException;
@@ -53,6 +54,11 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   private int filled() {
     return read(elements::size);
+  }
+
+  private WaitingLine lineToTake() {
+    ThreadLocks.current().awaitsNextOf(this);
+    return takers;
   }
 
   final boolean hasHeadToTake() {
@@ -206,12 +212,12 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollFirst(long time, TimeUnit unit) throws InterruptedException {
-    return takers.awaitOrTry(this::pollFirst, this::filled, unit.toNanos(time));
+    return lineToTake().awaitOrTry(this::pollFirst, this::filled, unit.toNanos(time));
   }
 
   @Override
   public E takeFirst() throws InterruptedException {
-    return requireNonNull(takers.await(this::pollFirst, Waiters.FOREVER));
+    return requireNonNull(lineToTake().await(this::pollFirst, Waiters.FOREVER));
   }
 
   @Override
@@ -270,12 +276,12 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollLast(long time, TimeUnit unit) throws InterruptedException {
-    return takers.awaitOrTry(this::pollLast, this::filled, unit.toNanos(time));
+    return lineToTake().awaitOrTry(this::pollLast, this::filled, unit.toNanos(time));
   }
 
   @Override
   public E takeLast() throws InterruptedException {
-    return requireNonNull(takers.await(this::pollLast, Waiters.FOREVER));
+    return requireNonNull(lineToTake().await(this::pollLast, Waiters.FOREVER));
   }
 
   @Override

@@ -434,7 +434,7 @@ class LocalLockIT extends RivalSales {
     assertThat(stageUnlocked(other, sale, show -> show.setSold(5))).isEqualTo(SAVED);
   }
 
-  private static void runOn(ExecutorService pool, Runnable work) {
+  static void runOn(ExecutorService pool, Runnable work) {
     Future<?> result = pool.submit(work);
     pool.shutdown();
     awaitResult(result);

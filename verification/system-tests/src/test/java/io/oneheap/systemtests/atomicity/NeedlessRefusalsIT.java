@@ -2,14 +2,20 @@ package io.oneheap.systemtests.atomicity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
 import io.oneheap.systemtests.atomicity.LentLocksIT.Runner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,6 +97,63 @@ class NeedlessRefusalsIT extends RivalSales {
       long there = other.call(heap -> refusalsOf(sale, heap.root(name, Show::new)));
       assertThat(here.get() + there).isLessThan(10);
     }
+  }
+
+  @Test
+  void anExecutorThatSubtractsAnAddersSumKeepsOtherNodesCellsMeanwhile() {
+    String name = unique();
+    Pending<Void> adding =
+        other.start(
+            heap -> {
+              for (Show show = heap.root(name, Show::new); show.getSold() == 0; ) {
+                show.adder.increment();
+              }
+            });
+    long refusals = one.call(heap -> refusedFlushes(heap.root(name, Show::new)));
+    adding.get();
+    assertThat(refusals).isLessThan(10);
+  }
+
+  private static long refusedFlushes(Show show) {
+    assertThat(Await.within(Duration.ofMinutes(1), () -> show.adder.sum() > 10)).isTrue();
+    Runnable flush =
+        () -> {
+          long sum = show.adder.sum();
+          Await.sleep(Duration.ofMillis(20));
+          show.adder.add(-sum);
+        };
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    long refusals = 0;
+    for (int i = 0; i < 50; i++) {
+      refusals +=
+          CompletableFuture.runAsync(flush, executor).handle((none, e) -> e == null ? 0 : 1).join();
+    }
+    executor.shutdown();
+    show.setSold(1);
+    return refusals;
+  }
+
+  @Test
+  void aWorkersLoopOnAnExecutorAnswersOnlyForTheReadsOfItsPresentJob() {
+    Rival rival = show -> show.setSold(1);
+    assertThat(stageUnlocked(other, worksThroughTwoTakes(true), rival)).isEqualTo(SAVED);
+    assertThat(stageUnlocked(other, worksThroughTwoTakes(false), rival)).contains(REFUSED);
+  }
+
+  private static Sale worksThroughTwoTakes(boolean secondIsAJob) {
+    return (show, between) -> {
+      BlockingQueue<Integer> jobs = new LinkedBlockingQueue<>(List.of(1, 2));
+      BlockingQueue<Integer> connections = new LinkedBlockingQueue<>(List.of(1));
+      LocalLockIT.runOn(
+          Executors.newSingleThreadExecutor(),
+          () -> {
+            Uninterruptibles.takeUninterruptibly(jobs);
+            GAUGE.set(show.getSold());
+            between.run();
+            show.setSold(
+                5 + Uninterruptibles.takeUninterruptibly(secondIsAJob ? jobs : connections));
+          });
+    };
   }
 
   private static long refusalsOf(Sale sale, Show show) {

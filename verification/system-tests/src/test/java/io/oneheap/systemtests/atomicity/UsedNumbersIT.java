@@ -263,6 +263,21 @@ class UsedNumbersIT extends RivalSales {
   }
 
   @Test
+  void norDoesATestOfTheAdditionsResult() {
+    Sale sale =
+        (show, between) -> {
+          if (show.atomic.get() < 1) {
+            between.run();
+            if (show.atomic.incrementAndGet() >= 1) {
+              LOG.fine("Sold out");
+            }
+          }
+        };
+    assertThat(stage(other, sale, show -> show.atomic.set(1))).contains(REFUSED);
+    assertThat(stage(other, sale, show -> show.atomic.set(-1))).isEqualTo(SAVED);
+  }
+
+  @Test
   void anAddersSumGuardsItsNextAdditionToo() {
     Sale sale =
         (show, between) -> {
