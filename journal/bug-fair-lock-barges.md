@@ -39,3 +39,6 @@ The handle's flag for fairness and the readers' pass through the gate are gone. 
 **Cost:** two nodes of eight threads made 219 locked writes in 3 s under a fair lock, and 873 under an unfair one. That was one cold run, on three stripes and four overloaded cores.
 
 **Tests:** `FairnessAndClocksIT`.
+
+**An attempt to break the line** found nothing. Two and three nodes mixed timed, interruptible and plain waits on a read-write lock and a semaphore, with an interrupt every 7 ms, and ran a bounded buffer on two conditions.
+That was on one stripe and on three, and on data of `6a3c0785` with a node paused for 7 s. No permit, write or element was lost, and the other node went on after the lease.

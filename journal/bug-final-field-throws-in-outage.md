@@ -5,3 +5,5 @@
 - **Fix:** a cached `final` field is served whenever a read would wait for a stripe or find its section failed. It cannot be stale. Java allows the old value even after reflection has changed it.
 - **Not built:** serving it in every case. An object whose copy was outdated would then never be fetched again, and its reads would stay on the slow path.
 - **Test:** `LostLockIT.aThreadThatHasLostItsLockStillReadsTheFinalFieldThatHasIt`.
+
+That test covers an expiry. `TakersInOutageIT` reads a string, two numbers and a lock from `final` fields while their stripe is dead.

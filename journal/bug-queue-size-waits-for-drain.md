@@ -19,3 +19,5 @@ A put in a shared queue still waited for a drain, so it hung if its thread held 
   Its bucket counts what the target has taken, so a target that saves each element by itself saves that count too, and after a death the next thread finishes the removal. The stored queue is unchanged.
 - **Cost:** a cached read lock for each call on a shared `LinkedBlockingQueue` but a put. A drain into anything but a plain list, deque or queue also recalls those grants.
 - **Tests:** `BusyQueuesIT`.
+
+An attempt to break it mixed puts, timed polls, walks, atomic bodies and drains into a `Vector`, on three stripes or with a node paused for 7 s. The counts balanced, and nothing hung.

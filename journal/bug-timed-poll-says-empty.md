@@ -6,5 +6,13 @@
 - **Fix:** only an outage of the object's own stripe ends such a call. Otherwise it waits for service, and throws at `oneheap.timeout`.
   A `tryLock` that is queued behind the lock's user still gives up in any outage, since that user has not returned from `unlock`.
 - **Not built:** going on with no wait. Behind a spanning batch, the queue's contents are undecided. A thread whose lock may have expired must not take an element under it.
-- **Cost:** such a call overruns its limit, also if the queue is in fact empty.
+- **Cost:** such a call overruns its limit.
 - **Test:** `TakersInOutageIT.aTimedCallThatAnotherStripeHoldsUpStillTakesWhatIsThere`.
+
+## Finding nothing needs only the queue's stripe
+
+At first the call overran even if the queue was empty, so a leader's idle loop stood still. A timed call whose thread has a lock on an absent stripe therefore looks first on another strand.
+If there is nothing to do, that answer rests on no lock. An untimed call does not look, so that it still throws at `oneheap.timeout`.
+
+**Open, as `timed-poll-outwaits-limit`:** a poll behind an undecided put could take an older element, but the queue has one lock, which that batch keeps.
+And a poll that finds an element must publish its thread's writes with it, so it needs their stripe.

@@ -67,6 +67,11 @@ public final class Patience {
         || interruptible; // Of those with no time, only tryLock() ignores an interrupt.
   }
 
+  /** Returns false for a call that only an interrupt ends. */
+  public boolean hasLimit() {
+    return limitNanos != Long.MAX_VALUE;
+  }
+
   boolean hasWritten() {
     return writes.count() != writesBefore;
   }

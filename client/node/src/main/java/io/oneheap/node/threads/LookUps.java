@@ -186,6 +186,10 @@ public final class LookUps {
         && stripes.areServing(strand.holds.stripes() | stripes.of(handle.id()).bit());
   }
 
+  public boolean hasLockOnAbsentStripe(Strand strand) {
+    return !core.memberships().areServing(strand.holds.stripes());
+  }
+
   /** Tells whether a {@link #scan} would have to wait for an outage to end. */
   public boolean isAnyStripeAway() {
     return runner.call(

@@ -2,11 +2,15 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Patience;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
+import io.oneheap.node.threads.Node;
+import io.oneheap.node.threads.TimedCalls;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.monitors.Waiters;
@@ -131,6 +135,9 @@ final class Gauge implements Assembly {
 
   private <T> @Nullable T tryChange(
       BooleanSupplier possible, Supplier<? extends @Nullable T> change, boolean onlyAdds) {
+    if (isImpossibleInOutage(possible)) {
+      return null;
+    }
     // Nodes that keep finding nothing to do can all keep a read grant, and atomically would hold
     // on to a write lock.
     Handle shared = handle;
@@ -149,6 +156,45 @@ final class Gauge implements Assembly {
           value(); // Makes the copy clean again, so that the next attempt only reads.
           return null;
         });
+  }
+
+  /** Tests what a call waits for. The condition does its own {@link #read}. */
+  boolean test(BooleanSupplier condition) {
+    return !isImpossibleInOutage(condition) && condition.getAsBoolean();
+  }
+
+  /**
+   * A thread stalls while the stripe of one of its locks is away. Its timed call then looks on
+   * another strand, since finding nothing to do needs only the gauge's stripe.
+   */
+  private boolean isImpossibleInOutage(BooleanSupplier possible) {
+    Handle shared = handle;
+    if (shared == null) {
+      return false;
+    }
+    Node node = Shared.node();
+    Strand callers = node.strand();
+    Patience patience = callers.stall.patience;
+    if (patience == null
+        || !patience.hasLimit()
+        || !node.lookUps.hasLockOnAbsentStripe(callers)
+        || callers.holds(shared)
+        || !callers.additions.isEmpty()) {
+      return false;
+    }
+    Strand looker = node.newStrand();
+    node.swapStrand(looker);
+    try {
+      return !Boolean.TRUE.equals(
+          TimedCalls.run(
+              looker,
+              patience.on(looker),
+              () -> underSharedLock(Mode.READ, possible::getAsBoolean)));
+    } catch (HeapException e) {
+      throw node.fail(callers, e);
+    } finally {
+      node.swapStrand(callers);
+    }
   }
 
   /**

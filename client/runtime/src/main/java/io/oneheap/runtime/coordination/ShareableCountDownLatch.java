@@ -34,7 +34,7 @@ public final class ShareableCountDownLatch extends CountDownLatch implements Ass
   }
 
   private @Nullable Boolean openOrNull() {
-    return getCount() == 0 ? Boolean.TRUE : null;
+    return count.test(() -> getCount() == 0) ? Boolean.TRUE : null;
   }
 
   @Override

@@ -179,7 +179,8 @@ final class WaitingLine {
   <T> @Nullable T awaitOrTry(Supplier<@Nullable T> attempt, IntSupplier available, long limitNanos)
       throws InterruptedException {
     T result = await(attempt, limitNanos);
-    Supplier<@Nullable T> spare = () -> available.getAsInt() > length() ? attempt.get() : null;
+    Supplier<@Nullable T> spare =
+        () -> gauge.test(() -> available.getAsInt() > length()) ? attempt.get() : null;
     return result == null && front.isFair() ? gauge.attempt(spare, TimeLimit.of(0)) : result;
   }
 

@@ -24,6 +24,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Threads take from a queue, a semaphore or a lock on one stripe while another is away. */
 class TakersInOutageIT {
@@ -55,6 +56,81 @@ class TakersInOutageIT {
     }
 
     assertThat(calls.stream().map(Pending::get)).containsOnly(true);
+  }
+
+  static final class Office {
+    final String name;
+    final long budget;
+    final double rate;
+    final Lock lock = new ReentrantLock();
+    int visits;
+
+    Office(String name, long budget, double rate) {
+      this.name = name;
+      this.budget = budget;
+      this.rate = rate;
+    }
+  }
+
+  @Test
+  void underALockOfAnAbsentStripe_finalFieldsAreReadAndCallsThatFindNothingEndInTime() {
+    TestNode node = cluster.node();
+    cluster
+        .node()
+        .run(heap -> Homes.on(heap, 2, "office", () -> new Office("north", 1L << 40, 0.5)));
+    Pending<Void> leader =
+        node.start(
+            heap -> {
+              var empty = Homes.on(heap, 0, "empty", () -> new LinkedBlockingQueue<Integer>());
+              var full =
+                  Homes.on(heap, 0, "full", () -> new ArrayBlockingQueue<>(1, true, List.of(1)));
+              Semaphore permits = Homes.on(heap, 0, "permits", () -> new Semaphore(0, true));
+              Office office = Homes.on(heap, 2, "office", () -> new Office("", 0, 0));
+              CountDownLatch latch = Homes.on(heap, 0, "latch", () -> new CountDownLatch(1));
+              Lock lock = office.lock;
+              synchronized (office) {
+                office.visits++;
+                Cue.give("leading");
+                Cue.await("away");
+                synchronized (new Object()) { // Under an unshared lock, each read asks the node.
+                  assertThat(List.of(office.name, office.budget, office.rate))
+                      .isEqualTo(List.of("north", 1L << 40, 0.5));
+                  assertThat(office.lock).isSameAs(lock);
+                }
+                assertThat(empty.poll(100, MILLISECONDS)).isNull();
+                assertThat(full.offer(2, 100, MILLISECONDS)).isFalse();
+                assertThat(permits.tryAcquire(100, MILLISECONDS)).isFalse();
+                assertThat(latch.await(100, MILLISECONDS)).isFalse();
+                Cue.give("answered");
+              }
+            });
+    Cue.awaitFrom(node, leader, "leading");
+    cluster.servers().active(2).kill();
+    Await.sleep(Duration.ofSeconds(4)); // A lease.
+    node.run(heap -> Cue.give("away"));
+
+    Cue.awaitFrom(node, leader, "answered");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "timed-poll-outwaits-limit: a queue stays locked until its last batch is decided",
+      withExceptions = AssertionError.class)
+  void aTimedPollGoesOnBehindAPutWhoseBatchNeedsAnAbsentStripe() {
+    TestNode node = cluster.node();
+    node.run(heap -> Homes.on(heap, 0, "jobs", () -> new LinkedBlockingQueue<>(List.of(1))));
+    Cue.awaitFrom(node, node.submit(heap -> succeeds(heap, "put")), "put");
+    var stalled = cluster.servers().active(2);
+    stalled.freeze();
+    try {
+      node.run(heap -> Cue.give("frozen"));
+      Await.sleep(Duration.ofSeconds(1));
+      Pending<Boolean> poll = node.submit(heap -> jobs(heap).poll(1, MILLISECONDS) != null);
+
+      assertThat(Await.within(Duration.ofSeconds(4), poll::isDone) && poll.get()).isTrue();
+    } finally {
+      stalled.thaw();
+    }
   }
 
   /** Returns false only if the call says so. Losing the outer lock with its lease is no answer. */
