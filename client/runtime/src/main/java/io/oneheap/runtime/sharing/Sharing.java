@@ -10,6 +10,7 @@ import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.TextState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -125,6 +126,7 @@ public final class Sharing {
                   ? member.instance
                   : Identities.anchorFor(member.instance));
     }
+    List<StringBuilder> builders = new ArrayList<>(0);
     for (int i = 0; i < members.size(); i++) {
       Handle handle = members.get(i).handle();
       Object instance = members.get(i).instance;
@@ -132,7 +134,13 @@ public final class Sharing {
         shareable.oneheapHandle(handle);
       } else {
         Identities.attach(handle, instance, images.get(i));
+        if (instance instanceof StringBuilder builder) {
+          builders.add(builder);
+        }
       }
+    }
+    if (!builders.isEmpty()) {
+      TextState.markInUse(builders);
     }
   }
 
