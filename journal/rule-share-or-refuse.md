@@ -31,7 +31,7 @@ The first needs a save at that write, and the second must not have one. And the 
 | What a listed attribute copies | Only what cannot be shared | Jackson's list had become shareable, so listing a cart would not have given "get, change, set" back | All its `Serializable` parts that can change |
 | Where a `StringBuilder` is shareable | Everywhere | Each append sends the whole text, and the first one rewrites a class that the whole JVM uses. Other programs are better served by the refusal | On nodes with web sessions |
 | A copy's object that the program then shares | Nothing | It used to be unshareable. Now the copy and the shared object would part in silence | That counts as a change, and the session then refers to the shared object |
-| A task that cannot get the session | Saving the copy later; refusing whenever a copy has changed | The first tears a block. The second stops every request that changes a copy and then waits for a task | Refusing if it has changed since the hand-over, which costs one comparison there |
+| A task that cannot get the session | Saving the copy later; refusing whenever a copy has changed | The first tears a block. The second stops every request that changes a copy and then waits for a task | Refusing if it has changed since the block began, which costs one comparison there |
 | The hooks that tie copies to batches | Deleting them, about 1,000 lines | Listed attributes and stored sessions would lose promises that they had | They stay |
 
 A worker serves the request that queued its last item. Only a `Runnable` or an object of the program's classes counts, since a library's item is more often a pooled connection.
@@ -46,8 +46,8 @@ The JDK's class can gain no field, and every builder in the JVM runs the test.
 | A negative `coder` | Built first. By the JDK's source, a call that is under way then misreads the text, and one that widens the text erases the mark |
 | **Six set bits in the array's length** | Chosen. It changes no meaning. The few other builders with such a length pay for a look-up |
 
-A writer tests the mark again before it returns, and looks itself up after growing. The sharing thread marks, fences and reads the text again. So one of the two sees a race, and throws.
-The writer has only a compiler's fence, so by reasoning a store that stays in the processor's buffer for all of that second read could be missed. `CartsIT.anAppendThatRaces…` runs 200 races.
+A writer tests the mark again before it returns, and looks itself up after growing. The sharing thread marks, brings every thread to a safepoint, and reads the text again. So one of the two sees a race, and throws.
+The safepoint is the writer's fence, so an append needs only a compiler's. There is one for each store that shares builders, however many. `CartsIT.anAppendThatRaces…` runs 200 races.
 
 A JVM that shares no builder pays nothing. In one that does, the first takes 0.2 to 0.5 s, and other builders cost this. Each cell is in nanoseconds,
 from two JVMs, each the best of 150 rounds, on four cores of a busy machine.
@@ -71,8 +71,32 @@ With the attributes listed, the node used 79, 75, 72 and 85 MB after 1,000 to 4,
 Shared, the same results take it to 46 MB. The cache weighs only a copy's stored form, and its objects are several times larger.
 Tests: `CopiesIT.aLogoutOnAnyNodeFreesTheCopies` and `aNodeKeepsNoCopyThatItsCacheHasDropped`.
 
+## An independent attempt to break it
+
+Some thirty kinds of attribute were stored on one node and read on another, each alone and inside a cart. They included saved requests, OAuth2 clients and tokens, principals,
+locales and libraries' lists. A `@SessionAttributes` form went through binding, errors and a flash `BindingResult` on both nodes in turn. That and a reading of the code found these:
+
+| Found | Cause | Fix |
+|---|---|---|
+| `cart.method == HttpMethod.GET` was false on another node, in a shared cart too | A library's value was rebuilt from its fields | A class's own simple constants go by name |
+| A part of a listed cart could be stored in an order only on the node that made it | A rebuilt copy had the JDK's plain collections, which cannot be shared | A copy records which collections woven code made |
+| The first try at that changed nothing | The hook on `getClass` hid substitutes from the copier too | The copier sees true classes |
+| A login's authorities, or its principal of a plain class, were refused under another name | Only the attribute's own class was judged | A part of the stored login may be copied |
+| A task's count of visits failed its request, if that changed its copied cart after starting the task and then waited for it | Every change since the hand-over counted as the task's | Only changes during the block count. A hand-over compares nothing |
+| `deploy-swaps-stored-meaning` remained inside a copy | A copy recorded only the method of an anonymous class | Copies ask the heap's record of origins too (`DeployIT`) |
+| By reasoning, an append could be lost as its builder was shared | The writer had no processor's fence | The safepoint above |
+
+`handed-copy-misses-batch`: a worker gets a copy through a field, and changes it in a block. Take two runs. In one the worker made the change. In the other, the request's own thread did,
+in a block that is still open, and the worker's block is unrelated. With no hook on the write, the node sees the same in both as the worker leaves its lock.
+Saving the copy then tears the second run. Refusing stops any background job whenever some request has a changed copy. So it is a limit.
+No confirmed change is lost by it: the copy is saved before the request's next output, or the request fails.
+
+"After its response" was too narrow for a change that is saved apart from its block. A request that ends during its task's block saves that task's change to the copy early,
+for the same reason. So there are two limits.
+
 ## What is left
 
-- **A limit.** A copy that is changed in place after its response, with no `setAttribute`, can lose that change, or have it saved apart from its block. Nothing confirmed it, and no hook sees it.
-- `handed-copy-misses-batch`: a worker that gets a copy through a field or a library's object has no tie to the request. Its change is saved before the request's next output, but not in its block's batch.
+- **A limit.** A copy that is changed in place after its response, with no `setAttribute`, can lose that change. Nothing confirmed it, and no hook sees it.
+- **A limit.** A change to a copy without the session's lock can be saved apart from its block.
+- A request that changes a copy during its task's block, and then holds the session for 250 ms, is refused with that block. It looks the same as a block that made the change.
 - A new part that cannot be copied at all, such as a `PriorityQueue`, is shared by the next save. That ends its iterators, as any sharing does. Refusing it would stop the many programs that do not walk it then.

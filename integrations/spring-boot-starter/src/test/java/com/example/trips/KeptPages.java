@@ -12,7 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.springframework.util.function.ThrowingSupplier;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -189,6 +192,44 @@ class KeptPages {
     CompletableFuture.runAsync(() -> take(trip, train, () -> {}))
         .whenComplete((none, failure) -> pause(gate))
         .join();
+  }
+
+  /** The task's block begins after the request has changed the trip. */
+  @GetMapping("/addBesideTask")
+  void addBesideTask(HttpSession session) {
+    Train train = Trip.train(session);
+    AtomicInteger count = heap.root(session.getId(), AtomicInteger::new);
+    Map<String, String> log = heap.root("log", () -> new ConcurrentHashMap<>());
+    String id = session.getId();
+    CompletableFuture<Void> added = new CompletableFuture<>();
+    Runnable work =
+        () -> {
+          added.join();
+          count.incrementAndGet();
+          log.put(id, "counted");
+          synchronized (train) {
+            train.free--;
+          }
+        };
+    var task = CompletableFuture.runAsync(work);
+    Trip.of(session).seats.append("1A");
+    added.complete(null);
+    task.join();
+  }
+
+  /** The request ends in the midst of its task's block. */
+  @GetMapping("/endDuringBlock")
+  void endDuringBlock(HttpSession session, String gate) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    Semaphore taken = new Semaphore(0);
+    Runnable rest =
+        () -> {
+          taken.release();
+          pause(gate);
+        };
+    CompletableFuture.runAsync(() -> take(trip, train, rest)).thenRun(() -> note("saved " + gate));
+    taken.acquireUninterruptibly();
   }
 
   private static void take(Trip trip, Train train, Runnable then) {

@@ -285,6 +285,7 @@ public final class Node implements AutoCloseable {
       return;
     }
     strand.additions.save();
+    guests.beforeAcquire(strand, mode);
     if (BodyLocks.mayBlock(strand)) {
       BodyLocks.acquire(runner, strand, handle, mode);
     } else {
@@ -327,6 +328,7 @@ public final class Node implements AutoCloseable {
   public boolean acquire(Strand strand, Handle handle, Mode mode, long limitNanos)
       throws InterruptedException {
     strand.noteRequest(mode);
+    guests.beforeAcquire(strand, mode);
     if (reentries.enter(strand, handle, mode)
         || (limitNanos == Bells.FOREVER
             && BodyLocks.acquireWhileKept(this, runner, strand, handle, mode))) {
@@ -339,6 +341,7 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#acquireUnlessUsed}. */
   public boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
     StackRoom.forLock();
+    guests.beforeAcquire(strand, mode);
     return runner.block(() -> core.acquireUnlessUsed(strand, handle, mode));
   }
 

@@ -1,7 +1,9 @@
 package io.oneheap.runtime.boot;
 
 import io.oneheap.FrameworkHooks;
+import io.oneheap.runtime.collections.Substitute;
 import io.oneheap.runtime.fields.LazyEntities;
+import io.oneheap.runtime.fields.LocalClasses;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.jvm.Renames;
@@ -54,6 +56,16 @@ final class KnownClasses implements FrameworkHooks.Classes {
   @Override
   public boolean isShareable(Class<?> type) {
     return !(Kinds.of(type) instanceof Kinds.Refusal);
+  }
+
+  @Override
+  public void requireSameOrigin(Class<?> type) {
+    LocalClasses.requireSameOrigin(type, storedName(type.getTypeName()), renames);
+  }
+
+  @Override
+  public Class<?> substituteFor(Class<?> collection) {
+    return Substitute.shellTypeOf(collection);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.calls;
 
-import io.oneheap.FrameworkHooks.Errand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import java.util.concurrent.ForkJoinTask;
@@ -11,31 +10,31 @@ import org.jspecify.annotations.Nullable;
  * that. Thread-safe. Not for programs.
  */
 public final class Errands {
-  private static final WeakIdentityMap<Errand> OF_TASKS = new WeakIdentityMap<>(gone -> {});
-  private static final ThreadLocal<@Nullable Errand> CURRENT =
-      ThreadLocal.<@Nullable Errand>withInitial(() -> OF_TASKS.get(Thread.currentThread()));
+  private static final WeakIdentityMap<Object> OF_TASKS = new WeakIdentityMap<>(gone -> {});
+  private static final ThreadLocal<@Nullable Object> CURRENT =
+      ThreadLocal.<@Nullable Object>withInitial(() -> OF_TASKS.get(Thread.currentThread()));
 
   /** That of the last item which the thread took from a queue, as a program's own worker does. */
-  private static final ThreadLocal<@Nullable Errand> TAKEN = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable Object> TAKEN = new ThreadLocal<>();
 
   private static volatile boolean inUse;
 
   private Errands() {}
 
-  public static @Nullable Errand current() {
+  public static @Nullable Object current() {
     if (!inUse) {
       return null;
     }
-    Errand own = CURRENT.get();
+    Object own = CURRENT.get();
     return own != null ? own : TAKEN.get();
   }
 
   /** Returns the errand that the thread had. */
-  public static @Nullable Errand swap(@Nullable Errand errand) {
+  public static @Nullable Object swap(@Nullable Object errand) {
     if (errand != null && !inUse) {
       inUse = true;
     }
-    Errand outer = inUse ? CURRENT.get() : null;
+    Object outer = inUse ? CURRENT.get() : null;
     if (inUse) {
       CURRENT.set(errand);
     }
@@ -69,27 +68,27 @@ public final class Errands {
   }
 
   private static void passOn(Object task) {
-    Errand errand = current();
+    Object errand = current();
     OF_TASKS.remove(task);
     if (errand != null) {
-      OF_TASKS.putIfAbsent(task, errand.forTask());
+      OF_TASKS.putIfAbsent(task, errand);
     }
   }
 
   /** Returns what to run in place of {@code end}, when the task ends. */
   static Runnable begin(Object task, Runnable end) {
-    Errand errand = of(task);
+    Object errand = of(task);
     if (errand == null) {
       return end;
     }
-    Errand outer = swap(errand);
+    Object outer = swap(errand);
     return () -> {
       swap(outer);
       end.run();
     };
   }
 
-  static @Nullable Errand of(Object task) {
+  static @Nullable Object of(Object task) {
     return OF_TASKS.get(task);
   }
 }

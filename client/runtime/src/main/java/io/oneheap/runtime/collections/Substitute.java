@@ -88,6 +88,10 @@ public final class Substitute implements Kind, Backing.Factory {
     return substitute == null ? null : substitute.shellType().getName().replace('.', '/');
   }
 
+  public static Class<?> shellTypeOf(Class<?> plainType) {
+    return Objects.requireNonNull(named(plainType.getName())).shellType();
+  }
+
   /** Takes a binary or an internal class name. */
   static @Nullable Substitute named(String name) {
     String binaryName = name.replace('/', '.');

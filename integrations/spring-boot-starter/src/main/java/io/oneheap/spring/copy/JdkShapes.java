@@ -1,8 +1,10 @@
 package io.oneheap.spring.copy;
 
 import static io.oneheap.spring.copy.Shape.cast;
+import static org.springframework.beans.BeanUtils.instantiateClass;
 
 import io.oneheap.FrameworkHooks.Classes;
+import java.lang.reflect.Constructor;
 import java.net.URL;
 import java.nio.charset.Charset;
 import java.util.ArrayDeque;
@@ -27,13 +29,13 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ResourceUtils;
 import org.springframework.util.function.ThrowingFunction;
+import org.springframework.util.function.ThrowingSupplier;
 
 /** The shapes of the JDK's classes, whose fields are closed, through their public methods. */
 final class JdkShapes {
@@ -46,32 +48,23 @@ final class JdkShapes {
 
   static final float LOAD_FACTOR = 0.75f;
 
-  static final Shape IN_ACCESS_ORDER =
-      map(LinkedHashMap.class, () -> new LinkedHashMap<>(0, LOAD_FACTOR, true));
+  static final Set<Class<?>> CONTAINERS =
+      Set.of(
+          ArrayList.class,
+          LinkedList.class,
+          ArrayDeque.class,
+          CopyOnWriteArrayList.class,
+          HashSet.class,
+          LinkedHashSet.class,
+          TreeSet.class,
+          HashMap.class,
+          LinkedHashMap.class,
+          ConcurrentHashMap.class,
+          TreeMap.class);
 
-  @SuppressWarnings({"JdkObsolete", "JavaUtilDate"}) // A copy has the class of its original.
+  @SuppressWarnings("JavaUtilDate") // A copy has the class of its original.
   private static final Map<Class<?>, Shape> EXACT =
       Stream.of(
-              collection(ArrayList.class, ArrayList::new),
-              collection(LinkedList.class, LinkedList::new),
-              collection(ArrayDeque.class, ArrayDeque::new),
-              collection(CopyOnWriteArrayList.class, CopyOnWriteArrayList::new),
-              collection(HashSet.class, HashSet::new),
-              collection(LinkedHashSet.class, LinkedHashSet::new),
-              map(HashMap.class, HashMap::new),
-              map(LinkedHashMap.class, LinkedHashMap::new),
-              map(ConcurrentHashMap.class, ConcurrentHashMap::new),
-              Shape.<TreeSet<?>>made(
-                      TreeSet.class,
-                      set -> prepend(set.comparator(), set.toArray()),
-                      parts -> fill(new TreeSet<>(comparator(parts)), rest(parts)))
-                  .<Collection<@Nullable Object>>refilledBy((set, parts) -> fill(set, rest(parts))),
-              Shape.<TreeMap<?, ?>>made(
-                      TreeMap.class,
-                      map -> prepend(map.comparator(), Containers.contents(map)),
-                      parts -> put(new TreeMap<>(comparator(parts)), rest(parts)))
-                  .<Map<@Nullable Object, @Nullable Object>>refilledBy(
-                      (map, parts) -> put(map, rest(parts))),
               Shape.<Optional<?>>made(
                   Optional.class,
                   optional -> new @Nullable Object[] {optional.orElse(null)},
@@ -94,7 +87,9 @@ final class JdkShapes {
   private JdkShapes() {}
 
   static @Nullable Shape of(Class<?> type) {
-    if (Charset.class.isAssignableFrom(type)) {
+    if (CONTAINERS.contains(type)) {
+      return container(type, type);
+    } else if (Charset.class.isAssignableFrom(type)) {
       return EXACT.get(Charset.class);
     } else if (type.getName().equals("sun.util.calendar.ZoneInfo")) {
       return EXACT.get(TimeZone.class);
@@ -139,6 +134,8 @@ final class JdkShapes {
           type,
           Containers::contents,
           parts -> Collections.unmodifiableMap(put(new LinkedHashMap<>(), parts)));
+    } else if (type.getName().startsWith("java.util.ImmutableCollections$List")) {
+      return Shape.<List<?>>made(type, List::toArray, parts -> parts.stream().toList());
     }
     return Shape.<Collection<?>>made(
         type,
@@ -148,12 +145,43 @@ final class JdkShapes {
             : Collections::unmodifiableList);
   }
 
-  private static Shape collection(Class<?> type, Supplier<Collection<@Nullable Object>> blank) {
-    return Shape.filled(type, Collection::toArray, blank, JdkShapes::fill);
+  /** For one of the {@link #CONTAINERS}. Its copy is a {@code made}, which is or extends it. */
+  static Shape container(Class<?> type, Class<?> made) {
+    if (type == TreeSet.class) {
+      Constructor<?> sorted = constructor(made, Comparator.class);
+      return Shape.<TreeSet<?>>made(
+              type,
+              set -> prepend(set.comparator(), set.toArray()),
+              parts -> fill(cast(instantiateClass(sorted, parts.get(0))), rest(parts)))
+          .<Collection<@Nullable Object>>refilledBy((set, parts) -> fill(set, rest(parts)));
+    } else if (type == TreeMap.class) {
+      Constructor<?> sorted = constructor(made, Comparator.class);
+      return Shape.<TreeMap<?, ?>>made(
+              type,
+              map -> prepend(map.comparator(), Containers.contents(map)),
+              parts -> put(cast(instantiateClass(sorted, parts.get(0))), rest(parts)))
+          .<Map<@Nullable Object, @Nullable Object>>refilledBy(
+              (map, parts) -> put(map, rest(parts)));
+    }
+    Constructor<?> empty = constructor(made);
+    return Map.class.isAssignableFrom(type)
+        ? Shape.<Map<@Nullable Object, @Nullable Object>>filled(
+            type, Containers::contents, () -> cast(instantiateClass(empty)), JdkShapes::put)
+        : Shape.<Collection<@Nullable Object>>filled(
+            type, Collection::toArray, () -> cast(instantiateClass(empty)), JdkShapes::fill);
   }
 
-  private static Shape map(Class<?> type, Supplier<Map<@Nullable Object, @Nullable Object>> blank) {
-    return Shape.filled(type, Containers::contents, blank, JdkShapes::put);
+  static Shape inAccessOrder(Class<?> made) {
+    Constructor<?> ordered = constructor(made, int.class, float.class, boolean.class);
+    return Shape.<Map<@Nullable Object, @Nullable Object>>filled(
+        LinkedHashMap.class,
+        Containers::contents,
+        () -> cast(instantiateClass(ordered, 0, LOAD_FACTOR, true)),
+        JdkShapes::put);
+  }
+
+  private static Constructor<?> constructor(Class<?> type, Class<?>... parameters) {
+    return ThrowingSupplier.of(() -> type.getConstructor(parameters)).get();
   }
 
   private static Collection<?> fill(
@@ -174,10 +202,6 @@ final class JdkShapes {
 
   private static List<@Nullable Object> rest(List<@Nullable Object> parts) {
     return parts.subList(1, parts.size());
-  }
-
-  private static @Nullable Comparator<@Nullable Object> comparator(List<@Nullable Object> parts) {
-    return parts.get(0) == null ? null : cast(parts.get(0));
   }
 
   private static @Nullable Object[] prepend(@Nullable Object first, @Nullable Object[] rest) {

@@ -40,6 +40,11 @@ import org.springframework.util.ReflectionUtils;
 final class Shapes {
   private static final String ACCESS_ORDER = " in access order";
   private static final String VIEW = " as a view";
+  private static final String CONSTANT = " as a constant";
+
+  /** Such a collection can be shared later, so its copy must allow that too. */
+  private static final String WOVEN = " of woven code";
+
   private static final String RUNTIME = "io.oneheap.runtime.";
 
   /** Follows a collection that cannot be copied. Saving it shares it, or fails. */
@@ -56,6 +61,7 @@ final class Shapes {
   private final Classes classes;
   private final Map<Key, Shape> known = new ConcurrentHashMap<>();
   private final Map<String, Shape> byName = new ConcurrentHashMap<>();
+  private final Set<Class<?>> ofSameOrigin = ConcurrentHashMap.newKeySet();
 
   private record Key(Class<?> type, String variant) {}
 
@@ -71,11 +77,17 @@ final class Shapes {
 
   Shape of(Object object) {
     classes.requireLoaded(object);
+    Class<?> type = object.getClass();
+    boolean isWoven =
+        type.getPackageName().startsWith(RUNTIME)
+            && JdkShapes.CONTAINERS.contains(type.getSuperclass());
+    String maker = isWoven ? WOVEN : "";
     if (object instanceof LinkedHashMap<?, ?> map && classes.keepsAccessOrder(map)) {
-      return of(object.getClass(), ACCESS_ORDER);
+      return of(type, ACCESS_ORDER + maker);
     }
     boolean follows = JdkShapes.isView(object) && !isOnlyContents(classes.wrappedBy(object));
-    return of(object.getClass(), follows ? VIEW : "");
+    Shape shape = of(type, follows ? VIEW : maker);
+    return OwnConstants.contain(object, shape) ? of(type, CONSTANT) : shape;
   }
 
   private Shape of(Class<?> type, String variant) {
@@ -136,12 +148,23 @@ final class Shapes {
   }
 
   String nameOf(Shape shape) {
+    requireSameOrigin(shape);
     return classes.storedName(shape.type().getTypeName()) + shape.variant();
   }
 
   Shape named(String name) {
-    return byName.computeIfAbsent(
-        name, same -> of(load(typeIn(name)), name.substring(typeIn(name).length())));
+    Shape shape =
+        byName.computeIfAbsent(
+            name, same -> of(load(typeIn(name)), name.substring(typeIn(name).length())));
+    requireSameOrigin(shape);
+    return shape;
+  }
+
+  private void requireSameOrigin(Shape shape) {
+    if (!ofSameOrigin.contains(shape.type())) {
+      classes.requireSameOrigin(shape.type());
+      ofSameOrigin.add(shape.type());
+    }
   }
 
   private static String typeIn(String name) {
@@ -197,11 +220,17 @@ final class Shapes {
       return plain;
     } else if (key.variant.equals(VIEW) && isJdk(type)) {
       return JdkShapes.view(type, classes).called(VIEW);
+    } else if (key.variant.equals(CONSTANT)) {
+      return OwnConstants.shape(type).called(CONSTANT);
+    } else if (key.variant.equals(WOVEN)) {
+      return JdkShapes.container(type, classes.substituteFor(type)).called(WOVEN);
+    } else if (key.variant.equals(ACCESS_ORDER + WOVEN)) {
+      return JdkShapes.inAccessOrder(classes.substituteFor(type)).called(key.variant);
     } else if (!key.variant.equals(ACCESS_ORDER)) {
       throw new IllegalArgumentException("A later release of OneHeap has stored it.");
     }
     return (isJdk(type)
-            ? JdkShapes.IN_ACCESS_ORDER
+            ? JdkShapes.inAccessOrder(LinkedHashMap.class)
             : new FieldShapes(type, classes).inAccessOrder())
         .called(ACCESS_ORDER);
   }

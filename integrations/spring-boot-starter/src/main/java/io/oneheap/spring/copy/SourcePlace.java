@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where an anonymous or a local class stands in its outer class. The compiler numbers such classes,
- * so an edit can give a stored one's name to another.
+ * so an edit can give a stored one's name to another. This serves copies from before the heap
+ * recorded their classes' origins.
  */
 record SourcePlace(Class<?> outer, String name) {
   private static final String INITIALIZER = "an initializer";

@@ -50,6 +50,7 @@ record AttributeRule(Store store, Copies copies) {
     return isSprings(name)
         || store.copiedAttributes().contains(name)
         || isPrincipal(value)
+        || copies.haveInLogin(value)
         || store.origins().get(value) != null
         || store.copier().isConstant(value);
   }

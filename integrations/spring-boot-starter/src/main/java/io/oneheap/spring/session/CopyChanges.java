@@ -1,17 +1,16 @@
 package io.oneheap.spring.session;
 
-import io.oneheap.FrameworkHooks.Errand;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
- * The unsaved changes to a request's copies since some moment, such as a task's start. Nothing
- * tells which thread has changed a copy, but an earlier change cannot be that task's.
+ * The unsaved changes to a request's copies since some moment, such as a block's start. Nothing
+ * tells which thread has changed a copy, but an earlier change cannot be that block's.
  *
  * @param tests has no entry for copies of which every unsaved change counts
  */
-record CopyChanges(Visit visit, Map<Copies, BooleanSupplier> tests) implements Errand {
+record CopyChanges(Visit visit, Map<Copies, BooleanSupplier> tests) {
   static CopyChanges fromNow(Visit visit) {
     Map<Copies, BooleanSupplier> tests = new HashMap<>();
     visit.allSessions().forEach(it -> tests.put(it.copies(), it.copies().changedFromNow()));
@@ -24,10 +23,5 @@ record CopyChanges(Visit visit, Map<Copies, BooleanSupplier> tests) implements E
 
   boolean areIn(Copies copies) {
     return tests.getOrDefault(copies, copies::haveChanged).getAsBoolean();
-  }
-
-  @Override
-  public Errand forTask() {
-    return fromNow(visit);
   }
 }

@@ -65,6 +65,11 @@ final class Loan {
     return !changeable.isEmpty();
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  boolean isLoginWith(Object part) {
+    return Copier.isSecuritys(value) && graph.watch.hasAny(it -> it == part);
+  }
+
   boolean isProgramsToChange() {
     return !Copier.isSecuritys(value) && graph.watch.canChange();
   }

@@ -8,12 +8,17 @@ import java.util.function.BiConsumer;
 final class ReleasedCopies implements Releases {
   private final Visits visits;
 
-  /** Writing a copy may itself leave a lock. */
+  /** Work on a copy may itself take and leave a lock. */
   @SuppressWarnings("ThreadLocalUsage") // One for each store.
-  private final ThreadLocal<Boolean> writing = ThreadLocal.withInitial(() -> false);
+  private final ThreadLocal<Boolean> busy = ThreadLocal.withInitial(() -> false);
 
   ReleasedCopies(Visits visits) {
     this.visits = visits;
+  }
+
+  @Override
+  public void entering() {
+    unlessBusy(visits::beginBlock);
   }
 
   @Override
@@ -28,8 +33,8 @@ final class ReleasedCopies implements Releases {
   private static void joinBatch(OneHeapSession session, CopyChanges own) {
     if (!session.writeCopiesEarly() && own.areIn(session.copies())) {
       throw new IllegalStateException(
-          "A copied session attribute has changed during this task, and a request holds the"
-              + " session. So the task's shared writes cannot be saved together with that change,"
+          "A copied session attribute has changed during this block, and a request holds the"
+              + " session. So the block's shared writes cannot be saved together with that change,"
               + " and both are dropped. Make both on the request's own thread, or take the"
               + " attribute out of oneheap.session.copied-attributes.");
     }
@@ -47,12 +52,18 @@ final class ReleasedCopies implements Releases {
 
   private void forEachSession(BiConsumer<OneHeapSession, CopyChanges> action) {
     CopyChanges own = visits.ownChanges();
-    if (own != null && !writing.get()) {
-      writing.set(true);
+    if (own != null) {
+      unlessBusy(() -> own.visit().allSessions().forEach(it -> action.accept(it, own)));
+    }
+  }
+
+  private void unlessBusy(Runnable work) {
+    if (!busy.get()) {
+      busy.set(true);
       try {
-        own.visit().allSessions().forEach(session -> action.accept(session, own));
+        work.run();
       } finally {
-        writing.remove();
+        busy.remove();
       }
     }
   }

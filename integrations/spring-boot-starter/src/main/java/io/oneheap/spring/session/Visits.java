@@ -1,7 +1,6 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.FrameworkHooks;
-import io.oneheap.FrameworkHooks.Errand;
 import io.oneheap.FrameworkHooks.Participant;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
@@ -20,7 +19,10 @@ final class Visits {
 
   /** Set on a thread that has got a copy through a request which did not start that thread. */
   @SuppressWarnings("ThreadLocalUsage") // One for each store.
-  private final ThreadLocal<CopyChanges> served = new ThreadLocal<>();
+  private final ThreadLocal<Visit> served = new ThreadLocal<>();
+
+  @SuppressWarnings("ThreadLocalUsage") // One for each store.
+  private final ThreadLocal<@Nullable CopyChanges> sinceBlock = new ThreadLocal<>();
 
   private final FrameworkHooks hooks;
 
@@ -32,7 +34,7 @@ final class Visits {
   Runnable enter(Visit visit) {
     Visit outer = entered.get();
     entered.set(visit);
-    Errand errand = hooks.swapErrand(CopyChanges.all(visit));
+    Object errand = hooks.swapErrand(visit);
     return () -> {
       hooks.swapErrand(errand);
       if (outer == null) {
@@ -45,37 +47,48 @@ final class Visits {
 
   /** This thread is getting a copy of that request's, so it works for that while it is open. */
   void serve(Visit visit) {
-    CopyChanges known = ownChanges();
-    if (known == null || !known.visit().equals(visit)) {
-      served.set(CopyChanges.fromNow(visit));
+    if (!visit.equals(workedFor())) {
+      served.set(visit);
+      beginBlock();
     }
   }
 
-  /**
-   * Returns the changes that this thread may have made. They are to the copies of the {@link
-   * #current} request, or else of the one that it serves, or that started its task.
-   */
+  /** Notes how the copies are, except on a request's own thread, which answers for all changes. */
+  void beginBlock() {
+    Visit visit = workedFor();
+    sinceBlock.set(visit == null || visit.isDispatching() ? null : CopyChanges.fromNow(visit));
+  }
+
+  /** Returns the changes that this thread's block may have made to its request's copies. */
   @Nullable CopyChanges ownChanges() {
-    CopyChanges ofTask =
-        hooks.errand() instanceof CopyChanges it && it.visit().isIn(this) ? it : null;
+    Visit visit = workedFor();
+    if (visit == null) {
+      return null;
+    }
+    CopyChanges changes = sinceBlock.get();
+    return changes != null && changes.visit().equals(visit) ? changes : CopyChanges.all(visit);
+  }
+
+  /** Returns the {@link #current} request, or else one that started this task or that it serves. */
+  private @Nullable Visit workedFor() {
     Visit visit = current();
     if (visit != null) {
-      return ofTask != null && ofTask.visit().equals(visit) ? ofTask : CopyChanges.all(visit);
+      return visit;
     }
-    CopyChanges ofServed = served.get();
-    if (ofServed == null || !ofServed.visit().isOpen()) {
+    Visit ofTask = hooks.errand() instanceof Visit it && it.isIn(this) ? it : null;
+    Visit ofServed = served.get();
+    if (ofServed != null && !ofServed.isOpen()) {
       served.remove();
       return ofTask;
     }
-    return ofTask != null && ofTask.visit().isOpen() ? ofTask : ofServed;
+    return ofServed == null || (ofTask != null && ofTask.isOpen()) ? ofTask : ofServed;
   }
 
   @Nullable Participant joinAtomically() {
-    CopyChanges changes = ownChanges();
-    if (changes == null) {
+    Visit visit = workedFor();
+    if (visit == null) {
       return null;
     }
-    Visit visit = changes.visit();
     return current() == null ? new TaskCopies(visit) : new AtomicCopies(visit);
   }
 

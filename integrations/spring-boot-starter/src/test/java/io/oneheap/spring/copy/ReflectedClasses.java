@@ -39,6 +39,14 @@ record ReflectedClasses(Map<String, String> renames) implements FrameworkHooks.C
   }
 
   @Override
+  public void requireSameOrigin(Class<?> type) {} // Only a heap knows earlier releases.
+
+  @Override
+  public Class<?> substituteFor(Class<?> collection) {
+    return collection;
+  }
+
+  @Override
   public boolean keepsAccessOrder(Map<?, ?> linkedHashMap) {
     return (boolean) new DirectFieldAccessor(linkedHashMap).getPropertyValue("accessOrder");
   }
