@@ -84,6 +84,18 @@ class RenderingScenariosTest extends StripesStory {
   }
 
   @Test
+  void itStaysSealedThroughAFailoverThatOutlastsTheLease() {
+    Runnable save = holdSaves(0);
+    Getter getter = new Getter(a).render();
+    sim.poll("the lease to lapse", () -> !a.core.hasLease(0));
+    sim.world.runFor(SECOND);
+    save.run();
+
+    assertThat(getter.finish().failures).isEmpty();
+    assertThat(getter.strand.viewpoint().seal.isIntact()).isTrue();
+  }
+
+  @Test
   void aLockOnAStripeThatWasAwayAsItBeganShowsWhatWasSavedBefore() {
     Getter getter = new Getter(a).readCounter().finish();
     Faults.Fault cut = sim.faults.cutOff(a, 0);

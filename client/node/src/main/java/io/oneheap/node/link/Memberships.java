@@ -248,18 +248,20 @@ public final class Memberships {
     return leased() != 0;
   }
 
-  /**
-   * Returns whether each stripe has leased the node, or has not for longer than a failover. One may
-   * be slow, so a stripe that has enough servers for it gets more time.
-   */
+  /** Returns whether each stripe has leased the node, or has not for longer than a failover. */
   public boolean areLeasedOrAway() {
-    return all().stream()
-        .allMatch(
-            member ->
-                member.lease.isValid()
-                    || (member.link.hearsTwoServers()
-                        ? member.lease.isLongAway()
-                        : member.lease.isAway()));
+    return leased() == leasedOrFailingOver();
+  }
+
+  /** A failover may be slow, so a stripe that has enough servers for one gets more time. */
+  public long leasedOrFailingOver() {
+    long stripes = leased();
+    for (Membership member : members) {
+      Lease lease = member.lease;
+      boolean isAway = member.link.hearsTwoServers() ? lease.isLongAway() : lease.isAway();
+      stripes |= isAway ? 0 : member.bit();
+    }
+    return stripes;
   }
 
   /** Returns when the first of these stripes' leases lapsed or will lapse. */

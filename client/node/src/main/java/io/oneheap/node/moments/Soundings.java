@@ -17,8 +17,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Learns the stripes' latest stamps for a rendering's {@link Seal}, by opening a moment on each and
- * closing it again. It waits for no stripe whose lease has lapsed, unless a lock or a read needs
- * that one.
+ * closing it again. It waits out a failover, but waits for a stripe that is away only if a lock or
+ * a read needs that one.
  */
 final class Soundings {
   private static final int HABITS = 1 << 10;
@@ -56,7 +56,7 @@ final class Soundings {
     if (question == null || (needed & ~question.needed) != 0) {
       question = new Moment(numbers.getAsLong(), strand, 0);
       question.needed = needed;
-      question.unheard = memberships.leased() | needed;
+      question.unheard = memberships.leasedOrFailingOver() | needed;
       view.sounding = question;
       unanswered.put(question.number, question);
       for (Membership member : memberships.all()) {
@@ -85,8 +85,9 @@ final class Soundings {
 
   void tick() {
     if (!unanswered.isEmpty()) {
+      long awaited = memberships.leasedOrFailingOver();
       for (Membership member : memberships.all()) {
-        if (!member.lease.isValid()) {
+        if ((awaited & member.bit()) == 0) {
           for (Moment question : List.copyOf(unanswered.values())) {
             if ((question.needed & member.bit()) == 0) {
               stopAsking(question, member);
