@@ -72,6 +72,11 @@ final class Accessors {
     return setter(declarer, "fill$" + field, descriptor);
   }
 
+  /** Returns that setter for code that may also run once the field is set. */
+  static Method firstFiller(String declarer, String field, String descriptor) {
+    return setter(declarer, "first$" + field, descriptor);
+  }
+
   void addTo(ClassNode node) {
     if (ancestors.stream().noneMatch(Outline::shareable)) {
       node.methods.stream().filter(method -> method.name.equals("<init>")).forEach(this::noteMaker);
@@ -122,6 +127,8 @@ final class Accessors {
             field,
             filler(node.name, field.name, field.desc),
             caching == Caching.MIRRORED ? "fillingMirror" : "filling");
+        addCheckingSetter(
+            node, field, firstFiller(node.name, field.name, field.desc), "fillingIfUnset");
       }
     }
   }

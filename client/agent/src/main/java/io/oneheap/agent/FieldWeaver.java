@@ -70,13 +70,7 @@ final class FieldWeaver {
     if (stacks.isUnconstructedThis(access, type.getSize())) {
       return;
     }
-    Outline lazyIn = field.lazyIn();
-    MethodInsnNode setter =
-        call(
-            access,
-            lazyIn != null && Fills.include(method.instructions, access, lazyIn)
-                ? Accessors.filler(field.declarer(), access.name, access.desc)
-                : Accessors.setter(field.declarer(), access.name, access.desc));
+    MethodInsnNode setter = call(access, setterFor(access, field));
     if (field.isFinal()) {
       // A constructor may have shared its object already, so the write goes both ways.
       Temporary value = Temporary.in(method, type);
@@ -86,6 +80,16 @@ final class FieldWeaver {
     } else {
       method.instructions.set(access, setter);
     }
+  }
+
+  private Method setterFor(FieldInsnNode access, SharedField field) {
+    Outline lazyIn = field.lazyIn();
+    if (lazyIn == null || !Fills.mayInclude(access, lazyIn)) {
+      return Accessors.setter(field.declarer(), access.name, access.desc);
+    }
+    return Fills.include(method.instructions, access, lazyIn)
+        ? Accessors.filler(field.declarer(), access.name, access.desc)
+        : Accessors.firstFiller(field.declarer(), access.name, access.desc);
   }
 
   /** A record's equals, hashCode and toString are built from handles to its fields. */

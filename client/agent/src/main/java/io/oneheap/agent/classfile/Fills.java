@@ -18,6 +18,7 @@ import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.RETURN;
 
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -40,6 +41,16 @@ public final class Fills {
 
   /** Tells whether a step is such code, for a field that {@code outline} declares. */
   public static boolean include(InsnList code, AbstractInsnNode step, Outline outline) {
+    return followsTest(step, outline, test -> runsIfUnset(code, test, code.indexOf(step)));
+  }
+
+  /** Tells whether a step may be such code, as after {@code if (text == null || isOld)}. */
+  public static boolean mayInclude(AbstractInsnNode step, Outline outline) {
+    return followsTest(step, outline, any -> true);
+  }
+
+  private static boolean followsTest(
+      AbstractInsnNode step, Outline outline, Predicate<JumpInsnNode> counts) {
     for (AbstractInsnNode each = step; each != null; each = each.getPrevious()) {
       if (each instanceof FieldInsnNode read
           && read.getOpcode() == GETFIELD
@@ -47,7 +58,7 @@ public final class Fills {
           && outline.fields().stream()
               .anyMatch(field -> field.name.equals(read.name) && Transients.isTransient(field))) {
         JumpInsnNode test = testOf(read);
-        if (test != null && runsIfUnset(code, test, code.indexOf(step))) {
+        if (test != null && counts.test(test)) {
           return true;
         }
       }

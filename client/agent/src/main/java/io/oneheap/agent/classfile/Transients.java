@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -151,7 +150,11 @@ final class Transients {
         stores.size() == 1
             && !isCollection(field)
             && Fills.comesFromOutside(stores.get(0).getPrevious(), filler);
-    return !field.desc.equals("Z") && !isFromOutside && steps.stream().anyMatch(this::usesObject);
+    int end = stores.isEmpty() ? steps.size() : steps.indexOf(stores.get(stores.size() - 1));
+    return !field.desc.equals("Z")
+        && !isFromOutside
+        && steps.stream().anyMatch(this::usesObject)
+        && !OutsideInputs.reach(steps.subList(0, end), filler, code);
   }
 
   /**
@@ -202,18 +205,7 @@ final class Transients {
 
   /** Includes those that the class's own methods read, if the steps call them. */
   private Set<String> fieldsReadBy(List<AbstractInsnNode> steps) {
-    Set<String> called =
-        steps.stream()
-            .flatMap(
-                step ->
-                    step instanceof MethodInsnNode call && code.has(call.owner)
-                        ? Stream.of(call.name + call.desc)
-                        : Stream.empty())
-            .collect(Collectors.toSet());
-    return code.fieldsIn(
-        Stream.concat(
-            steps.stream(), code.stepsFrom(each -> called.contains(each.name + each.desc))),
-        GETFIELD);
+    return code.fieldsIn(code.withCalled(steps), GETFIELD);
   }
 
   private static boolean changes(AbstractInsnNode step) {

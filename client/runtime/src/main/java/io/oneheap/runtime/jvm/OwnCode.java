@@ -131,6 +131,19 @@ public record OwnCode(List<ClassNode> classes) {
     return reachedFrom(isStart).stream().flatMap(OwnCode::stepsOf);
   }
 
+  /** Returns some steps, and those of these classes' methods that they lead to. */
+  public Stream<AbstractInsnNode> withCalled(List<AbstractInsnNode> steps) {
+    Set<String> called =
+        steps.stream()
+            .flatMap(
+                step ->
+                    step instanceof MethodInsnNode call && has(call.owner)
+                        ? Stream.of(call.name + call.desc)
+                        : Stream.empty())
+            .collect(Collectors.toSet());
+    return Stream.concat(steps.stream(), stepsFrom(each -> called.contains(each.name + each.desc)));
+  }
+
   /** Returns the names of the classes' fields that some instructions get, or put. */
   public Set<String> fieldsIn(Stream<AbstractInsnNode> steps, int opcode) {
     return steps

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,8 +15,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
@@ -127,6 +134,138 @@ class LocalStateIT extends TwoNodes {
     assertRefused(() -> root.on(bob, it -> it.use(field, "bob")), "Coupon#" + field + " = shared");
     assertRefused(() -> root.locked(bob, it -> it.use(field, "bob")), "Coupon#" + field);
     root.on(alice, coupon -> assertThat(coupon.uses).isEmpty());
+  }
+
+  /** Each of these but the last two mixes its object's fields with something else. */
+  static class Hold {
+    static int made;
+    String seat = "7C";
+    long millis = 1000;
+    transient long deadline;
+    transient long expiry;
+    transient String label;
+    transient String token;
+    transient String number;
+    transient String side;
+    transient String row;
+    transient List<String> parts;
+
+    void deadline() {
+      if (deadline == 0) {
+        deadline = System.currentTimeMillis() + millis;
+      }
+    }
+
+    void expiry() {
+      long now = Instant.now().toEpochMilli();
+      if (expiry == 0) {
+        expiry = now + millis;
+      }
+    }
+
+    void label(String user) {
+      if (label == null) {
+        StringBuilder text = new StringBuilder(seat);
+        text.append(user);
+        label = text.toString();
+      }
+    }
+
+    void token() {
+      if (token == null) {
+        token = newToken();
+      }
+    }
+
+    private String newToken() {
+      return seat + UUID.randomUUID();
+    }
+
+    void number() {
+      if (number == null) {
+        number = seat + made++;
+      }
+    }
+
+    void side(boolean isLeft) {
+      if (side == null) {
+        side = isLeft ? seat : seat.repeat(2);
+      }
+    }
+
+    String row() {
+      if (row == null || row.isEmpty()) {
+        row = seat.substring(0, 1);
+      }
+      return row;
+    }
+
+    boolean has(String part) {
+      if (parts != null) {
+        return parts.contains(part);
+      }
+      parts = List.of(seat.substring(0, 1), seat.substring(1));
+      return parts.contains(part);
+    }
+  }
+
+  @Test
+  void aValueThatOwesAnythingToTheTimeOrAnArgumentIsNoCache() {
+    share(Hold::new)
+        .on(
+            bob,
+            hold -> {
+              assertRefused(hold::deadline, "Hold#deadline = shared");
+              assertRefused(hold::expiry, "Hold#expiry = shared");
+              assertRefused(() -> hold.label("bob"), "Hold#label = shared");
+              assertRefused(hold::token, "Hold#token = shared");
+              assertRefused(hold::number, "Hold#number = shared");
+              assertRefused(() -> hold.side(true), "Hold#side = shared");
+              assertThat(hold.has("C")).isTrue();
+            });
+  }
+
+  @Test
+  void onlyTheCodeThatFillsACacheMaySetIt() {
+    Root<Hold> root = share(Hold::new);
+    assertRefused(() -> root.on(bob, hold -> hold.row = "9"), "Hold#row = shared");
+    root.on(bob, hold -> assertThat(hold.row()).isEqualTo("7"));
+  }
+
+  @Test
+  void eachNodeFillsACacheFromTheObjectAsItThenIs() {
+    Root<Hold> root = share(Hold::new);
+    root.on(alice, Hold::row);
+    root.locked(alice, hold -> hold.seat = "8C");
+    root.locked(alice, hold -> assertThat(hold.row()).isEqualTo("7"));
+    root.locked(bob, hold -> assertThat(hold.row()).isEqualTo("8"));
+  }
+
+  static class Once {
+    static final AtomicIntegerFieldUpdater<Once> STATE =
+        AtomicIntegerFieldUpdater.newUpdater(Once.class, "state");
+    transient volatile int state;
+  }
+
+  static class Started {
+    final transient AtomicBoolean isStarted = new AtomicBoolean();
+  }
+
+  @Test
+  void noOtherWayOfWritingEscapesTheCheck() {
+    assertRefused(() -> share(Once::new), "Once.state", "list it as local");
+    assertRefused(() -> share(Started::new), "Started#isStarted = shared");
+    share(Cart::new)
+        .on(
+            bob,
+            cart -> {
+              Field field = Cart.class.getDeclaredField("isDirty");
+              MethodHandle setter = MethodHandles.lookup().unreflectSetter(field);
+              assertRefused(() -> field.setBoolean(cart, true), "Cart#isDirty = shared");
+              assertRefused(() -> setter.invokeWithArguments(cart, true), "Cart#isDirty = shared");
+              assertThat(cart.isDirty).isFalse();
+              field.set(cart, false);
+            });
   }
 
   static class Catalog {
