@@ -20,4 +20,31 @@ A wrong guess was that a cache always reads its object. `text + "!"` compiles to
 
 Clearing a field that is no cache is allowed, since no node can have data in it.
 
-**Left:** where a value comes from is read from the few instructions before its store. One that mixes the object's fields with the time or an argument passes as a cache, and each node keeps its first.
+## An independent attempt to break it
+
+| What still gave each node its own data in silence | Fix |
+|---|---|
+| `deadline = now + ttl`, `label = seat + user` and `token = seat + randomUUID()` passed as caches | `OutsideInputs` looks at all the filling code, and the class's methods that it calls. Following only the stored value would miss a `StringBuilder`, and a branch on an argument |
+| A setter's first write to a cache | It must follow a test of a transient field. Allowing only `Fills.include` would refuse `if (text == null \|\| text.isEmpty())` |
+| `Field.set` and a method handle | They make the setter's check |
+| A field updater or a `VarHandle` | Refused, as for a shared field |
+| An `AtomicBoolean`, which has no `equals` | It counts as data |
+
+**Left, as a limit:** each node fills a cache for itself, once. If the fields change afterwards and nothing clears the cache, or another class's method brings in the time, nodes differ.
+So does a deserialized copy in one JVM. A right cache of a list that is never changed again has the same code, and an interface call can lead anywhere.
+
+## A field that its class never uses
+
+Refusing every write broke `shipped-section-uses-holders-state`, which sets `quote.region` with no lock, and reads it on the same node. At the write, that program looks like one whose second node reads the field later.
+So a rule that lets the write pass must save something.
+
+| Option | Result |
+|---|---|
+| Save the value | It puts a transient password in the servers' files |
+| Only the node that shared the object may use the field | It needs no saved state, but other nodes could not read a field that nobody has written |
+| Save one claim for the whole class | After a restart no object's field could be used |
+| Add a shared field for the claim to the class | Built. Reading a stored object then extended the type table, and `StoredRailwayIT` could not open a backup in a full store |
+| Save a claim in a slot of the object that is added when needed, and throw at any other node's use (`FieldOwners`) | Chosen |
+
+The claim is written as a volatile field is, and read as a plain one, so a reader waits for nothing. Under a write lock it would split the block, so there the write is refused.
+The price is a later exception: at the second node's use, or after a restart, when the value has gone. So a field that its class does use, such as a flag or a counter that every node's calls will reach, is refused at its first write.

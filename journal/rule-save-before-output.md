@@ -44,3 +44,15 @@ Tomcat ends an HTTP/2 stream as a success, and has no public call to reset it. S
 
 **Tests:** `ContainersIT`, whose Jetty has the buffers above. `aPageAndItsCookieAreWhatTheContainerAloneWouldSend` serves fifteen pages with the filter and without, on both containers.
 The simulator's threads save in place inside calls and snapshots: 11,660 times in 1,200 seeds, with no failure. With the moment not inheriting the batch, 35 of 60 seeds failed.
+
+## An independent attempt to break it
+
+Nine more pages were compared with the container alone: a reset, a reset of the buffer and a length in an included page, a late length, a redirect that keeps its body, a second thread's write,
+and writes after a forward, an error and a close. Then pages flushed inside a block.
+
+| Found | Fix |
+|---|---|
+| `synchronized (train) { sold++; out.flush(); }` left before the save, on both containers, if the request had no session or another thread wrote it. Only a thread with the session's lock saved | Any thread that has a shared lock and unsaved writes saves first. One that is not the dispatcher does so before its write is queued, since the dispatcher could not save it later |
+| On Tomcat, an included page's `reset()` dropped that page's output. Tomcat ignores the call below the filter's wrapper | Held writes stay if the container also ignores a new status, as the specification says it must in an include. Handing them over first would send another thread's writes after its reset |
+
+An addition that waits for its block's end was saved before the flush, as it should be.

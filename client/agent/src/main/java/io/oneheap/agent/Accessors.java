@@ -19,6 +19,7 @@ import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.fields.FieldAccess;
+import io.oneheap.runtime.fields.FieldOwners;
 import io.oneheap.runtime.fields.LocalFields;
 import io.oneheap.runtime.sharing.Maker;
 import io.oneheap.runtime.spi.Shareable;
@@ -112,16 +113,23 @@ final class Accessors {
             .toList();
     AnnotationVisitor lazy = woven.visitArray("lazyFields");
     watched.stream()
-        .filter(field -> outline.cachingOf(field.name) != Caching.NONE)
+        .filter(field -> outline.cachingOf(field.name).isLazy())
         .forEach(field -> lazy.visit(null, field.name));
     AnnotationVisitor names = woven.visitArray("watchedFields");
     for (FieldNode field : watched) {
       names.visit(null, field.name);
     }
+    AnnotationVisitor unused = woven.visitArray("unusedFields");
+    for (FieldNode field : watched) {
+      if (outline.cachingOf(field.name) == Caching.UNUSED) {
+        unused.visit(null, field.name);
+        addCheckingGetter(node, field);
+      }
+    }
     for (FieldNode field : outline.fields().stream().filter(outline::hasCheckedWrites).toList()) {
       Caching caching = outline.cachingOf(field.name);
       addCheckingSetter(node, field, setter(node.name, field.name, field.desc), "writing");
-      if (caching != Caching.NONE) {
+      if (caching.isLazy()) {
         addCheckingSetter(
             node,
             field,
@@ -152,6 +160,18 @@ final class Accessors {
     code.visitFrame(F_NEW, 2, new Object[] {node.name, Code.inFrame(type)}, 0, null);
     code.loadArgs();
     code.putField(self, field.name, type);
+    code.returnValue();
+  }
+
+  /** {@link FieldOwners} may refuse a shared object's read. */
+  private void addCheckingGetter(ClassNode node, FieldNode field) {
+    GeneratorAdapter code = addAccessor(node, field, getter(node.name, field.name, field.desc));
+    code.loadArg(0);
+    code.push(field.name);
+    code.invokeStatic(
+        Type.getType(FieldOwners.class), Method.getMethod("void using(Object, String)"));
+    code.loadArg(0);
+    code.getField(self, field.name, Type.getType(field.desc));
     code.returnValue();
   }
 

@@ -137,8 +137,11 @@ final class FieldWeaver {
       if (field != null) {
         boolean isFinal = (field.access & ACC_FINAL) != 0;
         boolean hasAccessor =
-            outline.isShared(field) || (isWrite && outline.hasCheckedWrites(field));
-        Outline lazyIn = outline.cachingOf(name) != Caching.NONE ? outline : null;
+            outline.isShared(field)
+                || (isWrite
+                    ? outline.hasCheckedWrites(field)
+                    : outline.cachingOf(name) == Caching.UNUSED);
+        Outline lazyIn = outline.cachingOf(name).isLazy() ? outline : null;
         return hasAccessor ? new SharedField(outline.name(), isFinal, lazyIn) : null;
       }
     }

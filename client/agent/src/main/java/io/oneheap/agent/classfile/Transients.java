@@ -1,8 +1,10 @@
 package io.oneheap.agent.classfile;
 
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ACC_VOLATILE;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IASTORE;
@@ -101,10 +103,18 @@ final class Transients {
       if (isTransient(field) && isState && !isCache) {
         shared.add(field.name);
       } else if (isTransient(field) && !isCache && !isGenerated(field)) {
-        watched.put(field.name, cachingOf(field));
+        watched.put(field.name, isUnused(field) ? Caching.UNUSED : cachingOf(field));
       }
     }
     return new Verdict(shared, watched);
+  }
+
+  private boolean isUnused(FieldNode field) {
+    return (field.access & (ACC_FINAL | ACC_VOLATILE)) == 0
+        && (!Code.isReference(Type.getType(field.desc)) || field.desc.equals("Ljava/lang/String;"))
+        && code.methods()
+            .flatMap(OwnCode::stepsOf)
+            .noneMatch(step -> step instanceof FieldInsnNode use && use.name.equals(field.name));
   }
 
   /** A tool such as Hibernate's enhancer keeps its own books in these. */

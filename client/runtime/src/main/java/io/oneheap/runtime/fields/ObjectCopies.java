@@ -1,6 +1,7 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Places;
@@ -26,7 +27,9 @@ public final class ObjectCopies {
           .load(Places.sawAll(handle, Shared.read(handle)), 0, Array.getLength(copy), copy);
     } else if (Objects.equals(handle, Shared.handleOf(copy))
         && Kinds.of(copy.getClass()) instanceof Layout layout) {
-      layout.detach(copy, Places.sawAll(handle, layout.versionToCopy(handle)));
+      Slots version = Places.sawAll(handle, layout.versionToCopy(handle));
+      FieldOwners.usingAll(copy.getClass(), version);
+      layout.detach(copy, version);
     }
     return copy;
   }

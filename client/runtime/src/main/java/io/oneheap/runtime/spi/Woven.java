@@ -35,4 +35,7 @@ public @interface Woven {
 
   /** Returns those of the {@link #watchedFields} that a method sets if it finds them unset. */
   String[] lazyFields() default {};
+
+  /** Returns the primitives and strings among the {@link #watchedFields} that it never uses. */
+  String[] unusedFields() default {};
 }

@@ -50,6 +50,10 @@ class LocalStateIT extends TwoNodes {
     transient long visits;
     transient boolean isDirty;
 
+    void visit() {
+      visits++;
+    }
+
     synchronized void tidy() {
       if (isDirty) {
         isDirty = false;
@@ -83,9 +87,46 @@ class LocalStateIT extends TwoNodes {
   @Test
   void anUnlockedWriteToATransientFieldIsRefused() {
     Root<Cart> root = share(Cart::new);
-    assertRefused(() -> root.on(alice, cart -> cart.visits++), "Cart#visits = shared");
+    assertRefused(() -> root.on(alice, Cart::visit), "Cart#visits = shared");
     root.on(alice, cart -> assertThat(cart.visits).isZero());
     root.on(bob, cart -> assertThat(cart.isDirty = false).isFalse());
+  }
+
+  /** It never uses its transient fields itself. */
+  static class Quote implements Cloneable {
+    int cents;
+    transient String region;
+    transient long visits;
+
+    Quote copy() throws CloneNotSupportedException {
+      return (Quote) super.clone();
+    }
+  }
+
+  @Test
+  void aFieldThatItsClassNeverUsesBelongsToTheFirstNodeThatWritesIt() {
+    Root<Quote> root = share(Quote::new);
+    root.locked(alice, quote -> assertThat(quote.region).isNull());
+    root.on(bob, quote -> quote.region = "north");
+    root.locked(bob, quote -> quote.cents += quote.copy().region.length());
+    root.locked(alice, quote -> assertThat(quote.cents++).isEqualTo(5));
+    root.on(
+        alice,
+        quote -> {
+          Field field = Quote.class.getDeclaredField("region");
+          MethodHandle getter = MethodHandles.lookup().unreflectGetter(field);
+          List.<ThrowingCallable>of(
+                  () -> assertThat(quote.region).isNull(),
+                  () -> quote.region = "south",
+                  () -> quote.region = null,
+                  () -> field.get(quote),
+                  () -> getter.invokeWithArguments(quote),
+                  quote::copy)
+              .forEach(use -> assertRefused(use, "Another node", "Quote#region = shared"));
+          assertThat(++quote.visits + ++quote.visits).isEqualTo(3);
+        });
+    assertRefused(() -> root.on(bob, quote -> quote.visits++), "Quote#visits = shared");
+    assertRefused(() -> share(Quote::new).locked(bob, quote -> quote.visits++), "Cannot write");
   }
 
   /** Each of these looks like the filling of a cache. */
