@@ -39,6 +39,7 @@
     <module>verification/system-tests</module>
     <module>verification/compatibility-tests</module>
     <module>verification/cases</module>
+    <module>verification/promises</module>
     <module>benchmarks/bench</module>
     <module>examples/larkspur</module>
     <module>examples/web-shop</module>

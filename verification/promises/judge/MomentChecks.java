@@ -1,0 +1,182 @@
+package promises.judge;
+
+import static promises.judge.Record.LEASE;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import promises.judge.Ledgers.Ledger;
+
+/** Reads of many cells as one moment: calls, renderings, snapshots and backups. */
+record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterChecks counters) {
+  /** What is wrong with a cut. Each is null if nothing is. */
+  private static final class Flaws {
+    String torn, stale, old, outOfOrder, neverExisted;
+  }
+
+  void check() {
+    record.all("cut").forEach(this::checkCut);
+    for (Line restored : record.all("restored")) {
+      checkBackup(record.all("backup").get((int) restored.number(1)));
+    }
+  }
+
+  private void checkCut(Line line) {
+    Map<String, Integer> cut = new LinkedHashMap<>();
+    for (String cell : line.word(4).split(",")) {
+      cut.put(cell.split(":")[0], Integer.parseInt(cell.split(":")[1]));
+    }
+    long start = line.number(2);
+    long end = line.number(3);
+    Flaws flaws = mayBeUnsealed(line) ? inspectInOrder(cut, start, end) : inspect(cut, start, end);
+    if (line.word(4).contains("false")) {
+      flaws.torn = "a cell disagrees with itself";
+    }
+    if (line.word(1).startsWith("snapshot")) {
+      expectNone("snapshot", line, start, flaws.torn, flaws.stale, flaws.neverExisted);
+      return;
+    }
+    boolean overlaid = line.word(1).endsWith("locked"); // Unsaved batches may lie over its moment.
+    expectNone("moment", line, start, flaws.torn, overlaid ? null : flaws.outOfOrder);
+    if (!overlaid) {
+      expectNone("moment-existed", line, start, flaws.neverExisted);
+    }
+    expectNone("recent", line, start, flaws.old);
+    if (line.word(1).equals("rendering")) {
+      expectNone("fresh-in-rendering", line, start, flaws.stale);
+    }
+  }
+
+  private void checkBackup(Line backup) {
+    long start = backup.number(2), end = backup.number(3);
+    Map<String, Integer> cut = new HashMap<>();
+    for (String[] words : record.files.get("restored" + backup.word(1))) {
+      Line line = new Line(0, words);
+      switch (line.word(0)) {
+        case "total" ->
+            counters.between("backup", line.word(1), line.number(2), start, end, backup);
+        case "holds" -> verdicts.that("backup", line.flag(2), start, "in " + backup, line);
+        case "ledger" -> {
+          Ledger ledger = ledgers.byKey.get(line.word(1));
+          long[] ids = line.numbersFrom(4);
+          cut.put(line.word(1), ids.length);
+          boolean prefix =
+              line.flag(2) && Arrays.equals(ids, Arrays.copyOf(ledger.ids, ids.length));
+          verdicts.that(
+              "backup", prefix, start, line.word(1) + " is no prefix of the final one", backup);
+          verdicts.that(
+              "restored-tokens",
+              line.number(3) > ledger.token,
+              start,
+              "a token fell",
+              line.word(1));
+        }
+        default -> {}
+      }
+    }
+    Flaws flaws = inspect(cut, start, end);
+    expectNone("backup", backup, start, flaws.torn, flaws.stale, flaws.neverExisted);
+  }
+
+  private void expectNone(String check, Line line, long time, String... flaws) {
+    Optional<String> flaw = Arrays.stream(flaws).filter(Objects::nonNull).findFirst();
+    verdicts.that(check, flaw.isEmpty(), time, () -> flaw.get() + ": " + line);
+  }
+
+  /** A rendering has no seal if a stripe is away as it begins. A mere failover is no excuse. */
+  private boolean mayBeUnsealed(Line cut) {
+    long start = cut.number(2);
+    return cut.word(1).equals("rendering")
+        && Window.away(record).stream()
+            .anyMatch(w -> w.excuses(cut.node(), Window.ALL, start, start + LEASE));
+  }
+
+  /** Each cell may be newer than those that were read before it, but never older. */
+  private Flaws inspectInOrder(Map<String, Integer> cut, long start, long end) {
+    Flaws flaws = new Flaws();
+    Map<String, Integer> soFar = new HashMap<>();
+    cut.forEach(
+        (key, count) -> {
+          soFar.put(key, count);
+          compare(Map.of(key, count), soFar, start, end, flaws);
+        });
+    return flaws;
+  }
+
+  private Flaws inspect(Map<String, Integer> cut, long start, long end) {
+    Flaws flaws = new Flaws();
+    compare(cut, cut, start, end, flaws);
+    return flaws;
+  }
+
+  /** Compares the writes that some cells lack with those that the cut has. */
+  private void compare(
+      Map<String, Integer> cells, Map<String, Integer> cut, long start, long end, Flaws flaws) {
+    Map<Long, Call> firstLacking =
+        new HashMap<>(); // For each node, the first to return of the calls that it lacks.
+    cells.forEach(
+        (key, count) -> {
+          Ledger ledger = ledgers.byKey.get(key);
+          if (count > ledger.ids.length || ledger.begun[count] > end) {
+            flaws.torn = key + " has a write that was never saved";
+            return;
+          }
+          long age = start - ledger.restAcknowledged[count];
+          if (count < ledger.seen.maxBefore(start)) {
+            flaws.stale = key + " lacks " + ledger.seen.maxBefore(start);
+          }
+          if (age > LEASE) {
+            flaws.old = key + " is " + age / 1000 + " ms out of date";
+          }
+          for (int i = count; ledger.restBegun[i] <= end; i++) {
+            Call lacking = record.calls.get(ledger.ids[i]);
+            if (lacking == null) {
+              continue;
+            }
+            if (has(cut, lacking)) {
+              flaws.torn = "it has part of " + lacking;
+            }
+            for (Call next : lacking.followers) {
+              if (has(cut, next)) {
+                flaws.torn = "it has " + next + " without " + lacking;
+              }
+            }
+            firstLacking.merge(
+                lacking.node, lacking, (a, b) -> a.acknowledged() < b.acknowledged() ? a : b);
+          }
+        });
+    firstLacking.values().forEach(lacking -> findLater(cut, lacking, flaws));
+  }
+
+  /** Looks for a write in the cut that began after one which it lacks had returned. */
+  private void findLater(Map<String, Integer> cut, Call lacking, Flaws flaws) {
+    cut.forEach(
+        (key, count) -> {
+          Ledger ledger = ledgers.byKey.get(key);
+          for (int i = Math.min(count, ledger.ids.length);
+              ledger.begun[i] > lacking.acknowledged();
+              i--) {
+            Call later = record.calls.get(ledger.ids[i - 1]);
+            if (later == null || later.start <= lacking.acknowledged()) {
+              continue;
+            }
+            if (flaws.neverExisted == null || later.node == lacking.node) {
+              flaws.neverExisted = "it has " + later + " but lacks the earlier " + lacking;
+            }
+            if (later.node != lacking.node) {
+              continue;
+            }
+            flaws.outOfOrder = flaws.neverExisted;
+            return;
+          }
+        });
+  }
+
+  private static boolean has(Map<String, Integer> cut, Call call) {
+    return call.places.entrySet().stream()
+        .anyMatch(place -> cut.getOrDefault(place.getKey(), 0) >= place.getValue());
+  }
+}

@@ -1,0 +1,193 @@
+package promises.judge;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/**
+ * Doctors one line of a real record for each check, and expects that check to find one more
+ * violation.
+ */
+public final class SelfTest {
+  /**
+   * In the files whose names begin so, the middle line that begins with the pattern is rewritten.
+   */
+  private record Lie(String check, String file, String pattern, String replacement) {}
+
+  private static final String WRITE =
+      "done (\\d+) ok (\\d+) (own\\d:\\d\\d+):([1-9]\\d*):(\\d+):([1-9]\\d*)$";
+  private static final String UNSAVED =
+      "unwound (LeaseExpiredException|HeapUnavailableException) \\w+ (\\d+ (?!wait|parent)\\S+ \\d+)$";
+  private static final String LAST = "ended write0 true";
+  private static final String CLAIM =
+      "unwound PartlySavedException LeaseExpiredException 99999999999999 ";
+  private static final List<Lie> LIES =
+      List.of(
+          new Lie("saved", "final", "(ledger own0 .*)( \\d+){3}$", "$1"),
+          new Lie("once", "final", "(ledger own0 .*) \\d+ (\\d+)$", "$1 $2 $2"),
+          new Lie("whole", "node", "(call \\d+ bystander \\d+ solo0.4) ", "$1,own0 "),
+          new Lie("truthful", "node", WRITE, "done $1 failed $2 LeaseExpiredException"),
+          new Lie(
+              "truthful",
+              "node",
+              WRITE,
+              "unwound LeaseExpiredException LeaseExpiredException $2 write0 $1"),
+          new Lie("truthful", "node", UNSAVED, "unwound PartlySavedException $1 $2"),
+          new Lie(
+              "truthful",
+              "node",
+              UNSAVED,
+              "unwound LaterBatchRefusedException BatchRefusedException $2"),
+          new Lie(
+              "truthful",
+              "node",
+              WRITE,
+              "unwound PartlySavedException BatchRefusedException $2 write0 $1"),
+          // A claim of a save beside a task that had ended, in a snapshot, and by a bell's last
+          // wait.
+          new Lie(
+              "truthful",
+              "node",
+              LAST,
+              "call 7 write 1 own0 0\ntask-begun 7\ntask-ended 7 99999998999999\n"
+                  + CLAIM
+                  + "parent 7"),
+          new Lie("truthful", "node", LAST, CLAIM + "snapshot"),
+          new Lie(
+              "truthful",
+              "node",
+              LAST,
+              "call 7 wait 99999999999998 bell0 0\nasked 7 0\n" + CLAIM + "wait0 7"),
+          new Lie("additions", "node", "(bank \\w+ \\d+ \\d+) (\\d+)", "$1 1$2"),
+          new Lie("additions", "restored", "(bank \\w+ \\d+ \\d+) \\d+", "$1 0"),
+          new Lie("drafts", "node", "(mark \\w+) 0", "$1 7"),
+          new Lie("drafts", "node", "(mark \\w+ 0 \\d+ \\d+ [1-9]\\d*) \\d+", "$1 0"),
+          new Lie("fair", "node", "(done \\d+ ok \\d+) \\d+ (\\d+)$", "$1 99999999999999 $2"),
+          new Lie(
+              "fair",
+              "run",
+              "stopped (\\d+)",
+              "stopped 99999999999999\ncall 7 subtract $1 fair-permits 0\ndone 7 failed 99999999999999 none"),
+          new Lie("polled", "node", LAST, "call 7 draw 1 stocked0 0\ndone 7 failed 2 empty"),
+          new Lie("cleared", "node", "cached \\d+", "cached 0"),
+          new Lie("hashes", "node", "(hash cold0) \\d+", "$1 7"),
+          new Lie("hashes", "restored", "(hash own0/ring) \\d+", "$1 7"),
+          new Lie("final-fields", "node", "(final solo\\S+) true", "$1 false"),
+          new Lie(
+              "final-fields", "node", LAST, "final solo0.9 true 1 4000000\nrefuse -1 0 1 4000000"),
+          new Lie("exclusive", "node", WRITE, "done $1 ok $2 $3:1:$5:$6"),
+          new Lie("fenced", "node", WRITE, "done $1 ok $2 $3:$4:$5:1"),
+          new Lie("fresh", "node", "(read fresh volatile0) \\d\\d+", "$1 1"),
+          new Lie("fresh-in-rendering", "node", "(cut rendering .*own6):\\d+", "$1:0"),
+          new Lie("clean", "node", "(read unlocked own0 -1) \\d+", "$1 7"),
+          new Lie("recent", "node", "(read unlocked own0 -1) \\d+", "$1 0"),
+          new Lie("moment", "node", "(cut call .*hot0):\\d+", "$1:1"),
+          new Lie(
+              "moment",
+              "node",
+              "(cut rendering (\\d+) (\\d+) .*group1):\\d+(.*)",
+              "$1:0$4\naway -1 -1 $2 $3 down"),
+          new Lie("moment-existed", "node", "(cut call .*solo0.9):\\d+", "$1:1"),
+          new Lie("snapshot", "node", "(cut snapshot .*hot0):\\d+", "$1:1"),
+          new Lie("ordered", "node", "(gate gate0 false \\w+) \\d+", "$1 0"),
+          new Lie("handoff-by-wait", "node", "(saw handoff-by-wait hot0 \\d+) \\d+", "$1 0"),
+          new Lie("handoff-by-lock", "node", "(saw handoff-by-lock hot0 \\d+) \\d+", "$1 0"),
+          new Lie("tasks", "node", "(call \\d+ task \\d+ own\\d) ", "$1,hot0 "),
+          new Lie("shipped", "node", "(call \\d+ shipped \\d+ own\\d,hot0) ", "$1,hot1 "),
+          new Lie("delegated", "node", "(call \\d+ delegated \\d+ hot0) ", "$1,hot1 "),
+          new Lie("sound", "node", "(call \\d+ overflow \\d+ deep0) ", "$1,hot1 "),
+          new Lie("new-objects", "node", "(done \\d+ ok \\d+) 2 (\\d+ \\d+ \\d+)$", "$1 1 $2"),
+          new Lie("counted", "final", "total tally \\d+", "total tally 1"),
+          new Lie("counters", "node", "count adder \\d+", "count adder 1"),
+          new Lie("entries", "node", "(got entry0) \\d+", "$1 7"),
+          new Lie("scans", "node", "(scan \\d+ \\d+) .*", "$1"),
+          new Lie("queued", "final", "total atomic .*", "left queue0 7"),
+          new Lie("woken", "node", "rang (\\d+) \\d+", "rang $1 1"),
+          new Lie(
+              "trylock", "node", "tried (tried\\d) true \\d+ \\d+ try", "tried $1 false 1 2 try"),
+          new Lie("downgrade", "node", "holds downgrade true", "holds downgrade false"),
+          new Lie("unlocks", "node", "holds unlocks true", "holds unlocks false"),
+          new Lie("intact", "node", "threw LeaseExpiredException", "threw CollectedException"),
+          new Lie("quiet", "node", "(threw LeaseExpiredException) \\d+ \\d+", "$1 1 1"),
+          new Lie("timeout", "node", "(threw HeapUnavailableException) \\d+ \\d+", "$1 1 1"),
+          new Lie("refusing", "run", "(refuse .*)$", "$10"),
+          new Lie(
+              "never-stale-in-outage",
+              "run",
+              "refuse -1 (\\d) .*",
+              "refuse -1 $1 1 99999999999999"),
+          new Lie("expires", "run", "silent \\d+ .*", "silent 99 1 99999999999999"),
+          new Lie("failover", "run", "away -1 .*", "fault made-up 1 99999999999999 0"),
+          new Lie("spared", "run", "away -1 .*", "apart 1 99999999999999"),
+          new Lie("spared-beside-writers", "run", "away -1 .*", "apart 1 99999999999999"),
+          new Lie("spared-while-waiting", "run", "away -1 .*", "apart 1 99999999999999"),
+          new Lie("recovering", "node", "ended write0 true", "ended write0 false"),
+          new Lie("switchover", "run", "gentle .*", "gentle 1 99999999999999"),
+          new Lie("evict", "run", "evicted \\d+", "evicted 99"),
+          new Lie("stops", "run", "holds stops true", "holds stops false"),
+          new Lie("freed", "run", "holds freed true", "holds freed false"),
+          new Lie("backup", "restored", "(ledger own0 true \\d+ \\d+) .*", "$1"),
+          new Lie("restored-tokens", "restored", "(ledger own0 true) \\d+", "$1 1"),
+          new Lie("deltas", "free", "holds deltas true", "holds deltas false"),
+          new Lie("greedy", "free", "holds greedy true", "holds greedy false"));
+
+  public static void main(String[] args) throws IOException {
+    System.exit(test(Path.of(args[0])));
+  }
+
+  /** Returns 0 only if every check has caught its lie. */
+  public static int test(Path dir) throws IOException {
+    Map<String, List<String[]>> files = Record.read(dir);
+    Verdicts honest = Judge.check(new Record(files));
+    Set<String> missed = new TreeSet<>(Verdicts.CHECKS);
+    LIES.forEach(lie -> missed.remove(lie.check));
+    for (Lie lie : LIES) {
+      Map<String, List<String[]>> doctored = doctor(files, lie);
+      boolean caught =
+          doctored != null
+              && Judge.check(new Record(doctored)).scores.get(lie.check).broken
+                  > honest.scores.get(lie.check).broken;
+      System.out.printf(
+          "%-8s %s%n", caught ? "caught" : doctored == null ? "NO LINE" : "MISSED", lie.check);
+      if (!caught) {
+        missed.add(lie.check);
+      }
+    }
+    System.out.println(
+        missed.isEmpty() ? "Every check caught its lie." : "NOT SHOWN: " + missed + "; see " + dir);
+    return missed.isEmpty() ? 0 : 2;
+  }
+
+  private static Map<String, List<String[]>> doctor(Map<String, List<String[]>> files, Lie lie) {
+    Pattern pattern = Pattern.compile(lie.pattern);
+    for (String name : files.keySet()) {
+      if (!name.startsWith(lie.file)) {
+        continue;
+      }
+      List<String[]> rows = new ArrayList<>(files.get(name));
+      List<Integer> matches = new ArrayList<>();
+      for (int i = 0; i < rows.size(); i++) {
+        if (pattern.matcher(String.join(" ", rows.get(i))).lookingAt()) {
+          matches.add(i);
+        }
+      }
+      if (matches.isEmpty()) {
+        continue;
+      }
+      int row = matches.get(matches.size() / 2);
+      String lines =
+          pattern.matcher(String.join(" ", rows.remove(row))).replaceFirst(lie.replacement);
+      rows.addAll(row, lines.lines().map(line -> line.split(" ")).toList());
+      Map<String, List<String[]>> copy = new TreeMap<>(files);
+      copy.put(name, rows);
+      return copy;
+    }
+    return null;
+  }
+}

@@ -1,0 +1,102 @@
+package promises.load;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.UnshareableException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Writes this node's part of the record. judge/Record.java lists the lines. */
+final class Journal {
+  private static FileOutputStream out;
+  private static final AtomicLong ids = new AtomicLong();
+
+  /** The thread's latest call, until it has an outcome. */
+  private static final ThreadLocal<long[]> open = ThreadLocal.withInitial(() -> new long[1]);
+
+  static void open(String file) throws IOException {
+    out = new FileOutputStream(file, true);
+  }
+
+  /** Microseconds of CLOCK_MONOTONIC, which all processes of a machine share. */
+  static long now() {
+    return System.nanoTime() / 1000;
+  }
+
+  /** Each line is one write, so that a kill loses none. */
+  static void log(Object... words) {
+    StringBuilder line = new StringBuilder();
+    for (Object word : words) {
+      line.append(word).append(' ');
+    }
+    line.setCharAt(line.length() - 1, '\n');
+    try {
+      out.write(line.toString().getBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static long begin(String kind, String keys) {
+    return begin(kind, keys, 0);
+  }
+
+  /** Begins a call that may be saved only if the call {@code after} is. */
+  static long begin(String kind, String keys, long after) {
+    long id = Load.number * 1_000_000_000L + ids.incrementAndGet();
+    log("call", id, kind, now(), keys, after);
+    Section.add(id);
+    return open.get()[0] = id;
+  }
+
+  static long openCall() {
+    return open.get()[0];
+  }
+
+  static void ok(long id, Object result) {
+    end(id, "ok", result);
+  }
+
+  static void failed(long id, String why) {
+    end(id, "failed", why);
+  }
+
+  static void unknown(long id, Throwable e) {
+    end(id, "unknown", e.getClass().getSimpleName());
+  }
+
+  private static void end(long id, String outcome, Object result) {
+    log("done", id, outcome, now(), result);
+    if (open.get()[0] == id) {
+      open.get()[0] = 0;
+    }
+  }
+
+  /** Logs an exception, and ends the open call with what the manual says that it means. */
+  static void threw(Throwable e, long start, String loop) {
+    long id = open.get()[0];
+    Throwable reason = Section.reason(e);
+    boolean dropped =
+        reason instanceof LeaseExpiredException
+            || reason instanceof HeapUnavailableException
+            || reason instanceof BatchRefusedException
+            || reason instanceof UnshareableException;
+    if (id != 0) {
+      end(id, dropped ? "failed" : "unknown", e.getClass().getSimpleName());
+    }
+    caught(e, start, loop, id);
+  }
+
+  static void caught(Throwable e, long start, String loop, long id) {
+    String message = String.valueOf(e.getMessage()).replaceAll("\\s+", " ");
+    log("threw", Section.reason(e).getClass().getSimpleName(), start, now(), loop, id, message);
+    Section.caught(e, id);
+    if (!(e instanceof LeaseExpiredException || loop.startsWith("wrong"))) {
+      System.err.print(now() + " " + loop + ": ");
+      e.printStackTrace();
+    }
+  }
+}

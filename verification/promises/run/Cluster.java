@@ -1,0 +1,86 @@
+package promises.run;
+
+import static promises.run.Shell.Result;
+import static promises.run.Shell.must;
+import static promises.run.Shell.run;
+import static promises.run.Shell.within;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All the servers, started one by one as an operator would. */
+final class Cluster {
+  static int stripes;
+  static final List<Server> servers = new ArrayList<>();
+
+  static void create(int count) throws Exception {
+    stripes = count;
+    for (int i = 0; i < 3 * stripes; i++) {
+      servers.add(new Server(i / 3, i % 3));
+    }
+    must("./oneheap", "init", "--stripes", stripes, "--dir", servers.get(0).home());
+  }
+
+  static List<Server> stripe(int stripe) {
+    return servers.subList(3 * stripe, 3 * stripe + 3);
+  }
+
+  static List<Server> outside(int stripe) {
+    return servers.stream().filter(each -> each.stripe != stripe).toList();
+  }
+
+  static String layout() {
+    return IntStream.range(0, stripes)
+        .mapToObj(s -> stripe(s).stream().map(Server::address).collect(Collectors.joining(",")))
+        .collect(Collectors.joining("/"));
+  }
+
+  /** Starts those that are not running. */
+  static void startAll() throws IOException {
+    for (Server server : servers) {
+      server.start();
+    }
+  }
+
+  static Result command(Object... words) throws Exception {
+    return run("./oneheap", List.of(words), "--servers", layout());
+  }
+
+  static Optional<Server> activeOf(int stripe) {
+    return stripe(stripe).stream().filter(s -> s.is("active")).findFirst();
+  }
+
+  /** The stripe's servers: the active, and then the others. */
+  static List<Server> byRole(int stripe) throws Exception {
+    Server[] found = {null};
+    within(20, () -> (found[0] = activeOf(stripe).orElse(null)) != null);
+    Server active = found[0] == null ? stripe(stripe).get(0) : found[0];
+    return Stream.concat(Stream.of(active), stripe(stripe).stream().filter(s -> s != active))
+        .toList();
+  }
+
+  private static boolean isInStep(int stripe) {
+    return stripe(stripe).stream().filter(s -> s.is("mirror")).count() == 2
+        && activeOf(stripe).filter(active -> active.metric("mirrors_in_step") == 2).isPresent();
+  }
+
+  /** Waits until each stripe has had an active and two mirrors in step. */
+  static boolean settle() throws Exception {
+    for (int stripe = 0; stripe < stripes; stripe++) {
+      int which = stripe;
+      if (!within(60, () -> isInStep(which))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static long most(String metric) {
+    return servers.stream().mapToLong(s -> s.metric(metric)).max().orElse(-1);
+  }
+}

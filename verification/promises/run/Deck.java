@@ -1,0 +1,37 @@
+package promises.run;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The faults by name. After each, the run heals the network and starts any server that is not
+ * running.
+ */
+final class Deck {
+  interface Fault {
+    void play(Scene scene) throws Exception;
+  }
+
+  static final Map<String, Fault> faults = new LinkedHashMap<>();
+
+  static List<String> names() {
+    ServerFaults.addAll();
+    LinkFaults.addAll();
+    NodeFaults.addAll();
+    OperatorFaults.addAll();
+    StripeFaults.addOutages();
+    if (Cluster.stripes > 1) {
+      StripeFaults.addAll();
+    }
+    List<String> usual = List.copyOf(faults.keySet());
+    add("freeze-node-45s", scene -> NodeFaults.freeze(scene, 45_000, false));
+    add("none", scene -> Shell.sleep(10_000));
+    String chosen = Shell.setting("FAULTS", "");
+    return chosen.isEmpty() ? usual : List.of(chosen.split(","));
+  }
+
+  static void add(String name, Fault fault) {
+    faults.put(name, fault);
+  }
+}

@@ -1,0 +1,124 @@
+package promises.run;
+
+import static promises.run.Deck.add;
+import static promises.run.Scene.ALL;
+import static promises.run.Scene.kill;
+import static promises.run.Shell.holds;
+import static promises.run.Shell.note;
+import static promises.run.Shell.now;
+import static promises.run.Shell.run;
+import static promises.run.Shell.sleep;
+import static promises.run.Shell.within;
+
+import java.util.List;
+import java.util.concurrent.FutureTask;
+
+/** What operators do under load. */
+final class OperatorFaults {
+  static int backups;
+
+  static void addAll() {
+    add(
+        "switchover",
+        s -> {
+          for (Server next : List.of(s.mirror, s.other, s.active)) {
+            switchTo(next);
+          }
+          note("gentle", s.start, now());
+        });
+    add(
+        "switchover-and-kill",
+        s -> {
+          switchTo(s.mirror);
+          kill(s.mirror);
+          sleep(2000);
+        });
+    add("rolling-restart", OperatorFaults::rollingRestart);
+    add(
+        "evict",
+        s -> {
+          boolean done = Cluster.command("evict", "node" + s.node.number).ok();
+          sleep(4000);
+          note("evicted", s.node.number, s.start, now(), done);
+          s.away(s.node.number, ALL, "evicted");
+        });
+    add("backup", s -> holds("backup", backUp(), s.start, "the command failed with no fault"));
+    add(
+        "backup-and-switchover",
+        s -> {
+          FutureTask<Boolean> backup = new FutureTask<>(OperatorFaults::backUp);
+          new Thread(backup).start();
+          s.pause(0, 300);
+          switchTo(s.mirror);
+          backup.get();
+        });
+    add(
+        "backup-with-half-delivered-batches",
+        s -> {
+          NodeFaults.withhold(s);
+          backUp();
+          Network.heal();
+          s.away(s.node.number, s.stripe, "cut");
+        });
+  }
+
+  private static void switchTo(Server next) throws Exception {
+    Cluster.command("switchover", "--to", next.address());
+  }
+
+  private static boolean backUp() throws Exception {
+    long start = now();
+    boolean done = Cluster.command("backup", "backup" + backups).ok();
+    if (done) {
+      note("backup", backups++, start, now());
+    }
+    return done;
+  }
+
+  private static void rollingRestart(Scene s) throws Exception {
+    for (Server server : List.of(s.mirror, s.other, s.active)) {
+      if (!within(40, () -> server.page("/safe-to-stop") != null)) {
+        break;
+      }
+      if (server.is("active")) {
+        Cluster.command("switchover", "--stripe", s.stripe);
+      }
+      ServerFaults.stop(server);
+      server.start();
+    }
+    note("gentle", s.start, now());
+  }
+
+  /** Restores each of the last backups, into another number of stripes too, and reads it all. */
+  static void restoreBackups() throws Exception {
+    for (int backup = Math.max(0, backups - 3); backup < backups; backup++) {
+      String name = "restored" + backup;
+      int stripes = backup % 2 == 0 ? Math.min(2, Cluster.stripes) : Cluster.stripes == 1 ? 2 : 1;
+      long start = now();
+      try {
+        boolean read =
+            run(
+                        "./oneheap",
+                        "restore",
+                        "backup" + backup,
+                        "--dir",
+                        name,
+                        "--local",
+                        "--no-clock-ran-ahead",
+                        "--port",
+                        20600,
+                        "--stripes",
+                        stripes)
+                    .ok()
+                && run("./oneheap", "up", "--dir", name, "--capacity", "128m").ok()
+                && Node.begin("audit", name, "127.0.0.1:20600", "").succeeds();
+        holds("backup", read, start, name + " could not be restored and read");
+        if (read) {
+          note("restored", backup);
+        }
+      } finally {
+        run("./oneheap", "down", "--dir", name);
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package promises.run;
+
+import static promises.run.Shell.dir;
+import static promises.run.Shell.holds;
+import static promises.run.Shell.now;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URL;
+import java.net.URLConnection;
+import java.nio.file.Path;
+import java.util.Map;
+
+final class Server extends Party {
+  private static final String JVM =
+      "-Xmx512m -XX:MaxDirectMemorySize=1g -XX:ActiveProcessorCount=2 "
+          + "-XX:+UseSerialGC -XX:TieredStopAtLevel=1";
+
+  final int stripe, index, port;
+
+  /** Whether the run has ended this process. Any other end is a crash. */
+  boolean ended = true;
+
+  Server(int stripe, int index) {
+    super(31000 + 3 * stripe + index);
+    this.stripe = stripe;
+    this.index = index;
+    port = 20000 + 3 * stripe + index;
+  }
+
+  String address() {
+    return "127.0.0.1:" + port;
+  }
+
+  Path home() {
+    return dir.resolve("server-" + index);
+  }
+
+  Path disk() {
+    return Cluster.stripes == 1 ? home() : home().resolve("stripe-" + stripe);
+  }
+
+  void start() throws IOException {
+    if (isAlive()) {
+      return;
+    }
+    if (!ended) {
+      holds("recovering", false, now(), this + " ended by itself, with " + process.exitValue());
+    }
+    ended = false;
+    Path log = dir.resolve("server-" + stripe + "-" + index + ".log");
+    process =
+        Shell.start(
+            log,
+            Map.of("JDK_JAVA_OPTIONS", JVM),
+            underGroup(),
+            "./oneheap",
+            "server",
+            "--servers",
+            Cluster.layout(),
+            "--stripe",
+            stripe,
+            "--index",
+            index,
+            "--dir",
+            home(),
+            "--capacity",
+            "64m",
+            "--http",
+            "127.0.0.1:" + (port + 300));
+  }
+
+  @Override
+  void kill() throws InterruptedException {
+    ended |= isAlive();
+    super.kill();
+  }
+
+  /** The page's text, or null if it is not served with status 200. */
+  String page(String path) {
+    try {
+      URLConnection connection =
+          new URL("http://127.0.0.1:" + (port + 300) + path).openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(1500);
+      connection.setReadTimeout(1500);
+      try (InputStream in = connection.getInputStream()) {
+        return new String(in.readAllBytes());
+      }
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
+  /** The metric's value, or -1. */
+  long metric(String name) {
+    String page = isAlive() ? page("/metrics") : null, prefix = "oneheap_" + name + " ";
+    return page == null
+        ? -1
+        : page.lines()
+            .filter(line -> line.startsWith(prefix))
+            .mapToLong(line -> (long) Double.parseDouble(line.substring(prefix.length())))
+            .findFirst()
+            .orElse(-1);
+  }
+
+  boolean is(String role) {
+    return metric("server_role{role=\"" + role + "\"}") == 1;
+  }
+
+  @Override
+  public String toString() {
+    return "server " + index + " of stripe " + stripe;
+  }
+}
