@@ -44,6 +44,10 @@ final class Call {
     return answer != null && answer.word(2).equals("failed");
   }
 
+  boolean claimsASave() {
+    return failed() && answer.word(4).matches("(PartlySaved|LaterBatchRefused)Exception");
+  }
+
   long acknowledged() {
     return ok() ? end : NEVER;
   }

@@ -92,6 +92,11 @@ final class Ledgers {
 
   private void checkOutcome(Call call) {
     boolean none = call.places.isEmpty(), all = call.places.size() == call.keys.size();
+    if (call.kind.equals("addition") && call.claimsASave()) {
+      // The addition saves the whole block just before the release, which can still throw.
+      verdicts.that("additions", all, "it claims a save, and has no effect", call);
+      return;
+    }
     boolean inOrder = none || call.after == 0 || !record.calls.get(call.after).places.isEmpty();
     if (call.ok()) {
       verdicts.that("saved", all, "acknowledged, and lost", call);

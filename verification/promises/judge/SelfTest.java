@@ -66,6 +66,11 @@ public final class SelfTest {
               "call 7 wait 99999999999998 bell0 0\nasked 7 0\n" + CLAIM + "wait0 7"),
           new Lie("additions", "node", "(bank \\w+ \\d+ \\d+) (\\d+)", "$1 1$2"),
           new Lie("additions", "restored", "(bank \\w+ \\d+ \\d+) \\d+", "$1 0"),
+          new Lie(
+              "additions",
+              "node",
+              LAST,
+              "call 7 addition 1 banked0 0\ndone 7 failed 2 PartlySavedException"),
           new Lie("drafts", "node", "(mark \\w+) 0", "$1 7"),
           new Lie("drafts", "node", "(mark \\w+ 0 \\d+ \\d+ [1-9]\\d*) \\d+", "$1 0"),
           new Lie("fair", "node", "(done \\d+ ok \\d+) \\d+ (\\d+)$", "$1 99999999999999 $2"),

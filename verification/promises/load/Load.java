@@ -52,6 +52,15 @@ public final class Load {
     LockSupport.parkNanos(millis * 1_000_000);
   }
 
+  /**
+   * Ends early if the run does, since a slow pace can make it longer than the wait for a thread.
+   */
+  private static void pause(int millis) {
+    for (int left = millis; left > 0 && !stopping; left -= 1000) {
+      sleep(Math.min(left, 1000));
+    }
+  }
+
   /** Runs the step and records what it throws. */
   static boolean attempt(String name, Step step) {
     long start = now();
@@ -84,7 +93,7 @@ public final class Load {
                 }
                 Handoffs.passOn();
                 if (pauseMillis > 0) {
-                  sleep(1 + random(1 + 2 * pauseMillis * pace / 100));
+                  pause(1 + random(1 + 2 * pauseMillis * pace / 100));
                 }
               }
             });

@@ -1,0 +1,45 @@
+# Checking a record of calls against each promise
+
+**The problem.** The tests and the chaos command were written with the code, and share its blind spots. [verification/promises](../verification/promises/README.md) takes its list from the
+requirements and the manual, records what clients send and get back under faults, and judges that record. A whole deck of faults takes 15 to 30 minutes, so CI only lints it.
+
+## Runs
+
+A run asks for three cores. Those marked "starved" got 0.6 to 2, measured every 5 s. In no run was a saved change lost or doubled, and no lock had two holders.
+
+| Commit | Stripes | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| 7ef8007c | 4, with JDK 25, starved, before the new checks | 1046272672 | 7, stopped by hand at 50 s a fault | 83,516 | `moment` 3, `moment-existed` 4, `quiet` 1; `recovering` by the stop |
+| 7ef8007c | 2, starved, a trial of the new checks | 1 | 6, stopped by hand | 47,171 | `moment` 2, `moment-existed` 3, `failover` 3; `recovering` and `fair` 2 by the stop |
+| d1748479 | 4, `PACE=1000` | 862911531 | None. Stopped as it started, to make three kinds of request keep their pace | | Not judged |
+| d1748479 | 1, starved for its first minutes | 538197318 | All 47 | 526,487 | `quiet` 1. Before the judge was corrected, also `truthful` 1 and `additions` 1 |
+| d1748479 | 4, with JDK 25, `PACE=1000`, starved for its first minutes | 862911531 | All 55 | 316,275 | `polled` 1, `final-fields` 11, `truthful` 2, `quiet` 2, `recovering` 1. Before the judge knew of seals, also `moment` 10 and `moment-existed` 11 |
+
+`PACE=1000` makes most pauses ten times as long. It was chosen so that a whole deck would end on starved cores, and does not replace a run at the usual pace.
+
+## What they found in the product
+
+The causes come from reading the code beside the record.
+
+| Check | What happened | Likely cause |
+|---|---|---|
+| `moment` | Renderings that began 1 to 2.2 s into a slow failover printed half of a batch | `Soundings` skips a stripe as soon as its lease lapses, which breaks the seal |
+| `polled` | In three failovers in a row, a timed poll found a full queue empty. That stripe had acknowledged its node's write 1.8 s before | Only a renewal resets the time that `Lease.isAway` counts |
+| `final-fields` | Reads that began in the first 1.3 s of an outage waited it out, or threw | `FieldAccess` asks whether the stripe serves only before the read begins to wait |
+| `truthful` | A signalled reader threw `UnshareableException` after 5 s of an outage | `DraftWaits` allows only for the stripes of the block's locks, and this block was stalled on another |
+| `truthful` | A lock around a snapshot threw `PartlySavedException`, with nothing written | A parallel stream's unfinished forks count as saving, though in a snapshot they cannot write |
+| `quiet` | Renderings took about 40 s while the run was starved, and threw since their moments were over 30 s old | A sealed rendering keeps its moment while it queues for each lock |
+
+The three `failover` calls took 8.6 to 10 s. No control shows that starvation alone caused them.
+
+## Changes to the judge
+
+| Change | Why | Instead it demands |
+|---|---|---|
+| A task excuses `PartlySavedException` only if it had not ended 0.5 s before | It was asked before the release, which can stall | |
+| A parallel stream in a snapshot, and a bell's last wait, excuse nothing | Both could hide a false claim. The first did | The final audit reads each bell |
+| Only the queue's own stripe excuses an empty poll | The manual promises that | |
+| A rendering that begins while its node is kept from a stripe may show two moments | It has no seal, by design. A failover is no excuse | Each cell is whole and fresh, and none is older than one before it |
+| A block with an addition may take effect and throw `PartlySavedException` | A wrong guess: the addition saves the block, and the release can then find the lease expired | The whole block is saved |
+| `restore` gets `--no-clock-ran-ahead` | It refuses without an option. `--highest-token` would tell it the answer | Tokens rise, as before |
+| A pause ends when the run does | `recovering` broke over a thread that was in the load's own pause, of up to 50 s at `PACE=1000` | |
