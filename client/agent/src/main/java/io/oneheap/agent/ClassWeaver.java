@@ -109,6 +109,11 @@ final class ClassWeaver {
       SignalWeaver.weave(method, hierarchy);
       SynchronizingWeaver.weave(node, method, hierarchy);
       weaveCode(node, method);
+      if (outline.reach() != Reach.INSTANCES
+          && method.name.equals("<clinit>")
+          && Survey.mayMakeValues(reader)) {
+        ConstantWeaver.weaveLibrary(node.name, method);
+      }
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);

@@ -11,11 +11,13 @@ import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.StaticConstants;
+import io.oneheap.runtime.sharing.StaticValues;
 import java.util.Set;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -33,28 +35,38 @@ final class ConstantWeaver {
   private ConstantWeaver() {}
 
   static void weave(Outline outline, MethodNode initializer, Hierarchy hierarchy) {
-    Type declarer = Type.getObjectType(outline.name());
     for (AbstractInsnNode step : initializer.instructions.toArray()) {
       if (step instanceof FieldInsnNode put
           && put.getOpcode() == PUTSTATIC
           && isConstant(put, outline)) {
         boolean isListed =
             hierarchy.isListedAsShared(put.owner, put.name) || isKotlinsReadOnly(put);
+        Class<?> hooks =
+            !isListed && isSentinel(put, outline) ? Sentinels.class : StaticConstants.class;
         initializer.instructions.insertBefore(
-            put,
-            Code.listOf(
-                new InsnNode(DUP),
-                new LdcInsnNode(declarer),
-                new LdcInsnNode(put.name),
-                Code.hook(
-                    !isListed && isSentinel(put, outline) ? Sentinels.class : StaticConstants.class,
-                    isListed ? "noteListed" : "note",
-                    Type.VOID_TYPE,
-                    OBJECT,
-                    Type.getType(Class.class),
-                    STRING)));
+            put, noting(outline.name(), put.name, hooks, isListed ? "noteListed" : "note"));
       }
     }
+  }
+
+  /** Outside the named packages, only {@link StaticValues} is told. */
+  static void weaveLibrary(String declarer, MethodNode initializer) {
+    for (AbstractInsnNode step : initializer.instructions.toArray()) {
+      if (step instanceof FieldInsnNode put
+          && put.getOpcode() == PUTSTATIC
+          && Code.isReference(Type.getType(put.desc))) {
+        initializer.instructions.insertBefore(
+            put, noting(declarer, put.name, StaticValues.class, "note"));
+      }
+    }
+  }
+
+  private static InsnList noting(String declarer, String field, Class<?> hooks, String hook) {
+    return Code.listOf(
+        new InsnNode(DUP),
+        new LdcInsnNode(Type.getObjectType(declarer)),
+        new LdcInsnNode(field),
+        Code.hook(hooks, hook, Type.VOID_TYPE, OBJECT, Type.getType(Class.class), STRING));
   }
 
   /** Tells whether a final field gets a box, or a copy of a string, that was made to differ. */

@@ -142,6 +142,9 @@ final class LibraryWeaver {
     } else if ((need & Survey.ASKS_CLASS) != 0) {
       NameWeaver.weave(node.name, method);
     }
+    if ((need & Survey.MAKES_VALUES) != 0) {
+      ConstantWeaver.weaveLibrary(node.name, method);
+    }
   }
 
   private void weaveArrays(ClassNode node, MethodNode method, String where) {

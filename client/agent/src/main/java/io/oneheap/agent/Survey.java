@@ -29,6 +29,7 @@ import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 import static org.objectweb.asm.Opcodes.TABLESWITCH;
+import static org.objectweb.asm.Opcodes.V1_5;
 
 import io.oneheap.agent.classfile.ArrayCallees;
 import java.util.HashSet;
@@ -53,6 +54,7 @@ final class Survey {
   private static final int ALOAD_0 = 42;
   private static final int WIDE = 196;
   private static final int ENUM_VALUES_LENGTH = 10;
+  private static final int UTF8_TAG = 1;
   private static final int METHOD_HANDLE_TAG = 15;
 
   /** The method uses a monitor, a lock, a clock or reflection, or it pauses. */
@@ -80,6 +82,22 @@ final class Survey {
   static final int ASKS_CLASS = 64;
 
   private static final int KNOWN = 128;
+
+  /** It is a static initializer that may make a decimal, a UUID or the like. */
+  static final int MAKES_VALUES = 256;
+
+  private static final List<String> INITIALIZER = List.of("<clinit>");
+
+  private static final List<String> VALUE_TYPES =
+      List.of(
+          "java/math/BigDecimal",
+          "java/math/BigInteger",
+          "java/net/URI",
+          "java/util/UUID",
+          "Ljava/math/BigDecimal;",
+          "Ljava/math/BigInteger;",
+          "Ljava/net/URI;",
+          "Ljava/util/UUID;");
 
   private final byte[] classFile;
   private final ClassReader reader;
@@ -132,6 +150,17 @@ final class Survey {
     return false;
   }
 
+  /** A class that is older than Java 5 could not name itself to the hook. */
+  static boolean mayMakeValues(ClassReader reader) {
+    for (int i = 1; i < reader.getItemCount(); i++) {
+      int item = reader.getItem(i);
+      if (item > 0 && reader.readByte(item - 1) == UTF8_TAG && isAnyOf(reader, item, VALUE_TYPES)) {
+        return reader.readUnsignedShort(6) >= V1_5;
+      }
+    }
+    return false;
+  }
+
   private static int fieldsOf(ClassReader reader) {
     return reader.header + 8 + 2 * reader.readUnsignedShort(reader.header + 6);
   }
@@ -147,7 +176,7 @@ final class Survey {
 
   /**
    * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ASKS_CLASS},
-   * {@link #ARRAYS} and {@link #UNWINDS}.
+   * {@link #ARRAYS}, {@link #UNWINDS} and {@link #MAKES_VALUES}.
    */
   int[] needsOfMethods() {
     int at = methodsOf(reader);
@@ -164,6 +193,9 @@ final class Survey {
       int found = ofMethod(at) | ((u2(at) & ACC_SYNCHRONIZED) != 0 ? LOCKS_ITSELF : 0);
       boolean callsBackLocked = (found & CALLS_BACK) != 0 && (found & LOCKS_ITSELF) != 0;
       found = callsBackLocked ? found | HOOKED : found & ~(CALLS_BACK | LOCKS_ITSELF);
+      if (isAnyOf(reader, reader.getItem(u2(at + 2)), INITIALIZER) && mayMakeValues(reader)) {
+        found |= MAKES_VALUES;
+      }
       needs[i] = (found & ARRAYS) == ARRAYS ? found : found & ~ARRAYS;
       at = endOfMember(reader, at);
     }
@@ -325,7 +357,7 @@ final class Survey {
         || startsWith(owner, "[")
         || startsWith(owner, "java/")
         || startsWith(owner, "sun/")
-        || isAnyOf(name, LockWeaver.CALLING_BACK)
+        || isAnyOf(reader, name, LockWeaver.CALLING_BACK)
         || startsWith(name, "lock")
         || startsWith(name, "try")
         || startsWith(name, "writeLock")
@@ -337,9 +369,9 @@ final class Survey {
         || startsWith(name, "notify");
   }
 
-  private boolean isAnyOf(int utf8, List<String> texts) {
+  private static boolean isAnyOf(ClassReader reader, int utf8, List<String> texts) {
     for (String text : texts) {
-      if (u2(utf8) == text.length() && startsWith(utf8, text)) {
+      if (reader.readUnsignedShort(utf8) == text.length() && startsWith(reader, utf8, text)) {
         return true;
       }
     }
@@ -351,8 +383,13 @@ final class Survey {
   }
 
   private boolean startsWith(int utf8, String prefix) {
+    return startsWith(reader, utf8, prefix);
+  }
+
+  private static boolean startsWith(ClassReader reader, int utf8, String prefix) {
     int matched = 0;
-    while (matched < prefix.length() && classFile[utf8 + 2 + matched] == prefix.charAt(matched)) {
+    while (matched < prefix.length()
+        && reader.readByte(utf8 + 2 + matched) == prefix.charAt(matched)) {
       matched++;
     }
     return matched == prefix.length();

@@ -52,7 +52,7 @@ public final class Installation {
     return installation;
   }
 
-  static boolean exists() {
+  public static boolean exists() {
     return installed != null;
   }
 

@@ -108,12 +108,14 @@ public final class StaticConstants implements ValueKind, Catalog {
     if (value == null) {
       return;
     }
-    new StaticTables(declarer, field).note(value);
     if (!(value instanceof String || value instanceof Enum)) {
       ConstantTwins.note(value, declarer, field);
       ConstantValues.note(value, declarer, field);
       noteField(value, declarer, field);
     }
+    // A value keeps the first name that it gets.
+    StaticValues.note(value, declarer, field);
+    new StaticTables(declarer, field).note(value);
   }
 
   static void noteField(Object value, Class<?> declarer, String field) {
