@@ -12,7 +12,6 @@
 
 `substitute-names-leak` stayed open, since a look-up by exact class still missed. The wrong guess was that whoever is told the JDK's class must be free to read its empty fields.
 Each way to those passes a hook, so `JdkMembers` refuses them: reflection, `Unsafe`, `VarHandle`s and method handles. So it does for a private method such as `writeObject`, which serializers call.
-A lock or a queue never uses the JDK's fields, so it is refused even while unshared.
 
 | Hook after `getClass` | A library's `equals` | A bare `getClass` | Jackson 2.20, 100 rows of a list and a map each |
 |---|---|---|---|
@@ -29,3 +28,11 @@ Each is the fastest batch of a run, for three runs on four cores of a busy machi
 - Mockito keeps the true class. It makes a spy by copying that class's fields, and ignores a refusal.
 
 A wrapper, a view or a concurrent key set cannot extend the JDK's class, so it keeps its own, except to Gson. A caller that was told otherwise would fail on its cast.
+
+## An attempt to break it
+
+A lock or a queue never uses the JDK's fields, so they were first refused even while it was unshared. That stopped any tool that walks an object's fields, in a program that shares nothing.
+Each read now fills them in from a JDK object with the same state, which `JdkTwins` gives. For a queue that is a copy, made at each read and kept while it is unchanged, so that `head` and `last` belong to one list.
+
+Leaving the fields as they were would show a full queue as empty. A write is still refused, since it would have no effect: some programs set a `LinkedBlockingQueue`'s capacity that way.
+`UnseenWeavingIT.anUnsharedLockOrQueueCanBeCopiedFieldByField` shows it.

@@ -145,11 +145,13 @@ final class ReflectionWeaver {
   /** The object is the first argument, and the offset the second. */
   private static void weaveOffsetUse(MethodNode method, MethodInsnNode call) {
     List<Temporary> later = laterArguments(method, call);
+    boolean onlyReads = call.name.startsWith("get") && !call.name.startsWith("getAnd");
+    String hook = onlyReads ? "readingOffset" : "usingOffset";
     InsnList code =
         Code.listOf(
             new InsnNode(DUP),
             later.get(0).load(),
-            Code.hook(Lookups.class, "usingOffset", VOID_TYPE, OBJECT, Type.LONG_TYPE));
+            Code.hook(Lookups.class, hook, VOID_TYPE, OBJECT, Type.LONG_TYPE));
     insertWithout(method, call, later, code);
   }
 

@@ -9,6 +9,7 @@ import io.oneheap.runtime.coordination.ChunkedDeque.Place;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Places;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
@@ -36,6 +37,7 @@ final class GuardedQueue<E> extends QueueEnds<E> {
   final boolean fair;
   private final Sweeps sweeps = new Sweeps();
   private @Nullable Handle handle;
+  private volatile @Nullable Collection<?> lastTwin;
 
   GuardedQueue(Object substitute, Gauge gauge, Queue<E> elements, int capacity, boolean fair) {
     super(gauge, elements, capacity, fair, substitute instanceof DelayQueue);
@@ -297,5 +299,17 @@ final class GuardedQueue<E> extends QueueEnds<E> {
   /** Returns the JDK's own queue with these elements, which needs no agent to deserialize. */
   public Object writeReplace() {
     return QueueSubstitute.of(substitute).plainCopy(this);
+  }
+
+  /** Returns the same copy until the elements change, so that its fields fit one another. */
+  @Override
+  public Object oneheapJdkTwin() {
+    Collection<?> twin = lastTwin;
+    Collection<?> fresh = (Collection<?>) writeReplace();
+    if (twin == null || !Arrays.equals(twin.toArray(), fresh.toArray(), (a, b) -> a == b ? 0 : 1)) {
+      twin = fresh;
+      lastTwin = fresh;
+    }
+    return twin;
   }
 }

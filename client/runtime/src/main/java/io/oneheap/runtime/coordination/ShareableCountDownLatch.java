@@ -54,6 +54,11 @@ public final class ShareableCountDownLatch extends CountDownLatch implements Ass
   }
 
   @Override
+  public Object oneheapJdkTwin() {
+    return new CountDownLatch((int) getCount());
+  }
+
+  @Override
   public @Nullable Object[] oneheapParts() {
     return new Object[] {count};
   }

@@ -85,6 +85,11 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
   }
 
   @Override
+  public Object oneheapJdkTwin() {
+    return core.plainFor("a getter of its fields", Object.class);
+  }
+
+  @Override
   public @Nullable Object[] oneheapParts() {
     return new Object[] {core};
   }
@@ -145,6 +150,11 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
     @Override
     public String toString() {
       return LockOperations.nameOf(this) + core;
+    }
+
+    @Override
+    public @Nullable Object oneheapJdkTwin() {
+      return core.oneheapHandle() == null ? core.plain(Mode.READ) : null;
     }
 
     @Override
@@ -229,6 +239,11 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
     @Override
     public String toString() {
       return LockOperations.nameOf(this) + core;
+    }
+
+    @Override
+    public @Nullable Object oneheapJdkTwin() {
+      return core.oneheapHandle() == null ? core.plain(Mode.WRITE) : null;
     }
 
     @Override

@@ -96,6 +96,11 @@ public final class ShareableReentrantLock extends ReentrantLock implements Assem
   }
 
   @Override
+  public Object oneheapJdkTwin() {
+    return core.plain(Mode.WRITE);
+  }
+
+  @Override
   public @Nullable Object[] oneheapParts() {
     return new Object[] {core};
   }

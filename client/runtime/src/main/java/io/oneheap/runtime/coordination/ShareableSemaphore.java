@@ -150,6 +150,11 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   }
 
   @Override
+  public Object oneheapJdkTwin() {
+    return writeReplace();
+  }
+
+  @Override
   public @Nullable Object[] oneheapParts() {
     return new Object[] {permits, isFair()};
   }

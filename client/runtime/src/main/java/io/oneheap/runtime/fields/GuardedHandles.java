@@ -29,6 +29,9 @@ public final class GuardedHandles {
   private static final MethodHandle GIVE_TO_NATIVE = hook(NativeCalls.class, "give", ON_ARGUMENT);
   private static final MethodHandle REFUSE_SUBSTITUTE =
       hook(JdkMembers.class, "refuse", ON_ARGUMENT);
+  private static final MethodHandle READ_SUBSTITUTE =
+      hook(JdkMembers.class, "reading", ON_ARGUMENT.changeReturnType(boolean.class))
+          .asType(ON_ARGUMENT);
   private static final MethodHandle INVOKING =
       hook(
           Invocations.class,
@@ -77,7 +80,9 @@ public final class GuardedHandles {
     // The receiver, if there is one, comes before the parameters.
     int first = Math.max(0, direct.type().parameterCount() - callee.getParameterCount());
     MethodHandle guarded =
-        first > 0 && JdkMembers.isInternal(callee) ? guardReceiver(direct) : direct;
+        first > 0 && JdkMembers.isInternal(callee)
+            ? guardReceiver(direct, JdkMembers.onlyReads(callee))
+            : direct;
     for (int i = 0; i < direct.type().parameterCount(); i++) {
       Class<?> type = direct.type().parameterType(i);
       if (!isJdk && !type.isPrimitive()) {
@@ -150,18 +155,19 @@ public final class GuardedHandles {
 
   /** Guards a handle to a private member of the JDK's. There may be no such member. */
   public static @Nullable MethodHandle guardIfPresent(@Nullable MethodHandle handle) {
-    return handle == null ? null : guardReceiver(handle);
+    return handle == null ? null : guardReceiver(handle, true);
   }
 
-  static MethodHandle guardReceiver(MethodHandle handle) {
-    return remember(guard(handle, 0, REFUSE_SUBSTITUTE, "a method handle"), handle);
+  static MethodHandle guardReceiver(MethodHandle handle, boolean onlyReads) {
+    MethodHandle check = onlyReads ? READ_SUBSTITUTE : REFUSE_SUBSTITUTE;
+    return remember(guard(handle, 0, check, "a method handle"), handle);
   }
 
   /** Stands in for {@link VarHandle#toMethodHandle}. */
   public static MethodHandle toMethodHandle(VarHandle variable, VarHandle.AccessMode mode) {
     MethodHandle handle = variable.toMethodHandle(mode);
     return variable.coordinateTypes().stream().anyMatch(JdkMembers::mayHaveSubstitute)
-        ? guardReceiver(handle)
+        ? guardReceiver(handle, false)
         : guardArrays(handle);
   }
 

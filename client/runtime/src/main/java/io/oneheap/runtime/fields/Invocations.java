@@ -42,7 +42,9 @@ public final class Invocations {
     if (given.length != callee.getParameterCount()) {
       return;
     } else if (isJdk(callee)) {
-      if (JdkMembers.isInternal(callee)) {
+      if (JdkMembers.isInternal(callee) && JdkMembers.onlyReads(callee)) {
+        JdkMembers.reading(receiver, "reflection");
+      } else if (JdkMembers.isInternal(callee)) {
         JdkMembers.refuse(receiver, "reflection");
       }
       checkMonitor(callee, receiver, given);

@@ -1,10 +1,13 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.spi.HasJdkTwin;
 import io.oneheap.runtime.spi.Iterated;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.SubstituteClasses;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
 import java.lang.reflect.Member;
 import java.lang.reflect.Modifier;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a library that takes a substitute for the JDK's class away from that class's private
  * members. They show an empty collection once it is shared, and a lock or a queue never uses them.
- * Not for programs.
+ * An unshared one's are filled in for each read. Not for programs.
  */
 public final class JdkMembers {
   private JdkMembers() {}
@@ -34,6 +37,31 @@ public final class JdkMembers {
     if (hasUnusedState(first) && handle != null && handle.coordinateTypes().size() == 1) {
       refuse(first, "a VarHandle");
     }
+  }
+
+  /** Precedes a read of the JDK's fields. Returns whether it had to fill them in. */
+  public static boolean reading(@Nullable Object object, String means) {
+    Object twin =
+        hasUnusedState(object)
+                && object instanceof HasJdkTwin substitute
+                && ((Shareable) object).oneheapHandle() == null
+            ? substitute.oneheapJdkTwin()
+            : null;
+    if (object == null || twin == null) {
+      refuse(object, means);
+      return false;
+    }
+    for (Field field : twin.getClass().getDeclaredFields()) {
+      if (!Modifier.isStatic(field.getModifiers())) {
+        JdkInternals.set(object, field, JdkInternals.get(twin, field));
+      }
+    }
+    return true;
+  }
+
+  /** Of the private methods, only this one is known to change nothing. */
+  static boolean onlyReads(Member method) {
+    return method.getName().equals("writeObject");
   }
 
   /** Throws if the object is a substitute whose state is not in the JDK's fields. */
