@@ -34,3 +34,4 @@ Making a class's first instance also runs its initializer outside the reader's s
 `aConstantIsRefusedIfItsInitializerLockedOrWroteSharedState` and `itsInitializerMayNameRootsAndReadThem` show the rule.
 
 The writer cannot know of an initializer that locks only on other nodes, or only after it has put its own constant in a new root. Nor was a constant checked that an earlier release stored. The reader's waits above stay for those.
+`aReaderTakesNoSecondLockForAnInitializer` shows the deadlock that is left, and is expected to fail.

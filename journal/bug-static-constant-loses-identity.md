@@ -32,4 +32,9 @@ Three kinds look changeable and are not, so they pass:
 - Kotlin's `setOf` and `mapOf` make ordinary collections that only their types protect. The weaver sees the call, and treats the field as listed. Kotlin's `==` is `equals`.
 - A read-only view is judged by its elements. The stored one follows what it wraps, and keeps the name.
 
-Two have no name to go by. A copy that an earlier release stored is byte for byte an equal object made with `new`. And nothing notes the fields of a library outside the named packages, which would mean weaving every library's initializers.
+Two have no name to go by. A copy that an earlier release stored is byte for byte an equal object made with `new`. And nothing notes the fields of a library outside the named packages, which would mean weaving every library's initializers. Its [decimals and UUIDs](bug-value-has-no-identity.md#an-attempt-to-break-the-numbers) are the exception.
+
+## An attempt to break it
+
+Of 19 everyday constants, five are refused by this rule. A bare `Arrays.asList`, an `EnumSet` and a `TimeZone` can really change.
+A record that holds a read-only view, and a class that caches its hash in a field that is not transient, cannot be told from objects that do.

@@ -29,7 +29,29 @@ This also tells of `library-sees-two-strings`.
 - A value takes its number along to a shipped section, which may store it.
 - `compareAndSet` tells numbered instances apart. That would have lost a decimal in an enum's field or a static table, which each node makes for itself, so those are named too.
 
-Each such value takes about 12 bytes more, for its number and its type. A node keeps two weak entries for it, where it kept one and its encoding. The time was not measured.
+Each such value takes about 12 bytes more, for its number and its type. A node keeps two weak entries for it, where it kept one and its encoding.
+
+| 200,000 rows, each with a decimal and a `UUID` | No numbers | Numbers |
+|---|---|---|
+| The node's processor time to store them | 8.0 and 9.5 s | 10.5 and 11.3 s |
+| The same to fetch and read them | 21.0 and 21.8 s | 21.8 and 22.1 s |
+| The writer's memory | 204 MB | 259 MB |
+| The reader's memory | 184 MB | 259 MB |
+
+Those are two runs each, on three cores of a busy machine, against `6a3c0785`, so other changes count too. The rows had 500 different prices, which had been 500 instances on the reader.
+
+## An attempt to break the numbers
+
+Two nodes stored and compared 31 kinds of constant. With numbers, `compareAndSet` failed for ten that one JVM has once, and that had matched by content.
+
+| Value | Fix |
+|---|---|
+| A library's decimal or `UUID`, alone, in a table or in an enum constant | The agent hooks the initializer of each library class that mentions such a type, and `StaticValues` names them |
+| A decimal deeper in the program's constant, as in a record or a read-only map | The same walk. Each part has a name of its own, so that a library's `==` holds too |
+| `BigDecimal.valueOf(5)`, `ZERO.setScale(2)`, a small `BigInteger`, `Locale.forLanguageTag` | What the JDK's factory returns twice counts as the JDK's constant |
+
+Matching by content whenever the expected value has no number would cover more. But a new equal decimal would then match, and in one JVM it does not.
+So `late-static-value-is-two` is open: a value that each node makes after its static field is set. `StaticValuesIT` shows all of these.
 
 ## What is left
 

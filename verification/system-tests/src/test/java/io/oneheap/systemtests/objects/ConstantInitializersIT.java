@@ -12,12 +12,16 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens when a node reads a stored constant before its own initializer has made it. */
 class ConstantInitializersIT extends TwoNodes {
@@ -298,6 +302,51 @@ class ConstantInitializersIT extends TwoNodes {
               Object read = guarded.box.value;
               guarded.lock.readLock().unlock();
               assertThat(read).isSameAs(Writing.SOURCE);
+            });
+  }
+
+  static class LockingOnBob {
+    static final Customer SOURCE = new Customer("locking on Bob");
+
+    static {
+      Startup.work.run();
+    }
+  }
+
+  record TwoLocks(Lock first, Box second, Box data) {
+    boolean takeInReverse(Semaphore hasBegun) throws InterruptedException {
+      synchronized (second) {
+        hasBegun.release();
+        boolean hasBoth = first.tryLock(2, TimeUnit.SECONDS);
+        if (hasBoth) {
+          first.unlock();
+        }
+        return hasBoth;
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "constant-read-deadlocks-initializer: on the writer, the initializer took no lock",
+      withExceptions = AssertionError.class)
+  void aReaderTakesNoSecondLockForAnInitializer() {
+    share(() -> new TwoLocks(new ReentrantLock(), new Box(), new Box(LockingOnBob.SOURCE)))
+        .on(
+            bob,
+            locks -> {
+              Startup.work = () -> locks.second.set(null);
+              Semaphore hasBegun = new Semaphore(0);
+              FutureTask<Boolean> other = new FutureTask<>(() -> locks.takeInReverse(hasBegun));
+              locks.first.lock();
+              try {
+                new Thread(other).start();
+                hasBegun.acquire();
+                assertThat(locks.data.value).isNotNull();
+              } finally {
+                locks.first.unlock();
+              }
+              assertThat(other.get()).isTrue();
             });
   }
 
