@@ -38,3 +38,4 @@ Two have no name to go by. A copy that an earlier release stored is byte for byt
 
 Of 19 everyday constants, five are refused by this rule. A bare `Arrays.asList`, an `EnumSet` and a `TimeZone` can really change.
 A record that holds a read-only view, and a class that caches its hash in a field that is not transient, cannot be told from objects that do.
+Each was stored once it had the line that its message gives.

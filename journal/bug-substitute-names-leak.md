@@ -32,7 +32,7 @@ A wrapper, a view or a concurrent key set cannot extend the JDK's class, so it k
 ## An attempt to break it
 
 A lock or a queue never uses the JDK's fields, so they were first refused even while it was unshared. That stopped any tool that walks an object's fields, in a program that shares nothing.
-Each read now fills them in from a JDK object with the same state, which `JdkTwins` gives. For a queue that is a copy, made at each read and kept while it is unchanged, so that `head` and `last` belong to one list.
+Each read now fills them in from a JDK object with the same state, which `HasJdkTwin` gives. For a queue that is a copy, made at each read and kept while it is unchanged, so that `head` and `last` belong to one list.
 
 Leaving the fields as they were would show a full queue as empty. A write is still refused, since it would have no effect: some programs set a `LinkedBlockingQueue`'s capacity that way.
 `UnseenWeavingIT.anUnsharedLockOrQueueCanBeCopiedFieldByField` shows it.

@@ -74,3 +74,5 @@ The other way, `==` is true for two such values that are equal and have both bee
 | A weak table for boxes | It triples the memory of a `List<Long>`, and a store cannot tell a boxed field from a primitive one |
 | Locking the interned twin of a stored string | A program that locks its own instance and then stores it would lose its exclusion |
 | Throwing at `synchronized` on a value | It stops programs that are right on the node that stored it |
+
+Nothing else broke. On three stripes that `6a3c0785` had filled, a node on JDK 25 found all 360 keys of nine kinds, and nodes on JDK 17 and 25 added to its decimals with no loss.

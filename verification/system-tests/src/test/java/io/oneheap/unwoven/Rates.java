@@ -11,6 +11,7 @@ public final class Rates {
   public static final Map<String, BigDecimal> BY_ZONE =
       Map.of("north", new BigDecimal("0.20"), "south", new BigDecimal("0.25"));
 
+  /** Each constant makes its own decimal. */
   public enum Tier {
     GOLD("0.20");
 
