@@ -82,6 +82,14 @@ class StaticValuesIT extends TwoNodes {
     assertEachIsOne(() -> List.copyOf(Fares.FILLED_LATER.values()));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "static-constant-loses-identity: a library's == tells the stored view from its own",
+      withExceptions = AssertionError.class)
+  void aReadOnlyView() {
+    assertEachIsOne(() -> List.of(Fares.EXTRAS));
+  }
+
   static class Tenant {
     static final List<UUID> IDS = List.of(id(Heap.connect()));
   }
