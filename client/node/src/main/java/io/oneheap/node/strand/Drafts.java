@@ -145,8 +145,8 @@ public final class Drafts {
     keepUndoable();
   }
 
-  boolean isMarked() {
-    return !marks.isEmpty();
+  int markCount() {
+    return marks.size();
   }
 
   /** Remembers the edits as they are. */

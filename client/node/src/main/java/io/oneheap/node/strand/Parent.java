@@ -1,7 +1,10 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.node.state.Batch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * those are at the time, as threads of one JVM would.
  */
 public final class Parent {
-  /** The section's writes from one publication to the next, and what became of them. */
+  /** A run of the section's writes that are saved or dropped together, and what became of them. */
   public static final class WriteSet {
     private @Nullable Batch batch;
     private volatile boolean dropped;
@@ -19,6 +22,13 @@ public final class Parent {
 
     /** For how many of the node's ticks a task has waited for these to be published. */
     public int ticksAwaited;
+
+    /** How many open atomic bodies could undo these. */
+    private int depth;
+
+    private WriteSet(int depth) {
+      this.depth = depth;
+    }
 
     boolean isOpen() {
       return batch == null && !dropped;
@@ -37,12 +47,17 @@ public final class Parent {
 
   private final Runnable onEnd;
   private volatile @Nullable Strand strand;
-  private WriteSet drafts = new WriteSet();
+
+  /** Oldest first. Each atomic body starts one, so that undoing it spares those before. */
+  private final List<WriteSet> unpublished = new ArrayList<>(1);
+
+  private WriteSet drafts;
   private int publications;
 
   public Parent(Strand strand, Runnable onEnd) {
     this.strand = strand;
     this.onEnd = onEnd;
+    startWriteSet(strand.drafts.markCount());
     strand.reads.beginTasks();
     strand.section.tasks = unfinished;
   }
@@ -61,19 +76,46 @@ public final class Parent {
   }
 
   public void published(@Nullable Batch batch) {
-    drafts.batch = batch;
-    drafts = new WriteSet();
+    settle(writes -> writes.batch = batch);
     publications++;
   }
 
   public void keptNothing() {
-    drafts.isEmpty = true;
-    drafts = new WriteSet();
+    settle(writes -> writes.isEmpty = true);
   }
 
   public void dropped() {
-    drafts.dropped = true;
-    drafts = new WriteSet();
+    settle(writes -> writes.dropped = true);
+  }
+
+  public void beginAtomic() {
+    startWriteSet(drafts.depth + 1);
+  }
+
+  /** Drops the innermost body's writes, or leaves them to whatever is around that body. */
+  public void endAtomic(boolean keep) {
+    int outer = drafts.depth - 1;
+    for (int i = unpublished.size() - 1; i >= 0 && unpublished.get(i).depth > outer; i--) {
+      if (keep) {
+        unpublished.get(i).depth = outer;
+      } else {
+        unpublished.remove(i).dropped = true;
+      }
+    }
+    if (!keep) {
+      startWriteSet(outer);
+    }
+  }
+
+  private void settle(Consumer<WriteSet> outcome) {
+    unpublished.forEach(outcome);
+    unpublished.clear();
+    startWriteSet(drafts.depth);
+  }
+
+  private void startWriteSet(int depth) {
+    drafts = new WriteSet(depth);
+    unpublished.add(drafts);
   }
 
   public void end() {

@@ -139,7 +139,7 @@ public final class Strand {
   }
 
   public boolean isAtomic() {
-    return drafts.isMarked();
+    return drafts.markCount() > 0;
   }
 
   /** Notes a save. Repeating a section that has handed this work over would repeat it too. */

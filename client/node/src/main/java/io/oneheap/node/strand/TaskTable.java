@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,21 @@ public final class TaskTable<V> {
 
   public @Nullable V remove(Object task) {
     return get(task) == null ? null : removeKey(new Key(task, null));
+  }
+
+  /** Returns the task's value, if it has one, and replaces it. A null in its place removes it. */
+  public @Nullable V getAndUpdate(Object task, Function<V, @Nullable V> update) {
+    for (V value; (value = get(task)) != null; ) {
+      Key key = new Key(task, null);
+      V next = update.apply(value);
+      if (next != null && entries.replace(key, value, next)) {
+        return value;
+      } else if (next == null && entries.remove(key, value)) {
+        count.decrementAndGet();
+        return value;
+      }
+    }
+    return null;
   }
 
   boolean anyTask(Predicate<Object> test) {

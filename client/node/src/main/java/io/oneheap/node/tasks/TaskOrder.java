@@ -54,12 +54,20 @@ public final class TaskOrder {
     }
   }
 
+  public static void beginAtomic(Strand strand) {
+    if (strand.asParent != null) {
+      strand.asParent.beginAtomic();
+    }
+  }
+
   /** Call this when an atomic body has ended, and its writes are kept or dropped. */
   public static void endAtomic(Strand strand, boolean keep) {
-    if (!keep) {
-      dropped(strand);
-    } else if (strand.asParent != null && !strand.isAtomic() && !strand.hasDrafts()) {
-      strand.asParent.keptNothing();
+    Parent parent = strand.asParent;
+    if (parent != null) {
+      parent.endAtomic(keep);
+      if (!strand.isAtomic() && !strand.hasDrafts()) {
+        parent.keptNothing();
+      }
     }
   }
 

@@ -12,7 +12,9 @@ import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.strand.Viewpoint;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +28,16 @@ public final class Tasks {
   /** A part of a call. It has no moment if the thread that forked it was in none. */
   private record Fork(Viewpoint caller, @Nullable Moment moment) {}
 
+  /** The links to atomic bodies for one run of a task, which may be due to run more than once. */
+  private record DueRun(List<Link> bodies, @Nullable DueRun other) {}
+
   public final Signals signals;
   public final Loans loans;
 
   private final TaskTable<List<Link>> handedOver = new TaskTable<>();
 
-  /** The links to atomic bodies, until the task begins, which may be after the body has thrown. */
-  private final TaskTable<List<Link>> ofAtomicBodies = new TaskTable<>();
+  /** Kept until the task begins, which may be after the body has thrown. */
+  private final TaskTable<DueRun> ofAtomicBodies = new TaskTable<>();
 
   private final TaskTable<Fork> forked = new TaskTable<>();
   private final AtomicInteger openParents = new AtomicInteger();
@@ -48,7 +53,7 @@ public final class Tasks {
 
   /** Lets a task, or a thread that is about to start, inherit from the current thread. */
   public void handOver(Object taker, Object task) {
-    passOn(current.get(), task);
+    passOn(current.get(), task, taker instanceof Executor && !(task instanceof Future));
     loans.handOver(taker, task);
     countAsUnfinished(taker, task);
   }
@@ -61,7 +66,7 @@ public final class Tasks {
 
   /** Counts a new coroutine as an unfinished task. Its steps are handed over one by one. */
   public void startCoroutine(Object coroutine) {
-    passOn(current.get(), coroutine);
+    passOn(current.get(), coroutine, false);
     linksOf(coroutine).forEach(link -> link.unfinished().started(coroutine));
   }
 
@@ -113,7 +118,7 @@ public final class Tasks {
   /** Does {@link #handOver} for a part of the thread's own work, which also reads its moment. */
   public void fork(Object task) {
     Strand strand = current.get();
-    passOn(strand, task);
+    passOn(strand, task, false);
     loans.handOver(task, task);
     countAsUnfinished(task, task);
     Viewpoint view = strand.viewpoint();
@@ -137,7 +142,8 @@ public final class Tasks {
     }
   }
 
-  private void passOn(Strand strand, Object task) {
+  /** One run may come here several times: as it is made, as it is submitted and as it is queued. */
+  private void passOn(Strand strand, Object task, boolean isAnotherRun) {
     passOnHeard(strand, task);
     List<Link> inherited = strand.parents.links();
     if ((strand.holds.count() == 0 && inherited.isEmpty()) || strand.shipped != null) {
@@ -149,7 +155,10 @@ public final class Tasks {
     }
     List<Link> bodies = links.stream().filter(Link::isOfAtomicBody).toList();
     if (!bodies.isEmpty()) {
-      ofAtomicBodies.merge(task, bodies, (earlier, later) -> later);
+      ofAtomicBodies.merge(
+          task,
+          new DueRun(bodies, null),
+          (earlier, later) -> new DueRun(bodies, isAnotherRun ? earlier : earlier.other));
     }
   }
 
@@ -361,8 +370,8 @@ public final class Tasks {
   }
 
   private List<Link> linksAtStart(Object task) {
-    List<Link> bodies = ofAtomicBodies.remove(task);
-    return bodies == null ? linksOf(task) : Parents.union(linksOf(task), bodies);
+    DueRun run = ofAtomicBodies.getAndUpdate(task, DueRun::other);
+    return run == null ? linksOf(task) : Parents.union(linksOf(task), run.bodies);
   }
 
   /** Returns whether the current thread runs a task for a thread that holds a shared write lock. */

@@ -112,10 +112,22 @@ class RethrownRefusalsIT {
   @ValueSource(
       strings = {"future", "stage", "pool", "submit", "thread", "fork", "queue", "plain item"})
   void aTaskThatIsStillRunningCountsToo(String kind) {
-    node.run(heap -> assertLateTaskCounts(heap.root("late " + kind, Order::new), kind));
+    node.run(
+        heap ->
+            assertThat(failAheadOfATask(heap.root("late " + kind, Order::new), kind))
+                .isInstanceOf(LaterBatchRefusedException.class));
   }
 
-  private static void assertLateTaskCounts(Order order, String kind) {
+  /** A limit: that is an effect outside the heap, as a message through a socket is. */
+  @Test
+  void workThatIsLeftWhereTheAgentHasNoHookDoesNot() {
+    node.run(
+        heap ->
+            assertThat(failAheadOfATask(heap.root("unseen", Order::new), "unseen"))
+                .isExactlyInstanceOf(BatchRefusedException.class));
+  }
+
+  private static Throwable failAheadOfATask(Order order, String kind) {
     var blockHasEnded = new CompletableFuture<Boolean>();
     var debited = new CompletableFuture<Boolean>();
     Runnable slow =
@@ -138,7 +150,7 @@ class RethrownRefusalsIT {
     debited.join();
     pool.shutdown();
     assertThat(order.debits.count).isOne();
-    assertThat(thrown).isInstanceOf(LaterBatchRefusedException.class);
+    return thrown;
   }
 
   @ParameterizedTest
@@ -176,8 +188,8 @@ class RethrownRefusalsIT {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private static Executor executorOf(String kind, ExecutorService pool) {
-    var queue = new LinkedBlockingQueue<Object>();
-    if (kind.equals("queue") || kind.equals("plain item")) {
+    var queue = kind.equals("unseen") ? new Mailbox() : new LinkedBlockingQueue<Object>();
+    if (List.of("queue", "plain item", "unseen").contains(kind)) {
       pool.submit(Executors.callable(() -> takeFrom(queue).run()));
     }
     return switch (kind) {
@@ -193,6 +205,9 @@ class RethrownRefusalsIT {
   }
 
   record Item(Runnable work) {}
+
+  @SuppressWarnings("serial")
+  static final class Mailbox extends LinkedBlockingQueue<Object> {}
 
   private static Runnable takeFrom(BlockingQueue<Object> queue) {
     try {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.BatchRefusedException;
+import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
@@ -20,6 +21,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -31,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parallel streams and other tasks inside {@code heap.atomically}, or another block. */
 class AtomicBodyTasksIT {
@@ -147,6 +152,91 @@ class AtomicBodyTasksIT {
           }
           assertThat(show.takings).hasValue(declines ? 1 : 2);
         });
+  }
+
+  @Test
+  void soDoesEachRunOfOneThatItHasSubmittedManyTimes() {
+    node.run(
+        heap -> {
+          Show show = heap.root("many runs", Show::new);
+          var pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
+          var bodyHasEnded = new CompletableFuture<Boolean>();
+          pool.execute(bodyHasEnded::join);
+          List<Boolean> refused = new ArrayList<>();
+          Runnable book =
+              () ->
+                  refused.add(
+                      catchThrowable(() -> show.takings.incrementAndGet())
+                          instanceof BatchRefusedException);
+
+          decline(heap, show, () -> List.of(book, book, book).forEach(pool::execute));
+          pool.execute(book);
+          bodyHasEnded.complete(true);
+          pool.submit(pool::shutdown).get();
+
+          assertThat(refused).containsExactly(true, true, true, false);
+          assertThat(show.takings).hasValue(1);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBodyThatThrowsSparesTheTasksOfTheBodiesBeforeAndAroundIt(boolean isNested) {
+    node.run(
+        heap -> {
+          Show show = heap.root("spared " + isNested, Show::new);
+          List<String> sales = heap.root("sales " + isNested, () -> new ArrayList<>());
+          List<Future<?>> tasks = new ArrayList<>();
+          Runnable sale =
+              () -> {
+                sales.add("pat");
+                tasks.add(
+                    CompletableFuture.runAsync(() -> show.takings.incrementAndGet(), OWN_THREAD));
+              };
+          Runnable threeSales =
+              () -> {
+                heap.atomically(List.of(sales), sale);
+                decline(heap, sales, () -> heap.atomically(List.of(sales), sale));
+                heap.atomically(List.of(sales), sale);
+              };
+
+          if (isNested) {
+            heap.atomically(List.of(sales), threeSales);
+          } else {
+            synchronized (sales) {
+              threeSales.run();
+            }
+          }
+
+          tasks.get(0).get();
+          assertThatThrownBy(tasks.get(1)::get).hasCauseInstanceOf(BatchRefusedException.class);
+          tasks.get(2).get();
+          assertThat(show.takings).hasValue(2);
+        });
+  }
+
+  /** A limit: nothing marks which of a hand-written worker's writes are for that item. */
+  @Test
+  void whatItHasLeftInAnUnsharedQueueIsNotUndone() {
+    node.run(
+        heap -> {
+          Show show = heap.root("left", Show::new);
+          var jobs = new LinkedBlockingQueue<Runnable>();
+
+          decline(heap, show, () -> jobs.add(() -> show.takings.incrementAndGet()));
+          CompletableFuture.runAsync(() -> jobs.remove().run(), OWN_THREAD).get();
+
+          assertThat(show.takings).hasValue(1);
+        });
+  }
+
+  private static void decline(Heap heap, Object lock, Runnable work) {
+    Runnable body =
+        () -> {
+          work.run();
+          throw new IllegalStateException("declined");
+        };
+    assertThatThrownBy(() -> heap.atomically(List.of(lock), body)).hasMessage("declined");
   }
 
   @Test
