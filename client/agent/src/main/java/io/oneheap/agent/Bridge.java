@@ -59,6 +59,7 @@ enum Bridge {
   HAND_OVER(BiConsumer.class),
   PUT(BiConsumer.class),
   TAKE(BiConsumer.class),
+  AWAITING(Function.class),
   COMPLETING(Consumer.class),
   START_COROUTINE(Consumer.class),
   END_COROUTINE(Consumer.class),

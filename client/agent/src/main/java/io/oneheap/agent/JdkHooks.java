@@ -117,6 +117,7 @@ final class JdkHooks {
     for (String queue : List.of("SynchronousQueue", "LinkedTransferQueue", "DelayQueue")) {
       require(CONCURRENT + queue, Bridge.PUT, "offer", "put");
       require(CONCURRENT + queue, Bridge.TAKE, "take", "poll", "drainTo");
+      require(CONCURRENT + queue, Bridge.AWAITING, "take", "poll");
     }
   }
 

@@ -105,6 +105,7 @@ final class TaskWeaver {
     Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
     Bridge.PUT.set((BiConsumer<Object, Object>) TaskHooks::put);
     Bridge.TAKE.set((BiConsumer<Object, Object>) TaskHooks::take);
+    Bridge.AWAITING.set((Function<Object, Runnable>) TaskHooks::awaiting);
     Bridge.COMPLETING.set((Consumer<Object>) TaskHooks::completing);
     Bridge.LOOKED_AT.set((Consumer<Object>) TaskHooks::hear);
     Bridge.START_COROUTINE.set((Consumer<Object>) TaskHooks::startCoroutine);
@@ -185,12 +186,12 @@ final class TaskWeaver {
           FORK_JOIN_TASK + ".doExec",
           STAGE + "AsyncSupply.run",
           STAGE + "AsyncRun.run" ->
-          bracket(method);
+          bracket(method, Bridge.BEGIN_TASK);
       case POOL + ".runWorker", TOMCATS_POOL + ".runWorker", TIMER_THREAD + ".mainLoop" ->
           runInPool(method);
       default -> {
         if (owner.startsWith(STAGE) && method.name.equals("tryFire")) {
-          bracket(method);
+          bracket(method, Bridge.BEGIN_TASK);
         } else if (owner.equals(FORK_JOIN_POOL)) {
           handOverIfQueued(method);
         } else if (QUEUES.contains(owner) && (method.access & ACC_PUBLIC) != 0) {
@@ -222,7 +223,10 @@ final class TaskWeaver {
     switch (method.name) {
       case "add", "offer", "put", "transfer", "tryTransfer" ->
           method.instructions.insert(pass(Bridge.PUT, 1));
-      case "take", "poll", "peek" -> takeBefore(method, each -> each.getOpcode() == ARETURN);
+      case "take", "poll", "peek" -> {
+        takeBefore(method, each -> each.getOpcode() == ARETURN);
+        bracket(method, Bridge.AWAITING);
+      }
       case "drainTo" ->
           takeBefore(
               method, each -> each instanceof MethodInsnNode call && call.name.equals("add"));
@@ -305,11 +309,11 @@ final class TaskWeaver {
     }
   }
 
-  /** Makes the whole method the run of the task that is {@code this}. */
-  private static void bracket(MethodNode method) {
+  /** Passes {@code this} to a hook as the method begins, and runs its result as that ends. */
+  private static void bracket(MethodNode method, Bridge hook) {
     InsnList begin =
         Code.listOf(
-            Bridge.BEGIN_TASK.load(),
+            hook.load(),
             new VarInsnNode(ALOAD, 0),
             call(Function.class, "apply", "(Ljava/lang/Object;)Ljava/lang/Object;"));
     Bracket.weave(method, Code.OBJECT, begin, TaskWeaver::run, TaskWeaver::run);

@@ -85,7 +85,7 @@ final class NodeAssembly {
   final Offers offers;
   final InnerLocks innerLocks;
   private final TaskOrder taskOrder;
-  private final DraftWaits draftWaits;
+  final DraftWaits draftWaits;
   private final LongSupplier clock;
 
   NodeAssembly(NodeSettings settings, Environment environment) {
@@ -123,8 +123,8 @@ final class NodeAssembly {
     gcReporter = new GcReporter(memberships, cache, environment.collector(), this::letGo);
     revalidation = new Revalidation(memberships, cache.handles, stalls);
     taskOrder = new TaskOrder(checks);
-    taskMoments = new TaskMoments(checks, moments, dependents);
     draftWaits = new DraftWaits(memberships, checks, copies, moments, occupants.strands());
+    taskMoments = new TaskMoments(checks, moments, dependents, draftWaits);
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
     objects = newObjectAccess();

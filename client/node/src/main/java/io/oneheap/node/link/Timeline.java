@@ -1,5 +1,6 @@
 package io.oneheap.node.link;
 
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,8 +81,12 @@ public final class Timeline {
     forgottenPlace = 2 * through + 1;
   }
 
-  /** Returns whether the objects of these bits are as they were, but for inherited changes. */
-  public boolean isUnchangedSince(long stamp, long bits, Inherited inherited) {
+  /**
+   * Returns whether the objects that have these bits and pass the filter are as they were, but for
+   * inherited changes.
+   */
+  public boolean isUnchangedSince(
+      long stamp, long bits, LongPredicate filter, Inherited inherited) {
     if (bits == 0 || stamp == through) {
       return true;
     } else if (forgottenPlace > 2 * stamp) {
@@ -92,6 +97,7 @@ public final class Timeline {
       if (places[at] <= 2 * stamp) {
         break;
       } else if ((bitOf(ids[at]) & bits) != 0
+          && filter.test(ids[at])
           && !(places[at] % 2 == 0 && inherited.has(ids[at], places[at] / 2))) {
         return false;
       }

@@ -246,7 +246,10 @@ public final class Moments {
       int stripe = Long.numberOfTrailingZeros(left);
       Timeline timeline = memberships.get(stripe).timeline;
       if (timeline.isUnchangedSince(
-          shown.unchangedThrough(stripe), strand.reads.noted.shown, strand.inherited)) {
+          shown.unchangedThrough(stripe),
+          strand.reads.noted.shown,
+          shown::mayInclude,
+          strand.inherited)) {
         shown.extend(stripe, timeline.through());
       } else {
         unchanged = false;
@@ -346,7 +349,7 @@ public final class Moments {
     Slots copy = handle.goodCopy();
     if (copy != null && suits(strand, handle)) {
       view.awaitedStamp = 0;
-      strand.reads.noted.shown |= Timeline.bitOf(handle.id());
+      view.noteShown(handle.id());
       return withOverlays(strand, handle, copy);
     }
     if (!view.isInMoment()) {

@@ -1,8 +1,9 @@
 package io.oneheap.node.strand;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The other blocks' writes that Java has ordered one thread after. Only that thread uses this. */
 public final class ReceivedSignals {
@@ -15,8 +16,10 @@ public final class ReceivedSignals {
 
   private final Viewpoint view;
 
-  /** A list is never changed. */
-  private List<Signal> signals = List.of();
+  private final Map<SignalledWrites, Signal> signals = new LinkedHashMap<>(0);
+
+  /** A copy of them that is never changed, or null if it is out of date. */
+  private @Nullable List<Signal> listed = List.of();
 
   ReceivedSignals(Viewpoint view) {
     this.view = view;
@@ -26,40 +29,47 @@ public final class ReceivedSignals {
     return !view.hasSignals;
   }
 
-  public void add(SignalledWrites writes, boolean wakes) {
-    for (Signal earlier : all()) {
-      if (earlier.writes == writes && (earlier.wakes || !wakes)) {
-        return;
-      }
+  /** Returns whether the signal is new, or wakes where an earlier one did not. */
+  public boolean add(SignalledWrites writes, boolean wakes) {
+    Signal earlier = signals.get(writes);
+    if (earlier != null && (earlier.wakes || !wakes)) {
+      return false;
     }
-    remove(writes);
-    List<Signal> more = new ArrayList<>(signals);
-    more.add(new Signal(writes, wakes));
-    signals = more;
-    view.hasSignals = true;
+    signals.put(writes, new Signal(writes, wakes));
+    changed();
+    return true;
   }
 
   /** Returns them, less those whose writes the thread's reads show anyway. */
   public List<Signal> all() {
-    if (!isEmpty()) {
-      long shown = view.isOpen() ? view.stamp : Long.MAX_VALUE;
-      removeIf(signal -> signal.writes.writer() == null && signal.writes.stamp() <= shown);
+    removeShown();
+    if (listed == null) {
+      listed = List.copyOf(signals.values());
     }
-    return signals;
+    return listed;
+  }
+
+  /** Forgets those whose writes the thread's reads show anyway. */
+  public void removeShown() {
+    long shown = view.isOpen() ? view.stamp : Long.MAX_VALUE;
+    if (!isEmpty()
+        && signals.keySet().removeIf(each -> each.writer() == null && each.stamp() <= shown)) {
+      changed();
+    }
   }
 
   public void remove(SignalledWrites writes) {
-    removeIf(signal -> signal.writes == writes);
+    signals.remove(writes);
+    changed();
   }
 
   public void clear() {
-    removeIf(signal -> true);
+    signals.clear();
+    changed();
   }
 
-  private void removeIf(Predicate<Signal> test) {
-    if (signals.stream().anyMatch(test)) {
-      signals = signals.stream().filter(test.negate()).toList();
-      view.hasSignals = !signals.isEmpty();
-    }
+  private void changed() {
+    listed = null;
+    view.hasSignals = !signals.isEmpty();
   }
 }

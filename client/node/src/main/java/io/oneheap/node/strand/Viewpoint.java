@@ -299,6 +299,9 @@ public final class Viewpoint {
     if (stamp == NOT_OPEN) {
       takeFloor();
     }
+    if (hasSignals) {
+      shown.listObjects();
+    }
     long wallNanos = memberships.wallNanos();
     // The leases come before the stamp, which a renewal raises first.
     leased = memberships.leasedAt(openedNanos, wallNanos);
@@ -371,6 +374,11 @@ public final class Viewpoint {
     }
     shown.add(stripe, through);
     return true;
+  }
+
+  public void noteShown(long id) {
+    reads.noted.shown |= Timeline.bitOf(id);
+    shown.addObject(id);
   }
 
   /** Returns the newest stamp that a read may show with no more ado. */
@@ -447,7 +455,7 @@ public final class Viewpoint {
   private boolean shows(Handle handle, Membership owner, long through) {
     boolean suits = admits(owner.stripe, handle.since, through);
     if (suits) {
-      reads.noted.shown |= Timeline.bitOf(handle.id());
+      noteShown(handle.id());
       reads.add(handle.id());
       reads.report(this, handle);
       uses.note(handle);

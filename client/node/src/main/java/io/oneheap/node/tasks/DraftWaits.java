@@ -72,6 +72,21 @@ public final class DraftWaits {
         && isPastOtherWrites(reader, handle, slot);
   }
 
+  /** Like {@link #mayRead}, for fixing a moment, which could show no signalled write after that. */
+  public boolean mayPin(Strand reader) {
+    // Under a lock, this would put all the lock's users behind any slow block of the node.
+    if (!reader.viewpoint().isInMoment() || isFixed(reader) || reader.holds.count() > 0) {
+      return true;
+    }
+    for (Signal signal : reader.signals.all()) {
+      if (!isTaskOf(reader, signal.writes().writer()) && !isPastBlock(reader, signal, null)) {
+        return false;
+      }
+    }
+    reader.draftWait = null;
+    return true;
+  }
+
   /** Ends a read. Throws if the strand's moment has made it miss a write that was signalled. */
   public void afterRead(Strand reader, Handle handle, int slot) {
     if (reader.draftWait != null) {
@@ -106,7 +121,7 @@ public final class DraftWaits {
     for (Signal signal : reader.signals.all()) {
       if (!isTaskOf(reader, signal.writes().writer())
           && !(isPastSignal(reader, signal, handle, slot)
-              && (!opensMoment || mayOpenMoment(reader, signal, handle)))) {
+              && (!opensMoment || isPastBlock(reader, signal, handle)))) {
         return false;
       }
     }
@@ -140,17 +155,25 @@ public final class DraftWaits {
 
   /**
    * A moment cannot pass a change to what it has shown. So it opens behind a block that has woken
-   * the thread, or that holds the lock of the first object that it reads.
+   * the thread, or that holds the lock of the first object that it reads. With no {@code first},
+   * this waits for any block.
    */
-  private boolean mayOpenMoment(Strand reader, Signal signal, Handle first) {
+  private boolean isPastBlock(Strand reader, Signal signal, @Nullable Handle first) {
     SignalledWrites writes = signal.writes();
     Strand writer = writes.writer();
     Batch unsaved = writer == null ? null : unsavedBatchOf(writer, reader);
     if (writer == null || (unsaved == null && !writer.hasDrafts())) {
+      long saved = writer == null ? writes.stamp() : writer.dependencies.stamp();
+      if (!memberships.haveReached(reader.viewpoint().shown.stripes(), saved, reader.waiter)) {
+        return false;
+      }
       show(reader, writes.stamp());
       reader.signals.remove(writes);
       return true;
-    } else if (!signal.wakes() && unsaved == null && writer.holds.on(first) == null) {
+    } else if (!signal.wakes()
+        && unsaved == null
+        && first != null
+        && writer.holds.on(first) == null) {
       return true;
     }
     writes.awaitedSinceTick = writes.awaitedSinceTick == 0 ? tick : writes.awaitedSinceTick;
@@ -260,9 +283,13 @@ public final class DraftWaits {
 
   /**
    * Has the reader wait for the writer's drafts, or returns false if it must give way in a
-   * deadlock. One that would then throw leaves that to any reader in the cycle that would not.
+   * deadlock. One that would then throw leaves that to any reader in the cycle that would not. Nor
+   * does it give way at a pool, which may only be busy.
    */
   private boolean sleeps(Strand reader, Strand writer, boolean isRequired) {
+    if (!isRequired && reader.borrowings.mayHoldUp(writer.borrowings)) {
+      return false;
+    }
     List<DraftWait> cycle = WaitCycles.find(reader, writer);
     if (cycle != null) {
       if (!isRequired || cycle.stream().allMatch(other -> other.isRequired)) {
@@ -308,9 +335,11 @@ public final class DraftWaits {
   private static HeapException blockGoesOn() {
     return new UnshareableException(
         "This thread was signalled from inside a block that has changed what it now reads. That"
-            + " block has not ended, and may be waiting for this thread. Only a block's tasks see"
+            + " block has not ended, and may be waiting for this thread or for something that it"
+            + " holds, such as a pool's connection. Only a block's tasks see"
             + " its unsaved writes. Hand the work over as a Runnable or a FutureTask, or signal"
-            + " after the block. A queue, a flag, a counter and an unshared lock are signals too.");
+            + " after the block. A queue, a flag, a counter and an unshared lock are signals too."
+            + " Or have the block do its waiting before its first write.");
   }
 
   private static HeapException momentTooOld() {

@@ -16,16 +16,19 @@ public final class TaskMoments {
   private final SectionChecks checks;
   private final Moments moments;
   private final Dependents dependents;
+  private final DraftWaits draftWaits;
 
-  public TaskMoments(SectionChecks checks, Moments moments, Dependents dependents) {
+  public TaskMoments(
+      SectionChecks checks, Moments moments, Dependents dependents, DraftWaits draftWaits) {
     this.checks = checks;
     this.moments = moments;
     this.dependents = dependents;
+    this.draftWaits = draftWaits;
   }
 
   /** Fixes the strand's moment for its forks to read. Null means that it has to wait. */
   public @Nullable Moment share(Strand strand) {
-    if (!checks.finish(strand, checks.mayGoOn(strand))) {
+    if (!checks.finish(strand, checks.mayGoOn(strand) && draftWaits.mayPin(strand))) {
       return null;
     }
     moments.prepare(strand, 0);

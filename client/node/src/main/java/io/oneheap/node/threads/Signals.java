@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.lang.ref.WeakReference;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -138,20 +137,23 @@ public final class Signals {
     }
   }
 
-  /** Follows a read that synchronizes with such writes. */
-  public void hear(int place) {
-    if (!isQuiet() && visits.get(bucketOf(place)) != null) {
-      hear(current.get(), place);
-    }
+  /** Follows a read that synchronizes with such writes. Returns whether any signal was new. */
+  public boolean hear(int place) {
+    return !isQuiet() && visits.get(bucketOf(place)) != null && hear(current.get(), place);
   }
 
-  void hear(Strand strand, int place) {
+  boolean hear(Strand strand, int place) {
+    boolean anyNew = false;
     for (Visit visit = visits.get(bucketOf(place)); visit != null; visit = visit.next) {
       SignalledWrites writes = visit.isAt(place) ? visit.ifOpen() : null;
       if (writes != null && isNews(writes.writer(), strand)) {
-        strand.signals.add(writes, visit.wakes);
+        anyNew |= strand.signals.add(writes, visit.wakes);
       }
     }
+    if (anyNew) {
+      strand.signals.removeShown();
+    }
+    return anyNew;
   }
 
   /** A snapshot reads the heap as it was before any signal that its body receives. */
@@ -178,12 +180,11 @@ public final class Signals {
   public void hearEntry(int place) {
     Strand strand = current.get();
     Viewpoint view = strand.viewpoint();
-    List<Signal> before = strand.signals.all();
-    hear(place);
+    boolean anyNew = hear(place);
     if (view.isOpen()) {
       // On one stripe, a moment shows all that had come by its first read.
       long shown = !memberships.isStriped() && !view.isPinned ? view.shown.lowest() : view.stamp;
-      if (stamps.get(entryOf(place)) > shown || !before.containsAll(strand.signals.all())) {
+      if (stamps.get(entryOf(place)) > shown || anyNew) {
         view.renew();
       }
     }

@@ -33,20 +33,23 @@ public final class TaskHooks {
     }
   }
 
-  /** Called as an item is put in an unshared queue. That is a signal, unless it hands work over. */
+  /**
+   * Called as an item is put in an unshared queue. That is a signal, unless it hands work over.
+   * Giving a pool's item back is like leaving a lock.
+   */
   public static void put(Object queue, @Nullable Object item) {
     Tasks tasks = joined;
     if (tasks == null || item == null || servesOthers(item)) {
       return;
     }
     Errands.put(item);
-    if (Tasks.isWork(item)
-        && !(tasks.signals.mayTell() && tasks.borrowings().hasTaken(queue, item))) {
+    boolean isGivenBack = tasks.signals.mayTell() && tasks.borrowings().hasTaken(queue, item);
+    if (Tasks.isWork(item) && !isGivenBack) {
       handOver(queue, item);
     } else {
       tasks.loans.tell(item);
       if (tasks.signals.mayTell()) {
-        tasks.signals.tell(System.identityHashCode(item), true);
+        tasks.signals.tell(System.identityHashCode(item), !isGivenBack);
       }
       Errands.handOver(item);
     }
@@ -108,13 +111,30 @@ public final class TaskHooks {
     }
   }
 
-  /** Precedes the release of an unshared semaphore, which wakes nobody while it has permits. */
+  /** Precedes a wait to take from a queue or a semaphore. Returns what to run when that ends. */
+  public static Runnable awaiting(Object source) {
+    Tasks tasks = joined;
+    return tasks == null ? TaskHooks::nothing : tasks.borrowings().await(source);
+  }
+
+  /** Follows taking permits from an unshared semaphore. */
+  public static void acquired(Semaphore semaphore) {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      tasks.borrowings().took(semaphore, semaphore);
+      hear(semaphore);
+    }
+  }
+
+  /**
+   * Precedes its release. That is like leaving a lock if it has permits, or the thread took one.
+   */
   public static void release(Semaphore semaphore) {
     Tasks tasks = joined;
     if (tasks == null || !tasks.signals.mayTell()) {
       return;
     }
-    if (semaphore.availablePermits() <= 0) {
+    if (!tasks.borrowings().hasTaken(semaphore, semaphore) && semaphore.availablePermits() <= 0) {
       tell(semaphore);
     } else {
       SignalHooks.passing(semaphore);
@@ -125,9 +145,7 @@ public final class TaskHooks {
   public static void take(@Nullable Object item, Object queue) {
     Tasks tasks = joined;
     if (tasks != null && item != null && !servesOthers(item)) {
-      if (Tasks.isWork(item)) {
-        tasks.borrowings().took(queue, item);
-      }
+      tasks.borrowings().took(queue, item);
       tasks.take(item);
       Errands.take(item);
     }

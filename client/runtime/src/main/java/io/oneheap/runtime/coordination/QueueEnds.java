@@ -150,6 +150,16 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     }
   }
 
+  private @Nullable E awaitElement(Supplier<@Nullable E> poll, long limitNanos)
+      throws InterruptedException {
+    Runnable end = TaskHooks.awaiting(this);
+    try {
+      return lineToTake().awaitOrTry(poll, this::filled, limitNanos);
+    } finally {
+      end.run();
+    }
+  }
+
   private @Nullable E taken(@Nullable E element) {
     TaskHooks.take(element, this);
     return element;
@@ -212,12 +222,12 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollFirst(long time, TimeUnit unit) throws InterruptedException {
-    return lineToTake().awaitOrTry(this::pollFirst, this::filled, unit.toNanos(time));
+    return awaitElement(this::pollFirst, unit.toNanos(time));
   }
 
   @Override
   public E takeFirst() throws InterruptedException {
-    return requireNonNull(lineToTake().await(this::pollFirst, Waiters.FOREVER));
+    return requireNonNull(awaitElement(this::pollFirst, Waiters.FOREVER));
   }
 
   @Override
@@ -276,12 +286,12 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollLast(long time, TimeUnit unit) throws InterruptedException {
-    return lineToTake().awaitOrTry(this::pollLast, this::filled, unit.toNanos(time));
+    return awaitElement(this::pollLast, unit.toNanos(time));
   }
 
   @Override
   public E takeLast() throws InterruptedException {
-    return requireNonNull(lineToTake().await(this::pollLast, Waiters.FOREVER));
+    return requireNonNull(awaitElement(this::pollLast, Waiters.FOREVER));
   }
 
   @Override

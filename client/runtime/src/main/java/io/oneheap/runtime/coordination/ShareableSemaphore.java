@@ -35,16 +35,21 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   }
 
   private boolean await(int count, long limitNanos) throws InterruptedException {
-    return noted(
-        isFair()
-            ? line.awaitInTurn(() -> take(count), limitNanos)
-            : line.await(() -> take(count), limitNanos));
+    Runnable end = TaskHooks.awaiting(this);
+    try {
+      return noted(
+          isFair()
+              ? line.awaitInTurn(() -> take(count), limitNanos)
+              : line.await(() -> take(count), limitNanos));
+    } finally {
+      end.run();
+    }
   }
 
   /** Follows a try for permits, and returns whether it has got them. */
   private boolean noted(@Nullable Object taken) {
     if (taken != null && handle == null) {
-      TaskHooks.hear(this);
+      TaskHooks.acquired(this);
     }
     return taken != null;
   }

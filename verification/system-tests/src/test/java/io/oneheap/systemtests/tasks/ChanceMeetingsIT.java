@@ -11,10 +11,13 @@ import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.tasks.Orderings.Flag;
 import io.oneheap.systemtests.tasks.Orderings.Signal;
 import io.oneheap.systemtests.tasks.Orderings.Way;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A thread passes something after a block, which may have handed it work or only met it there. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -213,6 +217,46 @@ class ChanceMeetingsIT {
                 return accounts.stream().mapToInt(account -> account.cents).sum();
               };
           assertThat(heap.snapshot(audit)).isEqualTo(accounts.size());
+        });
+  }
+
+  static final class Branch {
+    final List<Account> accounts = new ArrayList<>();
+    final Map<Integer, Account> byNumber = new ConcurrentHashMap<>();
+
+    Branch() {
+      for (int number = 0; number < 1_000; number++) {
+        accounts.add(new Account());
+        byNumber.put(number, accounts.get(number));
+      }
+    }
+
+    int total(String how) {
+      Stream<Account> all =
+          switch (how) {
+            case "list" -> accounts.stream();
+            case "parallel" -> accounts.parallelStream();
+            default -> byNumber.values().stream();
+          };
+      return all.mapToInt(account -> account.cents).sum();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"list", "parallel", "concurrent map"})
+  void aCallThatACounterHasOrderedSeesTheWriteAfterManyOtherObjects(String how) {
+    node.run(
+        heap -> {
+          Branch branch = heap.root("branch " + how, Branch::new);
+          Account last = branch.accounts.get(999);
+          assertThat(branch.total(how)).isZero();
+          Reader reader = new Reader(Place.COUNTER, () -> branch.total(how));
+          synchronized (last) {
+            last.cents = 1;
+            reader.tellAndWorkOn();
+            reader.thread.join(200); // Lets a reader that does not wait for the block finish.
+          }
+          assertThat(reader.result.get()).isEqualTo(1);
         });
   }
 

@@ -216,6 +216,9 @@ class QueuedWorkIT {
               assertThat(ends.send(() -> show.sold).get()).isEqualTo(round);
               assertThat(Stranger.start(() -> heap.snapshot(() -> show.sold)).get())
                   .isEqualTo(round - 1);
+              if (round == 1) { // It waits for a second.
+                assertThat(Stranger.start(() -> show.sold).get()).isZero();
+              }
             }
           }
         });
