@@ -47,3 +47,32 @@ A block that wakes a hand-written worker and awaits it makes that worker throw. 
 
 A call carries the ids that its caller would wait for, and the holder declines it if it has read one. Those are the signalled blocks' objects and its own arguments.
 Listing every draft of the node would add a walk over all its threads to each call on a hot lock.
+
+## An independent attempt to break it
+
+Small programs ran on this rule and on 6a3c0785. Each of these gave the right answer before the rule, except the second.
+
+| Program | Result | Fix |
+|---|---|---|
+| A block changes the last of 300 accounts and counts. Another thread sees the count, and sums them in a call | The old total. Nothing that it had read had changed, but 300 objects fill a moment's 64 bits. A parallel stream or a concurrent map's scan pinned it too | A moment that opens with signals lists its objects, up to 100,000. A thread with no lock waits before it pins one |
+| An atomic body submits one `Runnable` three times, and throws | Two runs saved | One link for each run |
+| A body submits a task and succeeds. A later or inner body under the same lock throws | The first body's task was refused, unseen in its future | Each body has its own set of writes |
+
+Then a server's requests ran for 3 s, with a pool, a `synchronized` log and sleeps inside blocks. The machine was overloaded, so only large ratios count.
+
+| Requests completed | Before the rule | With it | Mended |
+|---|---|---|---|
+| Getters on an unrelated object, after a queue's pool that blocks of 200 ms use | 2,006 | 540 | 2,381 |
+| The same after a semaphore | 2,332 | 735 | 2,774 |
+| Blocks of 20 ms that need one of HikariCP's 8 connections, which 12 readers of their writes hold | 101 to 119 | 8 | 51 to 86 |
+| The same, with the log | 6 | 2, and readers threw | 4, and readers threw |
+| Sums of 20 objects beside 200 blocks, with the log | 647 to 1,983 | 32 | 36 to 642 |
+| Sums of 20 objects, of which blocks of 200 ms are always changing four | 2,329 | 85 | 99 |
+
+- Giving a pool's item or permit back counts as leaving a lock, and wakes nobody. HikariCP passes a connection through its queue only when it has run out, so its first hand-overs still wake.
+- A reader with no signal gives way once the block waits at a source from which that reader has taken. Giving way to any parked block was rejected: one that awaits a gateway's future would leave a told reader with the old value. Readers that never went through HikariCP's queue still cost it 1 s.
+- Adding a signal walked all the thread's others, twice. They are in a map. A call still waits for the saves of the blocks that have signalled it, so those sums take 5 ms or more, against 0.3.
+- The fourth row is `reader-starves-block`, which stays open. The log orders the reader after the write, and the block needs what it holds, so no value serves. The last row is the rule's price.
+
+Also tried, and left: a body whose task takes a lock that the body wants later stalls for 2 s, and the task throws. Holding the task back
+before its lock would stall each body that awaits a task's `synchronized` getter.
