@@ -40,10 +40,23 @@ Such an addition commutes with the block's plain writes, and nobody can tell whe
 | When is it saved sooner? | Before any call that is not known to be quiet. That is shipping's allow-list without its concurrent classes, plus clocks, random numbers and formats. Behind an interface, the receiver's class decides | A list of signals, since a missing entry would break Java's ordering. A missing quiet call only splits a block, as before |
 | Who keeps the time limit of 1 s? | The thread itself, at a sleep, a clock or a loop that waits. Every other wait saves first | A timer's thread would have to publish drafts that their owner is writing with no lock |
 | What if a library has called back? | No hook sees what it does next. So a walk of the stack, up to a method that locks, must find only quiet code, or the addition is saved at once | Hooks in every library |
-| Several additions? | One after another, so a death between them leaves the block's fields whole, and the first few additions | One batch would hold all their locks at once, and could deadlock with an atomic body |
+| Several additions? | One batch, under all their locks. A thread that waits too long for one lets go of the rest, and its node takes that lock first from then on (`LockSets`) | A batch each, as first built: a death between them left part of the block. A fixed order alone deadlocks with an atomic body, which has its own |
 
-`Runtime.halt` counts as quiet, since it is a death. An unshared monitor that an exception leaves saves only at the next hook, since a call in its handler could loop on a full stack.
+`Runtime.halt` counts as quiet, since it is a death. Nothing waits under an inner unshared monitor: an exception leaves that with no hook, since a call in its handler could loop on a full stack.
 
 **Cost.** One test of a static field before each interface call and each call that is not quiet. One test of the strand at each lock and release.
 
 **Test.** `DeferredAdditionsIT`. Its `anyOtherInnerWriteSavesTheBlocksEarlierWrites` shows the limit.
+
+## A second attempt to break it
+
+| Tried | Found |
+|---|---|
+| An addition before the block's first write | It did not wait, so a death left a receipt with no payment. It was a wrong guess that there was nothing to split |
+| A signal through `Collections.newSetFromMap`, or through a collection or function that is passed to the JDK | It passed the waiting addition. Such arguments are now tested as receivers are |
+| A method that has left an explicit lock, and then counts inside a web request | By reading: the response could leave before the count was saved. Such a method now counts only while a shared explicit lock is held, and a save in place makes the additions |
+| An exception out of an inner unshared monitor | The monitor's next holder could miss the addition |
+| A queued object that is filled after its `add`; atomic bodies in either order | Nothing |
+
+**No timer.** A thread that only computes keeps its addition hidden past 1 s. Nothing that it does meanwhile can be seen, so the run equals one in which the scheduler had held it just before the addition.
+A timer's thread would have to save drafts in the midst of their owner's writes, such as half of a list's `add`.

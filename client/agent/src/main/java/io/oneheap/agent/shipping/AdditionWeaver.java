@@ -56,6 +56,9 @@ public final class AdditionWeaver {
               + "|java/lang/(Math\\.random|System\\.nanoTime|Thread\\.(currentThread|getName)"
               + "|ThreadLocal\\..*|Runtime\\.(getRuntime|halt))");
 
+  private static final Pattern ENDS_WITH_CALLEE =
+      Pattern.compile(".*Ljava/(lang/Runnable|util/(Collection|Map|function/\\w+));\\).*");
+
   private final String className;
   private final Checks checks;
   private final Hierarchy hierarchy;
@@ -148,7 +151,21 @@ public final class AdditionWeaver {
     } else if (call.getOpcode() == INVOKEINTERFACE) {
       Code.withReceiver(method, call, Code.listOf(hook("calling", Code.OBJECT)));
     }
+    if (declarer.startsWith("java/")) {
+      weaveArguments(method, call);
+    }
     return true;
+  }
+
+  /** The JDK has no hooks, and may call a library's function or fill a concurrent collection. */
+  private static void weaveArguments(MethodNode method, MethodInsnNode call) {
+    if (ENDS_WITH_CALLEE.matcher(call.desc).matches()) {
+      method.instructions.insertBefore(
+          call, Code.listOf(new InsnNode(DUP), hook("calling", Code.OBJECT)));
+    } else if (call.desc.startsWith("(Ljava/util/Collection;[Ljava/lang/Object;)")) {
+      method.instructions.insertBefore(
+          call, Code.listOf(new InsnNode(DUP2), new InsnNode(POP), hook("calling", Code.OBJECT)));
+    }
   }
 
   private static boolean weaveIfSleep(MethodNode method, MethodInsnNode call) {

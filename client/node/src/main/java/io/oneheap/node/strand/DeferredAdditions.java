@@ -1,9 +1,13 @@
 package io.oneheap.node.strand;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.HeapException;
+import io.oneheap.node.state.Handle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +15,16 @@ import org.jspecify.annotations.Nullable;
  * before it. They hold no lock meanwhile. Only the strand's own thread uses this, outside the core.
  */
 public final class DeferredAdditions {
+  /** A call that takes no lock but the one named. */
+  public record Addition(Handle lock, Runnable call) {}
+
   private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Counts the strands that have any. A thread needs to see only its own changes to this. */
   private static int strands;
 
-  private @Nullable List<Runnable> additions;
+  private @Nullable List<Addition> additions;
+  private @Nullable Consumer<List<Addition>> maker;
   private long sinceNanos;
 
   /** Returns false if it is sure that the current thread has none. */
@@ -32,8 +40,10 @@ public final class DeferredAdditions {
     return additions == null;
   }
 
-  public void add(Runnable addition, long nowNanos) {
+  /** Puts one off, until {@code maker} is given them all. */
+  public void add(Addition addition, Consumer<List<Addition>> maker, long nowNanos) {
     if (additions == null) {
+      this.maker = maker;
       additions = new ArrayList<>(2);
       sinceNanos = nowNanos;
       count(1);
@@ -46,13 +56,13 @@ public final class DeferredAdditions {
     return additions == null ? LIMIT_NANOS : LIMIT_NANOS - (nowNanos - sinceNanos);
   }
 
-  /** Makes them, in their order. If one throws, the rest are dropped. */
+  /** Makes them, and saves them in one batch with the strand's drafts. */
   public void save() {
-    List<Runnable> due = additions;
+    List<Addition> due = additions;
     if (due != null) {
       additions = null;
       count(-1);
-      due.forEach(Runnable::run);
+      requireNonNull(maker).accept(due);
     }
   }
 

@@ -27,6 +27,12 @@ public final class Hold {
   /** For a read-write lock that an atomic body writes under: the lock that writers also hold. */
   public @Nullable Handle writersGate;
 
+  /** How many unshared monitors the thread was inside when it took the lock. */
+  public int monitorsOutside;
+
+  /** The locks that are left together with this one. */
+  public List<Handle> leftWith = List.of();
+
   /** Whether a sealed rendering counts the lock as taken at its moment. */
   public boolean isBackdated;
 

@@ -105,6 +105,10 @@ public final class Strand {
     return !drafts.isEmpty();
   }
 
+  public boolean hasUnpublishedWork() {
+    return hasDrafts() || !additions.isEmpty();
+  }
+
   /** Returns whether releasing a lock once would publish a batch. */
   public boolean wouldPublish(Handle handle) {
     Hold hold = shipped == null ? holds.on(handle) : null;

@@ -182,6 +182,11 @@ public final class UnsharedLocks {
     return inClass[0] || count > 0 || (others != null && countOthers() > 0);
   }
 
+  /** Counts the monitors among them. Those of classes count as one. */
+  public int monitors() {
+    return count + (inClass[0] ? 1 : 0);
+  }
+
   /** Counts up to two. */
   private int countOthers() {
     if (Thread.currentThread() == owner) {

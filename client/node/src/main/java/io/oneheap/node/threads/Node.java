@@ -43,6 +43,7 @@ public final class Node implements AutoCloseable {
   public final LookUps lookUps;
   public final Blocks blocks;
   public final Guests guests;
+  public final LockSets lockSets;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
     lookUps = new LookUps(this, runner);
     blocks = new Blocks(this, runner);
     guests = new Guests(this, runner);
+    lockSets = new LockSets(this, runner);
     skippedReleases = new SkippedReleases(runner);
     rewrites = new Rewrites(this, runner);
     reentries = new Reentries(runner);
@@ -448,9 +450,7 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#release}. */
   public void release(Strand strand, Handle handle) {
     try {
-      if (!strand.additions.isEmpty() && strand.depth(handle) == 1) {
-        strand.additions.saveBeforeUnlock();
-      }
+      saveAdditions(strand, handle);
       guests.beforeRelease(strand, handle);
       PartlySaved.locate(strand, handle);
       if (!reentries.leave(strand, handle)) {
@@ -469,6 +469,12 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private static void saveAdditions(Strand strand, Handle leaving) {
+    if (!strand.additions.isEmpty() && strand.depth(leaving) == 1) {
+      strand.additions.saveBeforeUnlock();
+    }
+  }
+
   /** See {@link NodeCore#downgrade}. */
   public void downgrade(Strand strand, Handle handle) {
     try {
@@ -481,6 +487,7 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#releaseUnchanged}. */
   public void releaseUnchanged(Strand strand, Handle handle) {
     try {
+      saveAdditions(strand, handle);
       runner.leave(() -> core.releaseUnchanged(strand, handle));
     } catch (Error e) {
       throw breakDown(e);

@@ -67,31 +67,45 @@ final class AdderKind extends AtomicKind<LongAdder> {
   @Nullable Object call(
       Handle adder, String method, @Nullable Object first, @Nullable Object second) {
     return switch (method) {
-      case "add" -> {
-        add(adder, (Long) requireNonNull(first));
-        yield null;
-      }
+      case "add" -> addition(adder, method, first).call().get();
       case "sum" -> DroppedFrames.watch(() -> sum(adder));
       case "reset", "sumThenReset" -> sumThenReset(adder);
       default -> throw unknown(method);
     };
   }
 
-  private void add(Handle adder, long amount) {
+  @Override
+  Step addition(Handle adder, String method, @Nullable Object amount) {
     StackRoom.forOperation(); // Claiming a cell, after the write, may take another lock.
     // An atomic body keeps its locks. If two kept a cell each and then summed, they would deadlock.
     // An addition that rests on a sum takes turns with the others that do.
     Seen seen = Places.takeLength(adder.id());
     boolean mayUseCell = seen == null && !Shared.node().strand().isAtomic();
     Handle cell = mayUseCell ? ownCell(Shared.read(adder)) : null;
-    try (Guard guard = cell == null ? Guard.take(adder, name()) : new Guard(cell, cell, name())) {
+    Handle lock = cell == null ? Shared.node().guardOf(adder) : cell;
+    return new Step(
+        lock,
+        () -> {
+          add(
+              cell == null ? adder : cell,
+              lock,
+              (Long) requireNonNull(amount),
+              seen,
+              cell == null && mayUseCell);
+          return null;
+        });
+  }
+
+  private void add(
+      Handle counter, Handle lock, long amount, @Nullable Seen seen, boolean wantsCell) {
+    try (Guard guard = new Guard(counter, lock, name())) {
       Slots version = guard.version();
       if (seen != null && !seen.admits(sumOfOthers(version))) {
         throw Shared.node().fail(Shared.node().strand(), LocalLockCheck.missed("a LongAdder"));
       }
       guard.set(COUNT, number(version, COUNT) + amount);
-      if (cell == null && mayUseCell && ownCell(version) == null) {
-        claimCell(adder, guard, version);
+      if (wantsCell && ownCell(version) == null) {
+        claimCell(counter, guard, version);
       }
     }
   }

@@ -6,6 +6,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Identities;
@@ -66,8 +67,10 @@ public final class AtomicHooks {
               .formatted(method, kind.name()));
     }
     Handle handle = requireNonNull(Shared.handleByIdentity(atomic));
-    if (!kind.onlyReads(method) && Additions.mayDefer(handle)) {
-      Additions.defer(() -> write(() -> kind.call(handle, method, call[3], call[4])));
+    if (!kind.onlyReads(method) && Additions.mayDefer(handle, ExplicitHolds.latest() != null)) {
+      Seals.breakOpen();
+      AtomicKind.Step step = kind.addition(handle, method, call[3]);
+      Additions.defer(step.lock(), () -> write(step.call()));
       return 0;
     }
     Additions.save();

@@ -2,15 +2,20 @@ package io.oneheap.runtime.atomics;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Kind;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How one of the JDK's atomic classes is shared. Its first slot is the value. */
 abstract class AtomicKind<T> implements Kind {
   /** In format 4, this slot's upper half is the identity hash. An adder counts in the lower. */
   static final int HASH = 1;
+
+  /** A call that takes no lock but the one named. */
+  record Step(Handle lock, Supplier<@Nullable Object> call) {}
 
   final Class<T> type;
   private final Function<T, @Nullable Object> getter;
@@ -27,6 +32,11 @@ abstract class AtomicKind<T> implements Kind {
   /** Does what a method of the JDK's class does. Arguments and the result are boxed. */
   abstract @Nullable Object call(
       Handle handle, String method, @Nullable Object first, @Nullable Object second);
+
+  /** Prepares a {@link #call} of a method that adds. */
+  Step addition(Handle handle, String method, @Nullable Object amount) {
+    return new Step(Shared.node().guardOf(handle), () -> call(handle, method, amount, null));
+  }
 
   /** Tells whether a method never writes. */
   abstract boolean onlyReads(String method);

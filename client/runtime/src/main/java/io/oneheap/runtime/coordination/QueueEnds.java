@@ -6,6 +6,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
+import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Shared;
@@ -132,12 +133,12 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     if (handle == null
         || capacity != Integer.MAX_VALUE
         || elements instanceof BinaryHeap // Its comparisons may throw.
-        || !Additions.mayDefer(handle)) {
+        || !Additions.mayDefer(handle, ExplicitHolds.latest() != null)) {
       return false;
     }
     // A bad element is refused here, where the program expects it.
     Shared.encode(requireNonNull(element), Ids.partition(handle.id()), "a queue's element");
-    Additions.defer(() -> insert(element, atEnd));
+    Additions.defer(gauge.settle(), () -> insert(element, atEnd));
     return true;
   }
 

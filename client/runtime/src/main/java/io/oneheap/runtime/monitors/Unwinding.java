@@ -33,7 +33,7 @@ public final class Unwinding {
     HeapException refusal = refusalIn(thrown);
     if (refusal != null) {
       Strand strand = Shared.node().strand();
-      if (strand.hasDrafts()) {
+      if (strand.hasUnpublishedWork()) {
         strand.writes().refusal(refusal);
       }
       HeapException told = Failures.in(strand.section, refusal);
@@ -90,7 +90,7 @@ public final class Unwinding {
    */
   public static void swallowed(Throwable thrown) {
     HeapException refusal = refusalIn(thrown);
-    if (refusal != null && Shared.node().strand().hasDrafts()) {
+    if (refusal != null && Shared.node().strand().hasUnpublishedWork()) {
       Shared.node().strand().writes().addSwallowed(refusal);
     }
   }

@@ -4,10 +4,12 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.DeferredAdditions;
+import io.oneheap.node.strand.DeferredAdditions.Addition;
 import io.oneheap.node.strand.MonitorBlock;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Mode;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,39 +42,65 @@ public final class Additions {
   }
 
   /** Returns whether the addition that is being made to an object should be {@link #defer}red. */
-  public static boolean mayDefer(Handle target) {
+  public static boolean mayDefer(Handle target, boolean hasExplicitLock) {
     Notes notes = NOTES.get();
     boolean isUnused = notes.unusedOn == target.id();
     notes.unusedOn = 0;
     Strand strand = Shared.node().strand();
-    // With no earlier write there is nothing to split. These bodies are one batch in any case.
     return isUnused
-        && strand.hasDrafts()
+        && strand.holdsWriteLock()
         && strand.isUntroubled()
-        && !strand.isAtomic()
+        && !strand.isAtomic() // That is one batch in any case.
+        && !isInInnerMonitor(strand)
         && strand.additions.nanosLeft(System.nanoTime()) > 0
-        && QuietCode.leadsBackToLock(strand.holds.innermostBlock != null);
+        && QuietCode.leadsBackToLock(strand.holds.innermostBlock != null, hasExplicitLock);
   }
 
-  public static void defer(Runnable addition) {
+  /** An exception leaves an unshared monitor with no hook ahead of it. */
+  private static boolean isInInnerMonitor(Strand strand) {
+    int outside = strand.holds.all().get(strand.holds.count() - 1).monitorsOutside;
+    return strand.reads.early.locks.monitors() > outside;
+  }
+
+  /** Puts off a call that takes no lock but this one. */
+  public static void defer(Handle lock, Runnable call) {
     StackRoom.forOperation();
     Strand strand = Shared.node().strand();
     NOTES.get().hasDeferred = true;
     strand.noteRequest(Mode.WRITE);
-    strand.additions.add(() -> make(strand, addition), System.nanoTime());
+    strand.additions.add(new Addition(lock, call), all -> make(strand, all), System.nanoTime());
   }
 
-  /** The program takes the addition for done. So if it fails, no more of the section is saved. */
-  private static void make(Strand strand, Runnable addition) {
+  private static void make(Strand strand, List<Addition> additions) {
+    if (strand.holdsWriteLock()) { // Otherwise its section has been dropped.
+      orFailSection(strand, () -> makeInOneBatch(strand, additions));
+    }
+  }
+
+  /** The program takes them for done. So if one fails, no more of the section is saved. */
+  private static void orFailSection(Strand strand, Runnable work) {
     try {
-      if (strand.holdsWriteLock()) { // Otherwise its section has been dropped.
-        addition.run();
-      }
+      work.run();
     } catch (HeapException e) {
       throw strand.section.failure != null ? e : Shared.node().fail(strand, e);
     } catch (RuntimeException | VirtualMachineError e) {
       String message = "An addition that had waited for the end of its block failed with " + e;
       throw Shared.node().fail(strand, new HeapUnavailableException(message));
+    }
+  }
+
+  private static void makeInOneBatch(Strand strand, List<Addition> additions) {
+    Runnable calls = () -> additions.forEach(addition -> addition.call().run());
+    List<Handle> locks =
+        additions.stream()
+            .map(Addition::lock)
+            .distinct()
+            .filter(lock -> !strand.holds(lock))
+            .toList();
+    if (additions.size() == 1 || locks.isEmpty()) {
+      calls.run(); // One alone may be shipped to its lock.
+    } else {
+      Shared.node().lockSets.write(strand, locks, () -> orFailSection(strand, calls));
     }
   }
 
@@ -90,7 +118,7 @@ public final class Additions {
     }
   }
 
-  /** Precedes a call through an interface, which may lead to any code. */
+  /** Precedes a call through an interface, or one that lets the JDK make such a call. */
   public static void calling(@Nullable Object receiver) {
     if (DeferredAdditions.mayExist()
         && receiver != null

@@ -24,7 +24,7 @@ public final class QuietCode {
   private static final Pattern EXCEPT =
       Pattern.compile(
           ".*(Synchronized|Locking|Bucket|Concurrent|Vector|Stack|Hashtable|Properties|Scanner"
-              + "|\\.Formatter|Timer).*");
+              + "|\\.Formatter|Timer|SetFromMap|AsLIFOQueue|Checked).*");
 
   private static final ClassValue<Boolean> IS_QUIET =
       new ClassValue<>() {
@@ -56,7 +56,7 @@ public final class QuietCode {
    * Tells whether only such code lies between an addition and a method that locks. If a library has
    * called back, nothing shows what that does after the return.
    */
-  static boolean leadsBackToLock(boolean isInSharedMonitor) {
+  static boolean leadsBackToLock(boolean isInSharedMonitor, boolean hasExplicitLock) {
     return STACK.walk(
         frames ->
             frames
@@ -66,7 +66,7 @@ public final class QuietCode {
                 .takeWhile(method -> !Methods.UNHOOKED.contains(method))
                 .anyMatch(
                     method ->
-                        Methods.UNLOCKING.contains(method)
+                        (hasExplicitLock && Methods.UNLOCKING.contains(method))
                             || (isInSharedMonitor && Methods.SYNCHRONIZING.contains(method))));
   }
 

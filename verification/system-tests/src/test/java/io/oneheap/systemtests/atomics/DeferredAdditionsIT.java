@@ -10,15 +10,20 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.Vector;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,6 +45,7 @@ class DeferredAdditionsIT {
   private static final List<Integer> VECTOR = new Vector<>();
   private static final Map<Integer, Integer> CACHE = new ConcurrentHashMap<>();
   private static final AtomicInteger LOCAL_COUNT = new AtomicInteger();
+  private static final Set<Integer> SEEN = Collections.newSetFromMap(new ConcurrentHashMap<>());
   private static final Object LOCAL_MONITOR = new Object();
 
   private static TestNode one;
@@ -102,6 +108,9 @@ class DeferredAdditionsIT {
     VOLATILE_READ(bank -> bank.note = bank.isUsed),
     UNSHARED_ATOMIC(bank -> LOCAL_COUNT.incrementAndGet()),
     UNSHARED_MAP(bank -> CACHE.put(1, 1)),
+    WRAPPED_MAP(bank -> SEEN.add(1)),
+    VECTOR_THAT_THE_JDK_FILLS(bank -> Collections.addAll(VECTOR, 1)),
+    VECTOR_THAT_THE_JDK_COPIES(bank -> bank.note = new ArrayList<>(VECTOR)),
     SHARED_MAP(bank -> bank.note = bank.receipts.containsKey("first")),
     VECTOR_BEHIND_A_LIST(bank -> VECTOR.add(1)),
     PRINTED_COUNTER(bank -> bank.note = "count " + bank.count),
@@ -228,6 +237,130 @@ class DeferredAdditionsIT {
         });
 
     assertThat(stateOf("explicit")).isEqualTo("90+10, 1");
+  }
+
+  @Test
+  void severalAreOneBatchWithTheBlock() {
+    for (TestNode node : List.of(one, other, one)) {
+      node.run(
+          heap -> {
+            Bank bank = heap.root("several", Bank::new);
+            transfer(bank, same -> same.note = new Object()); // Its first ids take a batch too.
+            long batches = heap.statistics().batches();
+            transfer(
+                bank,
+                Bank::countOne,
+                Addition.QUEUE.step,
+                Addition.ADDER.step,
+                Addition.PUT.step,
+                Bank::countOne);
+            assertThat(heap.statistics().batches()).isEqualTo(batches + 1);
+          });
+    }
+
+    assertThat(stateOf("several")).isEqualTo("40+60, 15");
+  }
+
+  @Test
+  void oneThatComesBeforeTheBlocksWritesWaitsToo() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("early", Bank::new);
+          assertThatThrownBy(
+                  () -> {
+                    synchronized (bank) {
+                      bank.queue.add("paid");
+                      bank.note = Thread.currentThread();
+                    }
+                  })
+              .isInstanceOf(UnshareableException.class);
+        });
+
+    assertThat(stateOf("early")).isEqualTo("100+0, 0");
+  }
+
+  @Test
+  void itIsSavedBeforeAnExceptionLeavesAnInnerMonitor() {
+    Step failing =
+        bank -> {
+          try {
+            synchronized (LOCAL_MONITOR) {
+              bank.countOne();
+              throw new IllegalStateException("sold out");
+            }
+          } catch (IllegalStateException e) {
+            bank.note = e.getMessage();
+          }
+        };
+    one.run(heap -> cutShort(heap.root("thrown", Bank::new), failing));
+
+    assertThat(stateOf("thrown")).isEqualTo("90+0, 1");
+  }
+
+  @Test
+  void aQueuedObjectIsSavedWithItsLaterChanges() {
+    Step queueThenFill =
+        bank -> {
+          List<String> receipt = new ArrayList<>();
+          bank.queue.add(receipt);
+          bank.countOne();
+          receipt.add("paid");
+          bank.note = receipt;
+        };
+    one.run(heap -> transfer(heap.root("filled", Bank::new), queueThenFill));
+
+    other.run(
+        heap -> {
+          Bank bank = heap.root("filled", Bank::new);
+          assertThat(bank.queue.poll()).isEqualTo(List.of("paid")).isSameAs(bank.note);
+        });
+  }
+
+  @Test
+  void theirBatchGivesWayToAtomicBodiesInEitherOrder() {
+    for (boolean countsFirst : List.of(true, false)) {
+      String name = "beside bodies " + countsFirst;
+      one.run(
+          heap -> {
+            Bank bank = heap.root(name, Bank::new);
+            CountDownLatch isInBody = new CountDownLatch(1);
+            FutureTask<Void> block =
+                new FutureTask<>(
+                    () -> {
+                      isInBody.await();
+                      transfer(bank, Addition.ATOMIC.step, Addition.QUEUE.step);
+                      return null;
+                    });
+            Thread adder = new Thread(block);
+            adder.start();
+            heap.atomically(
+                List.of(bank.amounts),
+                () -> {
+                  addOne(bank, countsFirst);
+                  isInBody.countDown();
+                  while (!awaitsLockSet(adder)) {
+                    Thread.yield();
+                  }
+                  addOne(bank, !countsFirst);
+                });
+            block.get();
+          });
+
+      assertThat(stateOf(name)).isEqualTo("90+10, 4");
+    }
+  }
+
+  private static boolean awaitsLockSet(Thread thread) {
+    String stack = Arrays.toString(thread.getStackTrace());
+    return stack.contains(".LockSets.") && stack.contains(".sleepForLock");
+  }
+
+  private static void addOne(Bank bank, boolean toCount) {
+    if (toCount) {
+      bank.count.incrementAndGet();
+    } else {
+      bank.queue.add("paid");
+    }
   }
 
   @Test
