@@ -31,7 +31,22 @@ So it lists the objects that it needs, as paths of fields, and their classes are
 that was saved before the rendering began. Showing it tears, and hiding it is the first bug again. A trip for every rendering would make each log line wait for every stripe. So both stay.
 What went is the second trip at a lock, the stamp that a moment gave way to, and the list of input methods.
 
-**What the seal does not see.** A block that signals from inside its lock, to a thread that then begins a sealed rendering, has saved nothing yet. The rendering shows the state before that block,
-where one JVM would wait for the lock and show the state after. Treating every lock that was held at the start as fresh would bring back the tears beside a busy writer.
-
 **Tests.** `RenderingLocksIT`, `OneMomentIT`, `OrderingsIT`, `RenderingScenariosTest`.
+
+## A second attempt to break it
+
+The seal covers what a rendering hears once it has begun. But it may have been set off by a block that is still inside its lock. One JVM then waits, and shows all of that block.
+A sealed rendering showed none of it, or, if the block had saved a part, half of it under that very lock. The test's own harness did so, by a latch, and demanded the wrong answer.
+
+| Option | Result |
+|---|---|
+| Every lock that was held at the start is fresh | Right, but it brings back the tears beside any busy writer |
+| The reader remembers who has signalled it | It misses a reader on another node, and one that only meets a saved part |
+| The block marks its lock | Chosen |
+
+A hold is *exposed* once it wakes a thread, hands over a task or saves a part. If it then writes, the lock keeps the stamp of its last batch, and no rendering counts that lock as taken earlier.
+The stamp travels with grants and returns. Writes before a signal need no mark, since the woken thread waits for them, and breaks its seal if it gives up.
+The price is that a rendering beside such a writer can show two moments, as in one JVM.
+
+**Still open,** as `rendering-passes-running-block`: a block that sets a rendering off by output, a library, a counter or an unshared lock. Most blocks that log or count do so, and marking them all is the first option again.
+An inner lock of a getter also keeps the outer lock's moment, since a new one would tear what the outer lock guards.

@@ -163,10 +163,10 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token, long stamp) {
+  public void grant(long lock, Mode mode, long token, long stamp, long exposed) {
     link.expectActive();
     link.heard(stamp);
-    node.grants.onGrant(lock, mode, token, stamp);
+    node.grants.onGrant(lock, mode, token, stamp, exposed);
     if (mode == Mode.WRITE) {
       node.hotLocks.onWriteGrant(lock);
     }

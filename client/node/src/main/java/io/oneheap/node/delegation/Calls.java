@@ -208,6 +208,7 @@ public final class Calls {
                 new ShippedReads.Read(
                     stamp, Math.max(stamp, call.fate.stamp), call.lock.id(), overtaken, held)));
     if (receipt.isSaved()) {
+      strand.writes().addCall();
       strand.noteSaved();
     }
     LongSet written = receipt.writtenIds();

@@ -91,10 +91,11 @@ public final class Grants {
     }
   }
 
-  public void onGrant(long id, Mode mode, long token, long stamp) {
+  public void onGrant(long id, Mode mode, long token, long stamp, long exposed) {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
     lock.raiseStamp(Mode.WRITE, stamp);
+    lock.raiseExposedStamp(exposed);
     changes.advance(); // A grant may stand for changes to objects that this node does not follow.
     lock.handedOnAt = changes.now();
     if (Ids.isBucket(id)) {
@@ -365,8 +366,11 @@ public final class Grants {
     Batch newest = lock.dependencies().newestUnsettled();
     long afterBatch = newest == null ? 0 : newest.number;
     long stamp = Math.max(lock.stampFor(Mode.WRITE), lock.dependencies().stamp());
+    long exposed = lock.exposedStamp();
     linkOf(lock)
-        .send(stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch, stamp));
+        .send(
+            stripe ->
+                stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch, stamp, exposed));
     lock.reduce(keep);
   }
 }

@@ -42,6 +42,9 @@ public final class Lock {
   /** The same for its readers on this node. Other readers need not follow them. */
   private long readersStamp;
 
+  private long exposedStamp;
+  private @Nullable Batch exposedBatch;
+
   private byte granted = code(Mode.NONE);
   private byte requested = code(Mode.NONE);
 
@@ -133,6 +136,33 @@ public final class Lock {
       unsettled.remove(handle.id());
     }
     hasDependencies = newest != null;
+    forgetExposedBatchIfSettled();
+  }
+
+  /**
+   * Returns the earliest moment at which a rendering may count the lock as taken. Before it, a
+   * holder was inside and others could know that.
+   */
+  public long exposedStamp() {
+    forgetExposedBatchIfSettled();
+    return exposedBatch != null ? Long.MAX_VALUE : exposedStamp;
+  }
+
+  public void raiseExposedStamp(long later) {
+    exposedStamp = Math.max(exposedStamp, later);
+  }
+
+  /** Follows the release by such a holder. */
+  public void expose() {
+    raiseExposedStamp(stamp);
+    exposedBatch = dependencies().newestUnsettled();
+  }
+
+  private void forgetExposedBatchIfSettled() {
+    if (exposedBatch != null && exposedBatch.isSettled()) {
+      raiseExposedStamp(exposedBatch.stamp);
+      exposedBatch = null;
+    }
   }
 
   /** Returns the floor of a thread that takes the lock, apart from what it will depend on. */

@@ -33,6 +33,9 @@ public final class Hold {
   /** The locks that are left together with this one. */
   public List<Handle> leftWith = List.of();
 
+  /** The count of {@link Writes#steps} when others could first know of this hold. */
+  public long exposedAt = Long.MAX_VALUE;
+
   /** Whether a sealed rendering counts the lock as taken at its moment. */
   public boolean isBackdated;
 

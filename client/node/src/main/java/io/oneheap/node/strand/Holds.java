@@ -130,6 +130,13 @@ public final class Holds {
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
   }
 
+  /** Notes that another thread can know that the strand is inside these locks. */
+  public void expose(long steps) {
+    for (int i = holds.size() - 1; i >= 0 && holds.get(i).exposedAt > steps; i--) {
+      holds.get(i).exposedAt = steps;
+    }
+  }
+
   public boolean isAnyBackdated() {
     return holds.stream().anyMatch(hold -> hold.isBackdated);
   }

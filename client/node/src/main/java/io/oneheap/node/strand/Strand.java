@@ -149,6 +149,7 @@ public final class Strand {
   /** Notes a save. Repeating a section that has handed this work over would repeat it too. */
   public void noteSaved() {
     section.hasSaved |= holds.count() > 0;
+    holds.expose(writes.steps());
     warnParents();
   }
 

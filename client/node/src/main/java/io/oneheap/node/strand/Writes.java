@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Writes {
   private long count;
+  private long calls;
 
   /** The count when each open atomic stretch began, innermost last. */
   private final LongArrayList marks = new LongArrayList();
@@ -29,6 +30,16 @@ public final class Writes {
 
   public long count() {
     return count;
+  }
+
+  /** Counts a call that has saved writes on another node. */
+  public void addCall() {
+    calls++;
+  }
+
+  /** Counts the writes and those calls. */
+  public long steps() {
+    return count + calls;
   }
 
   public void mark() {

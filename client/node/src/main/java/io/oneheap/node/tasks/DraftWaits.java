@@ -177,8 +177,12 @@ public final class DraftWaits {
       return true;
     }
     writes.awaitedSinceTick = writes.awaitedSinceTick == 0 ? tick : writes.awaitedSinceTick;
-    return !isRecent(writes.awaitedSinceTick)
-        || !(unsaved == null ? sleeps(reader, writer, false) : sleeps(reader, unsaved));
+    if (isRecent(writes.awaitedSinceTick)
+        && (unsaved == null ? sleeps(reader, writer, false) : sleeps(reader, unsaved))) {
+      return false;
+    }
+    reader.viewpoint().seal.breakOpen(); // That block's lock must show what the moment lacks.
+    return true;
   }
 
   private static @Nullable Batch unsavedBatchOf(Strand writer, Strand reader) {

@@ -192,6 +192,9 @@ public final class Signals {
 
   /** Passes on what the strand has heard, and the writes of its parents. Its own if {@code own}. */
   void tell(Strand strand, int place, boolean wakes, boolean own) {
+    if (wakes) {
+      strand.holds.expose(strand.writes().steps());
+    }
     if (strand.viewpoint().servesCalls()) {
       return;
     } else if (own) {

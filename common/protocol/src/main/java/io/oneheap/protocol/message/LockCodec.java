@@ -57,13 +57,15 @@ public final class LockCodec {
     }
 
     @Override
-    default void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp) {
+    default void giveBack(
+        long lock, long token, Mode keep, long afterBatch, long stamp, long exposed) {
       begin(GIVE_BACK)
           .writeVar(lock)
           .writeVar(token)
           .writeChoice(keep)
           .writeVar(afterBatch)
-          .writeVar(stamp);
+          .writeVar(stamp)
+          .writeVar(exposed);
     }
 
     @Override
@@ -86,7 +88,8 @@ public final class LockCodec {
       case WITHDRAW -> to.withdraw(Ids.read(in));
       case LEND -> to.lend(Ids.read(in), Want.readAll(in));
       case GIVE_BACK ->
-          to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar(), in.readVar());
+          to.giveBack(
+              Ids.read(in), in.readVar(), Mode.read(in), in.readVar(), in.readVar(), in.readVar());
       case PROBE -> to.probe(Ids.read(in), in.readInt(Integer.MAX_VALUE));
       case BUSY -> to.busy(Ids.read(in), in.readVar());
       default -> throw Tags.unknown(tag);
@@ -96,8 +99,13 @@ public final class LockCodec {
   /** Writes what a server sends. */
   public interface ToNodeWriter extends LockMessages.ToNode, MessageSink {
     @Override
-    default void grant(long lock, Mode mode, long token, long stamp) {
-      begin(GRANT).writeVar(lock).writeChoice(mode).writeVar(token).writeVar(stamp);
+    default void grant(long lock, Mode mode, long token, long stamp, long exposed) {
+      begin(GRANT)
+          .writeVar(lock)
+          .writeChoice(mode)
+          .writeVar(token)
+          .writeVar(stamp)
+          .writeVar(exposed);
     }
 
     @Override
@@ -128,7 +136,7 @@ public final class LockCodec {
 
   static void readToNode(int tag, Input in, LockMessages.ToNode to) {
     switch (tag) {
-      case GRANT -> to.grant(Ids.read(in), Mode.read(in), in.readVar(), in.readVar());
+      case GRANT -> to.grant(Ids.read(in), Mode.read(in), in.readVar(), in.readVar(), in.readVar());
       case RECALL -> to.recall(Ids.read(in), Mode.read(in));
       case RECALL_IF_IDLE -> to.recallIfIdle(Ids.read(in));
       case LENT -> to.lent(Ids.read(in));

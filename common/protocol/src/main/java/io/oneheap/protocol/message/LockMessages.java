@@ -49,8 +49,9 @@ public final class LockMessages {
      *
      * @param afterBatch the lock passes on only once this batch's result is saved; 0 for none
      * @param stamp the highest that the lock's holders have seen or written, apart from that batch
+     * @param exposed as in a grant, or the highest long if that batch has no result yet
      */
-    void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp);
+    void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp, long exposed);
 
     /**
      * Asks whether a thread is using a lock that this node is queued for. The answer is the grant
@@ -68,8 +69,9 @@ public final class LockMessages {
      * The token rises with every grant, across views too.
      *
      * @param stamp a thread that takes the lock must read nothing older, on any stripe
+     * @param exposed at or above the last batch of each holder that others could know was inside
      */
-    void grant(long lock, Mode mode, long token, long stamp);
+    void grant(long lock, Mode mode, long token, long stamp, long exposed);
 
     /** Asks for a grant back, down to {@code keep}. With WRITE it calls off earlier recalls. */
     void recall(long lock, Mode keep);

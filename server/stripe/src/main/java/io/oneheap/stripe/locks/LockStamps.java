@@ -10,14 +10,21 @@ final class LockStamps {
   private static final int SLOTS = 1 << 16;
 
   private final long[] highest = new long[SLOTS];
+  private final long[] exposed = new long[SLOTS];
   private long lowest;
 
   long get(long lock) {
     return Math.max(lowest, highest[slotOf(lock)]);
   }
 
-  void raise(long lock, long stamp) {
+  /** Does {@link #get} for only those holders that others could know were inside. */
+  long exposed(long lock) {
+    return Math.max(lowest, exposed[slotOf(lock)]);
+  }
+
+  void raise(long lock, long stamp, long exposedStamp) {
     int slot = slotOf(lock);
+    exposed[slot] = Math.max(exposed[slot], Math.min(stamp, exposedStamp));
     highest[slot] = Math.max(highest[slot], stamp);
   }
 

@@ -214,18 +214,18 @@ public final class LockTable {
   }
 
   public void giveBack(
-      NodeLocks node, long lock, long token, Mode keep, long afterBatch, long stamp) {
+      NodeLocks node, long lock, long token, Mode keep, long afterBatch, long stamp, long exposed) {
     if (!node.batches.hasLogged(afterBatch)) {
       throw new MalformedException("a return rides behind batch " + afterBatch + ", never sent");
     }
     clock.seen(stamp);
-    stamps.raise(lock, afterBatch == 0 ? stamp : Math.max(stamp, node.lastSavedStamp));
+    stamps.raise(lock, afterBatch == 0 ? stamp : Math.max(stamp, node.lastSavedStamp), exposed);
     long grant = node.grants.get(lock);
     if (Grant.token(grant) != token || keep.covers(Grant.mode(grant))) {
       return;
     }
     if (!node.batches.hasSaved(afterBatch)) {
-      node.ridingReturns.add(new RidingReturn(lock, afterBatch));
+      node.ridingReturns.add(new RidingReturn(lock, afterBatch, exposed));
       ridingReturns.addTo(lock, 1);
     }
     lower(node, lock, keep);
@@ -234,7 +234,7 @@ public final class LockTable {
 
   /** Passes on the locks of a part that is decided. Their later holders read nothing older. */
   public void partDecided(List<Long> locks, long stamp) {
-    locks.forEach(lock -> stamps.raise(lock, stamp));
+    locks.forEach(lock -> stamps.raise(lock, stamp, 0));
     locks.forEach(this::serve);
   }
 
@@ -243,8 +243,9 @@ public final class LockTable {
     node.lastSavedStamp = Math.max(node.lastSavedStamp, stamp);
     ArrayDeque<RidingReturn> returns = node.ridingReturns;
     while (!returns.isEmpty() && node.batches.hasSaved(returns.getFirst().afterBatch())) {
-      long lock = returns.removeFirst().lock();
-      stamps.raise(lock, node.lastSavedStamp);
+      RidingReturn due = returns.removeFirst();
+      long lock = due.lock();
+      stamps.raise(lock, node.lastSavedStamp, due.exposed());
       if (ridingReturns.addTo(lock, -1) == 1) {
         ridingReturns.remove(lock);
         serve(lock);
@@ -404,7 +405,7 @@ public final class LockTable {
     holders.grant(node, lock, mode, token);
     counters.grants++;
     copies.fetchUnlessFollowed(node.stream(), wants);
-    node.sendGrant(lock, mode, token, stamps.get(lock));
+    node.sendGrant(lock, mode, token, stamps.get(lock), stamps.exposed(lock));
   }
 
   private void recallFromOthers(NodeLocks waiter, long lock, Mode keep) {
@@ -425,7 +426,7 @@ public final class LockTable {
 
   /** Its holder has not said what it saw under the lock, so that may be anything. */
   private void takeBack(NodeLocks node, long lock, Mode mode) {
-    stamps.raise(lock, clock.highestKnown());
+    stamps.raise(lock, clock.highestKnown(), Long.MAX_VALUE);
     lower(node, lock, mode);
   }
 

@@ -12,7 +12,7 @@ import java.util.Objects;
 /** One node's grants and requests, and the messages that it is sent about them. */
 public final class NodeLocks {
   /** A return that holds up its lock until a batch has a saved result. */
-  record RidingReturn(long lock, long afterBatch) {}
+  record RidingReturn(long lock, long afterBatch, long exposed) {}
 
   final MemberNode member;
   final BatchWindow batches;
@@ -64,9 +64,9 @@ public final class NodeLocks {
     return Objects.requireNonNull(member.stream());
   }
 
-  void sendGrant(long lock, Mode mode, long token, long stamp) {
+  void sendGrant(long lock, Mode mode, long token, long stamp, long exposed) {
     NodeStream stream = stream();
-    stream.submit(() -> stream.outbox.now().grant(lock, mode, token, stamp));
+    stream.submit(() -> stream.outbox.now().grant(lock, mode, token, stamp, exposed));
   }
 
   void sendRecall(long lock, Mode keep) {

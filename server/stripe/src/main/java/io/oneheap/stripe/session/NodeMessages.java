@@ -168,9 +168,10 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
-  public void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp) {
+  public void giveBack(
+      long lock, long token, Mode keep, long afterBatch, long stamp, long exposed) {
     NodeLocks holder = session.welcomedNode().locks;
-    active().locks.giveBack(holder, lock, token, keep, afterBatch, stamp);
+    active().locks.giveBack(holder, lock, token, keep, afterBatch, stamp, exposed);
   }
 
   @Override

@@ -220,7 +220,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
 
   private void giveBack(long lock) {
     long afterBatch = lastBatch > confirmed && random.nextBoolean() ? lastBatch : 0;
-    stripe().giveBack(lock, tokens.remove(lock), Mode.NONE, afterBatch, through);
+    stripe().giveBack(lock, tokens.remove(lock), Mode.NONE, afterBatch, through, 0);
   }
 
   private ToStripeCodec stripe() {
@@ -311,10 +311,10 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token, long stamp) {
+  public void grant(long lock, Mode mode, long token, long stamp, long exposed) {
     if (mode == Mode.READ) {
       if (random.nextBoolean()) {
-        stripe().giveBack(lock, token, Mode.NONE, 0, stamp);
+        stripe().giveBack(lock, token, Mode.NONE, 0, stamp, 0);
       }
       return;
     }

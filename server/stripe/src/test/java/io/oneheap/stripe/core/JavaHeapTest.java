@@ -44,7 +44,7 @@ class JavaHeapTest {
     for (int round = 0; round < 4; round++) {
       stripe.pass(250);
       List<Integer> asked = numbersAfter("recall if idle #", node.heard());
-      node.say(s -> asked.forEach(lock -> s.giveBack(id(lock), node.token(lock), NONE, 0, 0)));
+      node.say(s -> asked.forEach(lock -> s.giveBack(id(lock), node.token(lock), NONE, 0, 0, 0)));
     }
 
     assertThat(stripe.status().contents().grants())

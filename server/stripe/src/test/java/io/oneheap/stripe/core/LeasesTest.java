@@ -62,7 +62,7 @@ class LeasesTest {
     a.publish(edits().create(1));
     a.say(ToStripe::leave);
     a.publish(edits().create(2));
-    a.say(s -> s.giveBack(id(1), a.token(1), NONE, 0, 0));
+    a.say(s -> s.giveBack(id(1), a.token(1), NONE, 0, 0, 0));
     b.hearsNothing();
 
     stripe.releaseDisks();
@@ -133,7 +133,7 @@ class LeasesTest {
     stripe.pass(LEASE_MILLIS + 20);
     b.hearsNothing();
 
-    rejoined.say(s -> s.giveBack(id(1), 0, READ, 0, 0));
+    rejoined.say(s -> s.giveBack(id(1), 0, READ, 0, 0, 0));
     b.hears("grant #1 READ");
   }
 

@@ -101,7 +101,7 @@ class LocksTest {
     a.take(1, READ);
     long readToken = a.token(1);
     a.take(1, WRITE);
-    a.say(s -> s.giveBack(id(1), readToken, NONE, 0, 0));
+    a.say(s -> s.giveBack(id(1), readToken, NONE, 0, 0, 0));
 
     b.acquire(1, WRITE);
     b.hearsNothing();
@@ -171,7 +171,7 @@ class LocksTest {
     b.acquire(1, WRITE);
     a.hears("recall #1 NONE");
 
-    a.say(s -> s.giveBack(id(1), 0, NONE, 0, 0));
+    a.say(s -> s.giveBack(id(1), 0, NONE, 0, 0, 0));
     b.hears("grant #1 WRITE");
   }
 

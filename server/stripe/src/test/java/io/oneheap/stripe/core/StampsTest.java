@@ -73,7 +73,7 @@ class StampsTest {
   @Test
   void aGrantBringsTheStampOfTheLastReturn() {
     a.take(1, WRITE);
-    a.say(s -> s.giveBack(id(1), a.token(1), NONE, 0, FAR));
+    a.say(s -> s.giveBack(id(1), a.token(1), NONE, 0, FAR, 0));
     b.take(1, WRITE);
     assertThat(b.lockStamp).isEqualTo(FAR);
     b.take(2, WRITE);

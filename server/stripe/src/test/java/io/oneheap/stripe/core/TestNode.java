@@ -157,7 +157,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   void giveBack(int lock, Mode keep) {
-    say(s -> s.giveBack(id(lock), token(lock), keep, lastBatch, 0));
+    say(s -> s.giveBack(id(lock), token(lock), keep, lastBatch, 0, 0));
   }
 
   void fetch(long id, long stamp) {
@@ -269,7 +269,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token, long stamp) {
+  public void grant(long lock, Mode mode, long token, long stamp, long exposed) {
     lockStamp = stamp;
     tokens.put(lock, token);
     heard.add("grant " + name(lock) + " " + mode);

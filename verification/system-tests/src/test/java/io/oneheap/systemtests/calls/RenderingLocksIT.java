@@ -13,6 +13,8 @@ import java.io.PrintWriter;
 import java.io.Serializable;
 import java.io.StringWriter;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -36,9 +38,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A rendering reads the free seats, and then waits for the lock under which one is sold. */
+/** A rendering reads the free seats, and waits at a gate while one is sold under a lock. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RenderingLocksIT {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
@@ -51,9 +54,25 @@ class RenderingLocksIT {
   abstract static class Show {
     final Stock.Count free = new Stock.Count(100);
     final Stock.Count sold = new Stock.Count(0);
+    final CountDownLatch isSelling = new CountDownLatch(1);
+    final CountDownLatch isAwaited = new CountDownLatch(1);
     final List<Object> asList = new ArrayList<>(List.of(this));
 
+    final Object gate = new Object();
+
     abstract int readSold();
+
+    final int readFree() {
+      int seats = free.value;
+      synchronized (gate) {
+        return seats;
+      }
+    }
+
+    final void sell() {
+      free.value--;
+      sold.value++;
+    }
 
     synchronized void whileLocked(Runnable sale) {
       sale.run();
@@ -61,7 +80,7 @@ class RenderingLocksIT {
 
     @JsonValue
     public String text() {
-      return free.value + " " + readSold();
+      return readFree() + " " + readSold();
     }
 
     @Override
@@ -193,7 +212,7 @@ class RenderingLocksIT {
   @JsonPropertyOrder({"free", "between", "sold"})
   record Page(@JsonIgnore Show show, Object between) {
     public int getFree() {
-      return show.free.value;
+      return show.readFree();
     }
 
     public int getSold() {
@@ -243,6 +262,12 @@ class RenderingLocksIT {
     Channel(Supplier<Object> maker) {
       this.maker = maker;
     }
+  }
+
+  enum Start {
+    LATCH,
+    NEW_THREAD,
+    PIPE
   }
 
   interface Renderer extends Serializable {
@@ -326,6 +351,75 @@ class RenderingLocksIT {
     assertThat(node.<Integer>call(heap -> Cached.cache)).isOne();
   }
 
+  @Test
+  void aRenderingThatABlockHasSetOffSeesThatBlockUnderItsLock() {
+    assertThat(fromInsideASale(Start.LATCH)).isEqualTo(SOLD_IS_NEW);
+    assertThat(fromInsideASale(Start.NEW_THREAD)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rendering-passes-running-block: no hook sees a block's output",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatItsOutputHasSetOff() {
+    assertThat(fromInsideASale(Start.PIPE)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @Test
+  void soDoesOneThatGaveUpWaitingForItsWrites() {
+    node.run(
+        heap -> {
+          Show show = heap.root("slow", Plain::new);
+          CountDownLatch isSold = new CountDownLatch(1);
+          FutureTask<String> text =
+              new FutureTask<>(
+                  () -> {
+                    isSold.await();
+                    return show.toString();
+                  });
+          Thread reader = new Thread(text);
+          reader.start();
+          synchronized (show) {
+            show.sold.value++;
+            isSold.countDown();
+            awaitLockWait(reader);
+          }
+          assertThat(text.get()).isEqualTo(SOLD_IS_NEW);
+        });
+  }
+
+  @Test
+  void aLockShowsNoHalfOfABlockThatAnotherNodeSavesInParts() {
+    var sale =
+        CLUSTER
+            .node()
+            .start(
+                heap -> {
+                  Show show = heap.root("in parts", Plain::new);
+                  synchronized (show) {
+                    show.free.value--;
+                    show.isSelling.countDown();
+                    show.isAwaited.await();
+                    show.sell();
+                    show.sold.value++;
+                  }
+                });
+    node.run(
+        heap -> {
+          Show show = heap.root("in parts", Plain::new);
+          show.isSelling.await();
+          FutureTask<String> text = new FutureTask<>(show::toString);
+          Thread reader = new Thread(text);
+          reader.start();
+          while (!Arrays.toString(reader.getStackTrace()).contains(".readSold")) {
+            Thread.yield();
+          }
+          show.isAwaited.countDown();
+          assertThat(text.get()).isEqualTo("99 2");
+        });
+    sale.get();
+  }
+
   private static Response response(Show show) {
     Page page = new Page(show, Map.of("price", BigDecimal.TEN));
     return new Response(200, new ArrayList<>(List.of(page)));
@@ -346,21 +440,64 @@ class RenderingLocksIT {
           FutureTask<String> text = new FutureTask<>(rendering);
           Thread reader = new Thread(text);
           reader.start();
-          show.whileLocked(
-              () -> {
-                isLocked.countDown();
-                while (!isAwaitingTheLock(reader)) {
-                  Thread.yield();
-                }
-                show.free.value--;
-                show.sold.value++;
-              });
+          FutureTask<Void> sale =
+              new FutureTask<>(
+                  () -> {
+                    awaitLockWait(reader);
+                    show.whileLocked(show::sell);
+                  },
+                  null);
+          new Thread(sale).start();
+          synchronized (show.gate) {
+            isLocked.countDown();
+            sale.get();
+          }
           return text.get();
         });
   }
 
-  private static boolean isAwaitingTheLock(Thread reader) {
-    return Arrays.stream(reader.getStackTrace())
-        .anyMatch(frame -> frame.toString().contains(".Node.acquire"));
+  /** Has a block set off a rendering, and sell once that waits for its lock. */
+  private static String fromInsideASale(Start start) {
+    return node.call(
+        heap -> {
+          Show show = heap.root(UUID.randomUUID().toString(), Plain::new);
+          FutureTask<String> text = new FutureTask<>(show::toString);
+          CountDownLatch latch = new CountDownLatch(1);
+          Pipe pipe = Pipe.open();
+          try (var source = pipe.source();
+              var sink = pipe.sink()) {
+            Thread reader =
+                new Thread(
+                    new FutureTask<>(
+                        () -> {
+                          switch (start) {
+                            case LATCH -> latch.await();
+                            case PIPE -> source.read(ByteBuffer.allocate(1));
+                            case NEW_THREAD -> {}
+                          }
+                          text.run();
+                          return null;
+                        }));
+            if (start != Start.NEW_THREAD) {
+              reader.start();
+            }
+            synchronized (show) {
+              switch (start) {
+                case LATCH -> latch.countDown();
+                case PIPE -> sink.write(ByteBuffer.allocate(1));
+                case NEW_THREAD -> reader.start();
+              }
+              awaitLockWait(reader);
+              show.sell();
+            }
+            return text.get();
+          }
+        });
+  }
+
+  private static void awaitLockWait(Thread reader) {
+    while (!Arrays.toString(reader.getStackTrace()).contains(".sleepForLock")) {
+      Thread.yield();
+    }
   }
 }
