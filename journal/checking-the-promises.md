@@ -14,6 +14,7 @@ A run asks for three cores. Those marked "starved" got 0.6 to 2, measured every 
 | d1748479 | 4, `PACE=1000` | 862911531 | None. Stopped as it started, to make three kinds of request keep their pace | | Not judged |
 | d1748479 | 1, starved for its first minutes | 538197318 | All 47 | 526,487 | `quiet` 1. Before the judge was corrected, also `truthful` 1 and `additions` 1 |
 | d1748479 | 4, with JDK 25, `PACE=1000`, starved for its first minutes | 862911531 | All 55 | 316,275 | `polled` 1, `final-fields` 11, `truthful` 2, `quiet` 2, `recovering` 1. Before the judge knew of seals, also `moment` 10 and `moment-existed` 11 |
+| 800b2c1d | 4 | 983790984 | 27, in 780 s | 344,469 | `final-fields` 6 |
 
 `PACE=1000` makes most pauses ten times as long. It was chosen so that a whole deck would end on starved cores, and does not replace a run at the usual pace.
 
@@ -30,6 +31,7 @@ The causes come from reading the code beside the record.
 | `truthful` | A lock around a snapshot threw `PartlySavedException`, with nothing written | A parallel stream's unfinished forks count as saving, though in a snapshot they cannot write |
 | `quiet` | Renderings took about 40 s while the run was starved, and threw since their moments were over 30 s old | A sealed rendering keeps its moment while it queues for each lock |
 
+The first cause is not confirmed. On one stripe, nine renderings that began while all servers were paused did not tear, perhaps since the first read waits for the lease. Several stripes were not tried.
 The three `failover` calls took 8.6 to 10 s. No control shows that starvation alone caused them.
 
 ## Changes to the judge

@@ -73,7 +73,7 @@ public final class SelfTest {
               "call 7 addition 1 banked0 0\ndone 7 failed 2 PartlySavedException"),
           new Lie("drafts", "node", "(mark \\w+) 0", "$1 7"),
           new Lie("drafts", "node", "(mark \\w+ 0 \\d+ \\d+ [1-9]\\d*) \\d+", "$1 0"),
-          new Lie("fair", "node", "(done \\d+ ok \\d+) \\d+ (\\d+)$", "$1 99999999999999 $2"),
+          new Lie("fair", "run", "stopped", overtakenWaiter() + "stopped"),
           new Lie(
               "fair",
               "run",
@@ -141,6 +141,17 @@ public final class SelfTest {
           new Lie("restored-tokens", "restored", "(ledger own0 true) \\d+", "$1 1"),
           new Lie("deltas", "free", "holds deltas true", "holds deltas false"),
           new Lie("greedy", "free", "holds greedy true", "holds greedy false"));
+
+  /** A waiter whose node has saved five times since, and a later one that gets the lock first. */
+  private static String overtakenWaiter() {
+    StringBuilder lines = new StringBuilder();
+    for (int id = 1000; id < 1000 + 5 * 64; id++) {
+      lines.append("call %d bystander 2 solo%d.0 0\ndone %1$d ok 3\n".formatted(id, id % 64));
+    }
+    return lines
+        + "call 7 turn 1 fair-lock 0\ndone 7 ok 5000000 4000000 4000001\n"
+        + "call 8 turn 2000000 fair-lock 0\ndone 8 ok 3000002 3000000 3000001\n";
+  }
 
   public static void main(String[] args) throws IOException {
     System.exit(test(Path.of(args[0])));
