@@ -16,6 +16,7 @@ import io.oneheap.store.batch.Forecast;
 import io.oneheap.store.batch.Overwrites;
 import io.oneheap.store.batch.Planner;
 import io.oneheap.store.batch.Rewrite;
+import io.oneheap.store.batch.Room;
 import io.oneheap.store.batch.SlotOffsets;
 import io.oneheap.store.garbage.Marking;
 import io.oneheap.store.garbage.MentionedIds;
@@ -152,9 +153,9 @@ public final class ObjectStore {
    * Refusal#COLLECTED} if the batch would store or change an object that is gone.
    *
    * @param locks the batch's write locks, innermost first
-   * @param full whether to refuse the batch if it would add to {@link #usedBytes}
+   * @param room says whether to refuse the batch if it would add to {@link #usedBytes}
    */
-  public Outcome apply(Input changes, long stamp, List<Long> locks, boolean full) {
+  public Outcome apply(Input changes, long stamp, List<Long> locks, Room room) {
     past.beginBatch(stamp);
     if (overwrites.plan(changes)) {
       marking.keepMentioned(changes);
@@ -163,19 +164,19 @@ public final class ObjectStore {
     if (!mentions.areAllThere(changes)) {
       return Outcome.refused(Refusal.COLLECTED);
     }
-    BatchPlan plan = new BatchPlan(changes, planner);
-    Refusal refusal = plan.refusal(full);
+    BatchPlan plan = new BatchPlan(changes, planner, room);
+    Refusal refusal = plan.refusal();
     return refusal == null ? carryOut(plan, changes, stamp, locks) : Outcome.refused(refusal);
   }
 
   /** Finds out what {@link #apply} would make of a batch, and changes no object. */
-  public Trial trial(Input changes, boolean full) {
+  public Trial trial(Input changes, Room room) {
     if (!mentions.areAllThere(changes)) {
       return new Trial(Refusal.COLLECTED, 0);
     }
     marking.keepMentioned(changes);
-    BatchPlan plan = new BatchPlan(changes, planner);
-    return new Trial(plan.refusal(full), Math.max(0, plan.storeGrowthBytes()));
+    BatchPlan plan = new BatchPlan(changes, planner, room);
+    return new Trial(plan.refusal(), Math.max(0, plan.storeGrowthBytes()));
   }
 
   /**
@@ -186,7 +187,7 @@ public final class ObjectStore {
     past.beginBatch(stamp);
     return overwrites.plan(changes)
         ? overwrite(stamp, locks)
-        : carryOut(new BatchPlan(changes, planner), changes, stamp, locks);
+        : carryOut(new BatchPlan(changes, planner, Room.FREE), changes, stamp, locks);
   }
 
   private Outcome carryOut(BatchPlan plan, Input changes, long stamp, List<Long> locks) {

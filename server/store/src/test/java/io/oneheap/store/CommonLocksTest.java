@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Output;
+import io.oneheap.store.batch.Room;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,7 +85,7 @@ class CommonLocksTest {
   }
 
   private void apply(TestBatch batch, List<Long> locks) {
-    assertThat(store.apply(batch.changes(), ++stamp, locks, false).refusal()).isNull();
+    assertThat(store.apply(batch.changes(), ++stamp, locks, Room.FREE).refusal()).isNull();
   }
 
   private boolean covers(long afterStamp, long lock) {

@@ -8,6 +8,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ref;
+import io.oneheap.store.batch.Room;
 import io.oneheap.store.batch.SlotOffsets;
 import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
@@ -61,7 +62,8 @@ class NaiveTwinTest {
       Input changes = randomBatch();
       boolean full = random.nextInt(8) == 0;
       ObjectStore.check(changes);
-      ObjectStore.Outcome outcome = store.apply(changes, stamp, List.of(), full);
+      ObjectStore.Outcome outcome =
+          store.apply(changes, stamp, List.of(), full ? Room.FULL : Room.FREE);
       assertThat(outcome).isEqualTo(twin.apply(changes, stamp, full));
       outcome.changed().forEach(id -> assertSame(store, twin, id));
       if (random.nextInt(10) == 0 && stepSnapshot()) {

@@ -15,6 +15,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.store.ObjectStore.Outcome;
+import io.oneheap.store.batch.Room;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,11 +117,11 @@ class ObjectStoreTest {
     apply(new TestBatch().on(A).create(1, values(1)).on(bucket).set(0, new Ref(A)));
     assertThat(
             store
-                .apply(new TestBatch().on(B).create(1, values()).changes(), 2, List.of(), true)
+                .apply(new TestBatch().on(B).create(1, values()).changes(), 2, List.of(), Room.FULL)
                 .refusal())
         .isEqualTo(Refusal.STORE_FULL);
     Input shrink = new TestBatch().on(A).set(0, 2).on(bucket).splice(0, 3, 0).changes();
-    assertThat(store.apply(shrink, 3, List.of(), true).changed().toLongArray())
+    assertThat(store.apply(shrink, 3, List.of(), Room.FULL).changed().toLongArray())
         .containsExactly(A, bucket);
     assertThat(store.objects()).isEqualTo(1);
   }
@@ -180,7 +181,7 @@ class ObjectStoreTest {
       Input damaged = damage(sound, random);
       if (passes(() -> ObjectStore.check(damaged))) {
         store
-            .apply(damaged, ++stamp, List.of(), false)
+            .apply(damaged, ++stamp, List.of(), Room.FREE)
             .changed()
             .forEach(id -> store.references(id, to -> {}));
         applied++;
@@ -225,6 +226,6 @@ class ObjectStoreTest {
   private Outcome apply(TestBatch batch) {
     Input changes = batch.changes();
     ObjectStore.check(changes);
-    return store.apply(changes, ++stamp, List.of(), false);
+    return store.apply(changes, ++stamp, List.of(), Room.FREE);
   }
 }

@@ -7,6 +7,7 @@ import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ref;
+import io.oneheap.store.batch.Room;
 import io.oneheap.store.memory.CellWalk;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -105,7 +106,7 @@ class StoreGarbageTest {
   }
 
   private void apply(TestBatch batch) {
-    assertThat(store.apply(batch.changes(), ++stamp, List.of(), false).refusal()).isNull();
+    assertThat(store.apply(batch.changes(), ++stamp, List.of(), Room.FREE).refusal()).isNull();
   }
 
   private Set<Long> markAndDoubt() {

@@ -3,6 +3,7 @@ package io.oneheap.store.batch;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.store.memory.Cells;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,15 +22,17 @@ public final class BatchPlan {
 
   private final Input changes;
   private final Planner planner;
+  private final Room room;
   private final List<Rewrite> kept = new ArrayList<>();
   private final boolean fits;
   private long plannedBytes;
   private long bodyGrowthBytes;
   private long storeGrowthBytes;
 
-  public BatchPlan(Input changes, Planner planner) {
+  public BatchPlan(Input changes, Planner planner, Room room) {
     this.changes = changes;
     this.planner = planner;
+    this.room = room;
     this.fits = planner.plan(changes, this::measure);
   }
 
@@ -38,16 +41,18 @@ public final class BatchPlan {
     if (plannedBytes <= MAX_KEPT_BYTES) {
       kept.add(rewrite);
     }
-    storeGrowthBytes += rewrite.storeGrowthBytes();
+    storeGrowthBytes +=
+        rewrite.storeGrowthBytes(
+            room == Room.FULL_BEFORE_FORMAT_5 ? Cells::costBytesBeforeFormat5 : Cells::costBytes);
     bodyGrowthBytes += Math.max(0, rewrite.bodyGrowthBytes());
     return bodyGrowthBytes <= MAX_GROWTH_BYTES;
   }
 
-  public @Nullable Refusal refusal(boolean full) {
+  public @Nullable Refusal refusal() {
     if (!fits) {
       return Refusal.OBJECT_TOO_LARGE;
     }
-    return full && storeGrowthBytes > 0 ? Refusal.STORE_FULL : null;
+    return room != Room.FREE && storeGrowthBytes > 0 ? Refusal.STORE_FULL : null;
   }
 
   public long storeGrowthBytes() {

@@ -12,6 +12,7 @@ import io.oneheap.store.past.Past;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -177,8 +178,9 @@ public final class Rewrite {
     return size() - (stored ? oldSize : 0);
   }
 
-  int storeGrowthBytes() {
-    return (vanishes() ? 0 : Cells.costBytes(size())) - (stored ? Cells.costBytes(oldSize) : 0);
+  int storeGrowthBytes(IntUnaryOperator costOfBody) {
+    return (vanishes() ? 0 : costOfBody.applyAsInt(size()))
+        - (stored ? costOfBody.applyAsInt(oldSize) : 0);
   }
 
   /** Reports each id in the slots of {@code old} that the new body does not keep. */

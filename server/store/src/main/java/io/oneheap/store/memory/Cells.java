@@ -21,7 +21,7 @@ public final class Cells {
   /** Multiples of 16 up to 256, then eight sizes for each doubling. */
   private static final int[] CELL_BYTES =
       IntStream.iterate(
-              64,
+              32,
               bytes -> bytes < Limits.OBJECT_BYTES * 5 / 4,
               bytes -> bytes + Math.max(16, Integer.highestOneBit(bytes) / 8))
           .toArray();
@@ -32,6 +32,7 @@ public final class Cells {
   /** An entry of the id table at its average load. */
   private static final int TABLE_BYTES = 32;
 
+  private static final int HEADER_BYTES_BEFORE_FORMAT_5 = 32;
   private static final int LINE_BYTES = 64;
 
   /** Past this much of a cell, the processor foresees a sequential read by itself. */
@@ -56,13 +57,25 @@ public final class Cells {
     this.slabs = slabs;
   }
 
-  /** Returns what an object with a body of this size adds to {@link #usedBytes}. */
+  /**
+   * Returns what an object with a body of this size adds to {@link #usedBytes}. That decides which
+   * logged batches a full store refuses, so it is part of the data format.
+   */
   public static int costBytes(int bodyBytes) {
     return CELL_BYTES[sizeClass(bodyBytes)] + TABLE_BYTES;
   }
 
+  /** Returns what it added in data formats 1 to 4. Their logs are replayed by these sizes. */
+  public static int costBytesBeforeFormat5(int bodyBytes) {
+    return CELL_BYTES[classThatHolds(HEADER_BYTES_BEFORE_FORMAT_5 + bodyBytes)] + TABLE_BYTES;
+  }
+
   private static int sizeClass(int bodyBytes) {
-    int found = Arrays.binarySearch(CELL_BYTES, Cell.HEADER_BYTES + bodyBytes);
+    return classThatHolds(Cell.HEADER_BYTES + bodyBytes);
+  }
+
+  private static int classThatHolds(int bytes) {
+    int found = Arrays.binarySearch(CELL_BYTES, bytes);
     return found >= 0 ? found : -found - 1;
   }
 

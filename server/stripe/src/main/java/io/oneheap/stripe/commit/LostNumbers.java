@@ -15,6 +15,7 @@ import io.oneheap.protocol.Values;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.batch.Room;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,7 @@ public final class LostNumbers {
     if (Topology.stripeOf(Ids.TYPE_TABLE, StripeId.count(stripeId)) == stripe) {
       skipTypes(slotsOf(store, Ids.TYPE_TABLE), changes);
     }
-    boolean applied = store.apply(changes.toInput(), stamp, List.of(), false).refusal() == null;
+    boolean applied = store.apply(changes.toInput(), stamp, List.of(), Room.FREE).refusal() == null;
     Invariants.check(applied, "the counter and the type table can be moved on");
   }
 

@@ -254,8 +254,7 @@ public final class SavedState implements Records.Visitor {
     }
     ObjectStore.Outcome outcome =
         refusal == null
-            ? store.apply(
-                batch.changes(), batch.stamp(), batch.premises().locks(), batch.storeFull())
+            ? store.apply(batch.changes(), batch.stamp(), batch.premises().locks(), batch.room())
             : ObjectStore.Outcome.refused(refusal);
     giveResult(batch, sender, isRun, outcome);
   }
@@ -273,7 +272,7 @@ public final class SavedState implements Records.Visitor {
     }
     ObjectStore.Trial trial =
         refusal == null
-            ? store.trial(batch.changes(), batch.storeFull())
+            ? store.trial(batch.changes(), batch.room())
             : new ObjectStore.Trial(refusal, 0);
     if (trial.refusal() != null) {
       giveResult(batch, sender, isRun, ObjectStore.Outcome.refused(trial.refusal()));

@@ -7,6 +7,7 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.Progress;
+import io.oneheap.store.batch.Room;
 import org.jspecify.annotations.Nullable;
 
 /** The records in a stripe's log. Each begins with the format's version and its kind. */
@@ -64,7 +65,7 @@ public final class Records {
    *
    * @param dependsFrom 0, or in an earlier release's record the first of a range of batches that
    *     this one may depend on
-   * @param storeFull whether the active's store was full when it logged the batch
+   * @param room whether the active's store was full when it logged the batch
    */
   public record Batch(
       long incarnation,
@@ -73,7 +74,7 @@ public final class Records {
       long dependsFrom,
       Premises premises,
       long stamp,
-      boolean storeFull,
+      Room room,
       Input changes) {
     public Batch(
         long incarnation,
@@ -83,13 +84,21 @@ public final class Records {
         long stamp,
         boolean storeFull,
         Input changes) {
-      this(incarnation, number, confirmed, 0, premises, stamp, storeFull, changes);
+      this(
+          incarnation,
+          number,
+          confirmed,
+          0,
+          premises,
+          stamp,
+          storeFull ? Room.FULL : Room.FREE,
+          changes);
     }
 
     /** Returns one that outlasts the record which this was read from. */
     public Batch copy() {
       Input own = new Output(changes.remaining()).writeBytes(changes).toInput();
-      return new Batch(incarnation, number, confirmed, premises, stamp, storeFull, own);
+      return new Batch(incarnation, number, confirmed, 0, premises, stamp, room, own);
     }
 
     /** Nothing may follow, since the changes run to the end. */
@@ -100,11 +109,11 @@ public final class Records {
     /** Writes all that comes before the changes. */
     public Output writeHead(Output out) {
       out.writeFixed(incarnation).writeVar(number).writeVar(number - confirmed);
-      return premises.write(out).writeVar(stamp).writeBoolean(storeFull);
+      return premises.write(out).writeVar(stamp).writeBoolean(room != Room.FREE);
     }
 
     public static Batch read(Input in) {
-      return readBatch(in, BATCH);
+      return readBatch(in, BATCH, Room.FULL);
     }
   }
 
@@ -303,6 +312,7 @@ public final class Records {
 
   public static void read(Input in, Visitor to) {
     boolean predatesInUse = predatesInUse(in);
+    Room whenFull = in.duplicate().readByte() < 5 ? Room.FULL_BEFORE_FORMAT_5 : Room.FULL;
     int kind = readKind(in);
     switch (kind) {
       case NO_OP -> {}
@@ -313,8 +323,8 @@ public final class Records {
         }
       }
       case BATCH, RANGED_BATCH, BLOCKED_BATCH ->
-          to.batch(readBatch(in, kind), kind == BLOCKED_BATCH);
-      case PART -> to.part(Part.read(in), in.readBoolean(), Batch.read(in));
+          to.batch(readBatch(in, kind, whenFull), kind == BLOCKED_BATCH);
+      case PART -> to.part(Part.read(in), in.readBoolean(), readBatch(in, BATCH, whenFull));
       case OUTCOME -> to.outcome(PartId.read(in), in.readVar());
       case BAR -> to.bar(PartId.read(in));
       case FORGET_COMMIT -> {
@@ -347,10 +357,10 @@ public final class Records {
   public static @Nullable Input changesIn(Input record) {
     Input in = record.duplicate();
     int kind = readKind(in);
-    return kind == BATCH || kind == RANGED_BATCH ? readBatch(in, kind).changes() : null;
+    return kind == BATCH || kind == RANGED_BATCH ? readBatch(in, kind, Room.FULL).changes() : null;
   }
 
-  private static Batch readBatch(Input in, int kind) {
+  private static Batch readBatch(Input in, int kind, Room whenFull) {
     long incarnation = in.readFixed();
     long number = in.readVar();
     return new Batch(
@@ -360,7 +370,7 @@ public final class Records {
         kind == RANGED_BATCH ? in.readVar() : 0,
         kind == RANGED_BATCH ? Premises.NONE : Premises.read(in),
         in.readVar(),
-        in.readBoolean(),
+        in.readBoolean() ? whenFull : Room.FREE,
         in);
   }
 

@@ -183,6 +183,38 @@ class SavedStateTest {
     assertThat(state.stripesInUse()).isEqualTo(inUse);
   }
 
+  /** A cell of 64 bytes held a body of 32 in format 4. One of 96 holds 40 in format 5. */
+  @ParameterizedTest
+  @CsvSource({"4, 24, true", "4, 32, false", "4, 40, true", "5, 32, true", "5, 40, false"})
+  void aFullStoreGivesTheVerdictOfTheReleaseThatLoggedTheBatch(
+      byte format, int bodyBytes, boolean oneMoreByteFits) {
+    apply(state, out -> Records.join(out, 7, "n"));
+    Input empty = edits().create(1, "").create(2, "").build();
+    apply(state, out -> Records.batch(out, batch(1, false, empty)));
+    String text = "x".repeat(bodyBytes - state.store().read(id(1)).body().remaining());
+    Input filled = edits().set(id(1), text).set(id(2), text).build();
+    apply(state, out -> Records.batch(out, batch(2, false, filled)));
+    assertThat(state.store().read(id(1)).body().remaining()).isEqualTo(bodyBytes);
+
+    var participants = List.of(new Participant(0, 7, 4), new Participant(1, 8, 1));
+    Part part = new Part(participants, List.of(), List.of(), 0);
+    Output whole = new Output();
+    Records.batch(whole, batch(3, true, edits().set(id(1), text + "x").build()));
+    Output split = new Output();
+    Records.part(split, batch(4, true, edits().set(id(2), text + "x").build()), part, false);
+    for (Output record : List.of(whole, split)) {
+      record.array()[0] = format;
+      state.apply(record.toInput(), null);
+    }
+
+    assertThat(state.store().stamp(id(1))).isEqualTo(oneMoreByteFits ? 3 : 2);
+    assertThat(state.parts().undecided()).hasSize(oneMoreByteFits ? 1 : 0);
+  }
+
+  private static Records.Batch batch(long number, boolean storeFull, Input changes) {
+    return new Records.Batch(7, number, number - 1, Premises.NONE, number, storeFull, changes);
+  }
+
   @Test
   void theClocksAndRecordsOfVersionOneAreRead() {
     state.restore(new Input(new byte[] {1, 0, 10, 3}));
