@@ -29,7 +29,7 @@ Reading the old rule for other doubts that passed found three more:
 | A map on the Java heap, beside the history | Built first. Nothing freed its entries, as the simulator's `DRAINS` check showed |
 | One lock, 16 bytes | The innermost lock is often another object's: a session's fields are saved as its thread leaves a show. The nearest alone misses named locks |
 | Two whole ids, 24 bytes | It adds only an outer lock of another partition. That is learnt anyway, from the first change that has no inner lock |
-| `since` as a 4-byte distance from the stamp | It must be rounded up, and a reader usually names that very stamp. Stamps follow the date, at eight to a microsecond, so nine minutes would overflow it |
+| `since` as a 4-byte distance from the stamp | It must be rounded up, and a reader usually names that very stamp. Stamps follow the date, at 64 to a microsecond, so about a minute would overflow it |
 | Fields only for objects that have changed | The first write would move the object, and could fail in a full store |
 | Deleting `KeptLocks` too | It knows slots, and the header does not. An array with a lock for each element would refuse any section that outlasts 50,000 batches, half a second at full load. `LockHistoryTest.forgottenChangesUnderTwoLocksAreRefused…` shows what it spares |
 

@@ -124,6 +124,30 @@ class ShopIT {
     }
   }
 
+  @Test
+  void aTracersOwnClassSeesASharedArraysOldContents_butACopyIsCurrent() throws Exception {
+    Path jar = directory.resolve("boot-tracer.jar");
+    String probe = BootTracer.Probe.class.getName().replace('.', '/') + ".class";
+    try (FileSystem zip = FileSystems.newFileSystem(jar, Map.of("create", true))) {
+      Files.write(
+          Files.createDirectory(zip.getPath("META-INF")).resolve("MANIFEST.MF"),
+          List.of(
+              "Premain-Class: " + BootTracer.class.getName(),
+              "Boot-Class-Path: " + jar.getFileName()));
+      Files.createDirectories(zip.getPath(probe).getParent());
+      Files.copy(home(BootTracer.class).resolve(probe), zip.getPath(probe));
+    }
+
+    assertThat(
+            java(
+                "probed",
+                List.of(AGENT, "-javaagent:" + jar),
+                "-cp",
+                CLASS_PATH,
+                BootTracer.class.getName()))
+        .contains("shared 0, copy 7");
+  }
+
   private static void assertVisit(int visit, String output) {
     int total = visit * (visit + 1) / 2;
     String recent = List.of("001", "102", "203").get(visit - 1);

@@ -203,13 +203,12 @@ class StripesSabotageTest {
   @Test
   void withoutItsAnswersStampACallerMissesItsOwnCall() throws Exception {
     // The stamp is used twice, and either use is enough here.
-    Sabotage sabotage =
-        new Sabotage(
-            new Cut("node.delegation.Calls", "await", "raiseFloor", Sabotage.NOTHING),
-            new Cut("node.delegation.Calls", "await", "hearsWrittenStripes", true));
+    Cut floor = new Cut("node.delegation.Calls", "await", "raiseFloor", Sabotage.NOTHING);
+    Cut wait = new Cut("node.delegation.Calls", "await", "hearsWrittenStripes", true);
+    String story = "theAnswerWaitsForEveryStripesVote";
 
-    assertThatThrownBy(
-            () -> sabotage.play(StripeCallScenariosTest.class, "theAnswerWaitsForEveryStripesVote"))
+    new Sabotage(wait).play(StripeCallScenariosTest.class, story);
+    assertThatThrownBy(() -> new Sabotage(floor, wait).play(StripeCallScenariosTest.class, story))
         .hasMessageContaining(Promise.ACQUIRER_SEES_EARLIER_RELEASES.toString());
   }
 

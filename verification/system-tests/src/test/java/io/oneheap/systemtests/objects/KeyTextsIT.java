@@ -6,7 +6,9 @@ import static io.oneheap.systemtests.objects.EditedKeysIT.assertRefused;
 import static io.oneheap.systemtests.objects.EditedKeysIT.pause;
 import static io.oneheap.systemtests.objects.EditedKeysIT.start;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
@@ -24,6 +26,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** A concurrent map never takes equal registered values for two keys, whatever their texts. */
@@ -200,6 +203,43 @@ class KeyTextsIT extends TwoNodes {
               Heap.connect().atomically(List.of(map), body).join();
               assertThat(map).hasSize(3);
             });
+  }
+
+  @Test
+  void keysWhoseHashCodesDifferAreRefusedOnceTheyFillOneObject() {
+    Root<Map<Object, Integer>> root = stations();
+    root.on(
+        bob,
+        map -> {
+          IntStream.range(0, 3).forEach(i -> map.put(longStation(i), i));
+          assertIndexIsFull(() -> map.put(longStation(3), 3));
+          assertThat(map.size()).isEqualTo(4);
+          assertThat(map.remove(longStation(0))).isZero();
+          assertThat(map.put(longStation(3), 3)).isNull();
+        });
+  }
+
+  @Test
+  void aMapThatOutgrewThatOnItsFirstNodeCanStillBeCopied() {
+    Root<Map<Object, Integer>> root = stations();
+    root.on(alice, map -> IntStream.range(0, 4).forEach(i -> map.put(longStation(i), i)));
+    root.on(
+        bob,
+        map -> {
+          assertIndexIsFull(() -> map.put(new Station("Hull"), 1));
+          assertThat(map.get(new Station("York"))).isOne();
+          assertThat(map.keySet().stream().map(Object::toString).distinct().count()).isEqualTo(5);
+        });
+  }
+
+  private static Station longStation(int number) {
+    return new Station(String.valueOf(number).repeat(8 << 20));
+  }
+
+  private static void assertIndexIsFull(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOf(BatchRefusedException.class)
+        .hasMessageContainingAll("index of keys", "32 MiB", "texts as keys");
   }
 
   private static Root<Map<Object, Integer>> stations() {

@@ -3,11 +3,13 @@ package io.oneheap.runtime.collections.buckets;
 import static io.oneheap.runtime.collections.buckets.MapHeader.KEY_TEXTS;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.monitors.Unwinding;
@@ -163,15 +165,17 @@ final class KeyTexts {
     @Nullable Long[] result = {null};
     for (boolean isDone = false; !isDone; ) {
       boolean wasOneObject = index instanceof KeysInOneObject;
+      Supplier<Boolean> attempt =
+          () -> {
+            TextIndex keys = requireNonNull(readIndex());
+            boolean isLockedRightly = wasOneObject || keys instanceof KeysByHashCode;
+            result[0] = isLockedRightly ? work.apply(keys) : null;
+            return isLockedRightly;
+          };
       isDone =
-          header.locked(
-              wasOneObject ? mode : Mode.READ,
-              () -> {
-                TextIndex keys = requireNonNull(readIndex());
-                boolean isLockedRightly = wasOneObject || keys instanceof KeysByHashCode;
-                result[0] = isLockedRightly ? work.apply(keys) : null;
-                return isLockedRightly;
-              });
+          (wasOneObject && mode == Mode.WRITE)
+              ? writeOneObject(attempt)
+              : header.locked(Mode.READ, attempt);
     }
     return result[0];
   }
@@ -215,8 +219,7 @@ final class KeyTexts {
 
   private void moveToOneObject() {
     boolean isOld = map.storedKeys.isMapOld();
-    header.locked(
-        Mode.WRITE,
+    writeOneObject(
         () -> {
           TextIndex present = readIndex();
           if (!(present instanceof KeysInOneObject)) {
@@ -225,6 +228,23 @@ final class KeyTexts {
           return true;
         });
     header.locked(Mode.READ, () -> readIndex() != null);
+  }
+
+  /** The program knows nothing of that object, so a refusal must say what it is. */
+  private boolean writeOneObject(Supplier<Boolean> work) {
+    try {
+      return header.locked(Mode.WRITE, work);
+    } catch (BatchRefusedException refused) {
+      BatchRefusedException told =
+          new BatchRefusedException(
+              ("This shared ConcurrentHashMap could not save its index of keys. That is one object"
+                      + " of at most %d MiB, since a registered value's hashCode differs between JVMs,"
+                      + " or data format 3 or earlier stored the map. If it has outgrown that, copy the"
+                      + " entries to a new map with the values' texts as keys. The index's refusal: %s")
+                  .formatted(Limits.OBJECT_BYTES >> 20, refused.getMessage()));
+      told.initCause(refused);
+      throw told;
+    }
   }
 
   private Map<Object, Long> keysOfMap() {
