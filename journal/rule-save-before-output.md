@@ -45,6 +45,9 @@ Tomcat ends an HTTP/2 stream as a success, and has no public call to reset it. S
 **Tests:** `ContainersIT`, whose Jetty has the buffers above. `aPageAndItsCookieAreWhatTheContainerAloneWouldSend` serves fifteen pages with the filter and without, on both containers.
 The simulator's threads save in place inside calls and snapshots: 11,660 times in 1,200 seeds, with no failure. With the moment not inheriting the batch, 35 of 60 seeds failed.
 
+Two of 1,000 fresh seeds then broke `MOMENT_IS_ONE_STATE`. A call had read a field, overwritten it and saved in place. Its moment moved on past that batch, as past any that it has inherited,
+and showed what another thread had written after seeing the new value. Such a save pins the moment if it may have shown one of the written objects. `MomentScenariosTest.aMomentThatHasShownAnOldValue…` has the story.
+
 ## An independent attempt to break it
 
 Nine more pages were compared with the container alone: a reset, a reset of the buffer and a length in an included page, a late length, a redirect that keeps its body, a second thread's write,

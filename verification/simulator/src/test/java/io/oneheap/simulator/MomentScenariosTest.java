@@ -70,6 +70,24 @@ class MomentScenariosTest extends Story {
   }
 
   @Test
+  void aMomentThatHasShownAnOldValueDoesNotPassItsOwnSaveOfTheNewOne() {
+    var page = a.thread().lock(two.lock());
+    page.call(
+        () ->
+            page.read(two.field())
+                .write(two.field())
+                .saveInPlace()
+                .sleep(SECOND)
+                .read(one.detail()));
+    waits(page);
+    var follower = b.thread().read(two.field());
+    sees(follower, two.field(), 1);
+    succeeds(follower.increment(one.detail()));
+
+    sees(page.unlock(two.lock()), one.detail(), 0);
+  }
+
+  @Test
   void aCallWhoseMomentIsLostThrows() {
     var reader = a.thread();
     reader.call(() -> reader.read(one.field()).sleep(SECOND).read(one.detail()));

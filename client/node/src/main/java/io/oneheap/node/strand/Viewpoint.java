@@ -8,6 +8,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.NotedUses;
 import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -348,6 +349,18 @@ public final class Viewpoint {
     if (!isPinned) {
       isPinned = true;
       moveTo(Math.min(shown.lowest(), memberships.stamps.highest()));
+    }
+  }
+
+  /**
+   * Precedes the saving of the thread's own writes to these objects. A moment that may have shown
+   * the old values must not move past that batch, to changes that others made after seeing it.
+   */
+  public void pinIfShown(Set<Handle> written) {
+    if (isOpen()
+        && written.stream()
+            .anyMatch(each -> (reads.noted.shown & Timeline.bitOf(each.id())) != 0)) {
+      pin();
     }
   }
 
