@@ -44,3 +44,17 @@ Reading the old rule for other doubts that passed found three more:
 - **Moving an object** takes `ObjectSnapshot.add` and `read`, which carry all of this. A restore onto other stripes already does so. The near lock moves with its partition.
 
 **Tests.** `CommonLocksTest`, `LockHistoryTest`, `RestripingTest`, `ForgottenLockScenariosTest`, `IdentityIT`, `StoredRailwayIT`.
+
+## An attempt to break it
+
+The earlier release filled a store under load and was killed. Each release then opened a copy of its directories.
+
+| Stripes | Writes acknowledged in the full store | Found by the earlier release | Found with the new header | Sum of all transfers |
+|---|---|---|---|---|
+| 1 | 128 | 128 | 30 | 0 |
+| 3 | 124 | 124 | 31 | 45, and should be 0 |
+
+The log says only that the store was full. Each server then refuses the batch if it needs larger cells, and 24 more bytes of header had moved every bound between sizes.
+So a replay refused saved batches and saved refused ones. The stored test directories had no such batch. A record of format 4 or earlier is judged by its own sizes: see `Room`, and `SavedStateTest.aFullStoreGivesTheVerdict…`.
+
+Adding 24 bytes to each size of cell would keep the bounds, but not the verdict on a batch that removes one object and creates two. Judging all records by the old sizes would let a full store grow.
