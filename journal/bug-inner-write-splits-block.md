@@ -60,3 +60,13 @@ Such an addition commutes with the block's plain writes, and nobody can tell whe
 
 **No timer.** A thread that only computes keeps its addition hidden past 1 s. Nothing that it does meanwhile can be seen, so the run equals one in which the scheduler had held it just before the addition.
 A timer's thread would have to save drafts in the midst of their owner's writes, such as half of a list's `add`.
+
+**Under contention.** Two cold nodes of 16 threads ran for 4 s on four busy cores, each thread under its own lock. Every count was exact. These are blocks done, with those of `6a3c0785` in brackets.
+Each is one run, so they suggest a cost and do not measure it.
+
+| Block | One stripe | Three |
+|---|---|---|
+| A write, then one addition | 1,948 (3,588) | 1,216 (1,517) |
+| One addition, then a write | 4,453 (3,793) | 1,549 (2,288) |
+| Three additions | 1,137 (1,321) | 381 (407) |
+| The same, beside atomic bodies in the opposite order | 1,469 (2,086) | 1,016 (984) |
