@@ -34,7 +34,7 @@ A key is now saved in the index first, on a strand of its own, and is dropped by
 
 **Cost.** One more save for each such key that is added or removed.
 
-**What it cannot see.** Each node tests its hash code on the first key of each class. A class whose hash differs between JVMs for only some values passes that, and those values are not found. It must also break `registerValue`'s rule to matter.
+**What it cannot see.** Each node tests its hash code on the first key of each class. A class whose hash differs between JVMs for only some values passes that, and those values are not found. It must also break `registerValue`'s rule to matter. That stays open: `KeyTextsIT.anEqualKeyIsRefusedIfOnlySomeHashCodes…` is expected to fail.
 
 **An attempt to break it** filled the one object. The refusal advised "a ConcurrentHashMap, which has no such limit", so it has a message of its own.
 A map can also pass 32 MB on its first node, before a second shows that hash codes differ. Its keys can then be found and copied, but an addition or a miss throws. `KeyTextsIT` has both cases.

@@ -28,6 +28,7 @@ import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A concurrent map never takes equal registered values for two keys, whatever their texts. */
 class KeyTextsIT extends TwoNodes {
@@ -87,6 +88,9 @@ class KeyTextsIT extends TwoNodes {
   /** Its unwoven superclass keeps it from being shared as an object. */
   @SuppressWarnings("serial")
   static final class Station extends EventObject {
+    /** The one name whose hash code is the same in every JVM. */
+    static final String HASHED_ALIKE = "nowhere";
+
     Station(String name) {
       super(name);
     }
@@ -98,7 +102,8 @@ class KeyTextsIT extends TwoNodes {
 
     @Override
     public int hashCode() {
-      return Objects.hash(toString().toLowerCase(Locale.ROOT), ProcessHandle.current().pid());
+      String name = toString().toLowerCase(Locale.ROOT);
+      return name.equals(HASHED_ALIKE) ? 0 : Objects.hash(name, ProcessHandle.current().pid());
     }
 
     @Override
@@ -115,6 +120,16 @@ class KeyTextsIT extends TwoNodes {
   @Test
   void soItIsInALargeMap() {
     assertAnEqualStationIsRefused(share(() -> EditedKeysIT.crowded()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "equal-keys-in-different-buckets: nodes compare only the first key's hash code",
+      withExceptions = AssertionError.class)
+  void anEqualKeyIsRefusedIfOnlySomeHashCodesOfItsClassDiffer() {
+    alice.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
+    assertAnEqualStationIsRefused(
+        share(() -> new ConcurrentHashMap<>(Map.of(new Station(Station.HASHED_ALIKE), 0))));
   }
 
   private static void assertAnEqualStationIsRefused(Root<Map<Object, Integer>> root) {
