@@ -123,6 +123,26 @@ class DraftWaitScenariosTest extends Story {
   }
 
   @Test
+  void norDoesOneOfAStripeWhereTheBlockHasNoLock() {
+    begin(StripesStory.TWO_STRIPES);
+    SimulatedThread reader = a.thread();
+    SimulatedThread block = ran(drafting(one.field()).wake(reader));
+    waits(reader.read(one.field()));
+    List<Faults.Fault> deaths =
+        sim.stripes.get(1).mirrors().stream().map(sim.faults::kill).toList();
+    sim.await("the lease to lapse", () -> !a.hasLease());
+    block.read(two.field());
+    sim.world.runFor(8 * SECOND);
+    waits(block);
+    waits(reader);
+
+    deaths.forEach(Faults.Fault::heal);
+
+    succeeds(block.unlock(one.lock()));
+    sees(reader, one.field(), 1);
+  }
+
+  @Test
   void inADeadlockTheReaderWithNoSignalGivesWay() {
     SimulatedThread signalled = drafting(two.detail());
     SimulatedThread other = waits(drafting(one.detail()).wake(signalled).read(two.detail()));

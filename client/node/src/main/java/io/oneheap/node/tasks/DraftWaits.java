@@ -135,8 +135,9 @@ public final class DraftWaits {
       return true;
     } else if (writer != null && writes.isDraft(handle, slot)) {
       DraftWait wait = waitOf(reader);
-      if (!memberships.areServing(writer.holds.stripes())) {
-        wait.sinceTick = tick; // The block cannot end in an outage, which has a limit of its own.
+      if (!memberships.areServing(memberships.everyStripe())) {
+        // The block, or whoever it waits for, may need any stripe. An outage has its own limit.
+        wait.sinceTick = tick;
       }
       if (tick - wait.sinceTick >= SIGNALLED_TICKS || !sleeps(reader, writer, true)) {
         throw checks.fail(reader, DraftWaits::blockGoesOn);
