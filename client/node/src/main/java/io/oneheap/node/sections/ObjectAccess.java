@@ -183,9 +183,9 @@ public final class ObjectAccess {
 
   private @Nullable Edit draft(
       Strand strand, Handle handle, int slot, long slotsNeeded, boolean inserts) {
-    if (!strand.holdsWriteLock() || strand.isInSnapshot()) {
+    if (!strand.holdsWriteLock() || strand.worksForSnapshot()) {
       throw new UnlockedWriteException(
-          strand.isInSnapshot()
+          strand.worksForSnapshot()
               ? "A shared object was written inside a snapshot, which only reads. Write after it ends."
               : "A shared object was written with no shared write lock held. Put the write inside"
                   + " `synchronized` on a shared object.");

@@ -7,6 +7,9 @@ public final class Forks {
   /** In a fork, the viewpoint of the call that it is a part of. */
   public @Nullable Viewpoint caller;
 
+  /** Set in a fork of a snapshot, even one that begins after the snapshot has ended. */
+  public boolean isOfSnapshot;
+
   private final Viewpoint view;
 
   /**

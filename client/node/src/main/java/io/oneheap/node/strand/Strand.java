@@ -171,6 +171,11 @@ public final class Strand {
     return viewpoint.inSnapshot;
   }
 
+  /** Returns whether the strand runs a snapshot's body or one of its forks, and so cannot write. */
+  public boolean worksForSnapshot() {
+    return viewpoint.inSnapshot || viewpoint.forks.isOfSnapshot;
+  }
+
   /** Until {@link #endBody}, taking any other lock throws, naming {@code method}. */
   public void beginBody(Handle lock, String method) {
     bodyLock = lock;
@@ -195,7 +200,7 @@ public final class Strand {
     Edit draft = drafts.ifLast(handle);
     if (draft == null
         || section.failure != null
-        || isInSnapshot()
+        || worksForSnapshot()
         || drafts.signalled != null // Other threads look at the draft.
         || reads.early.locks.any()
         || !holdsWriteLock()) {
@@ -231,6 +236,7 @@ public final class Strand {
         && shipped == null
         && !isAtomic()
         && !viewpoint.keepsItsMoment()
+        && !worksForSnapshot()
         && writes.refusal() == null
         && asParent == null
         && !isTask()

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tasks {
   /** A part of a call. It has no moment if the thread that forked it was in none. */
-  private record Fork(Viewpoint caller, @Nullable Moment moment) {}
+  private record Fork(Viewpoint caller, @Nullable Moment moment, boolean isOfSnapshot) {}
 
   /** The links to atomic bodies for one run of a task, which may be due to run more than once. */
   private record DueRun(List<Link> bodies, @Nullable DueRun other) {}
@@ -120,12 +120,15 @@ public final class Tasks {
     Strand strand = current.get();
     passOn(strand, task, false);
     loans.handOver(task, task);
-    countAsUnfinished(task, task);
+    boolean isOfSnapshot = strand.worksForSnapshot();
+    if (!isOfSnapshot) {
+      countAsUnfinished(task, task);
+    }
     Viewpoint view = strand.viewpoint();
-    if (view.isInMoment() || view.forks.caller != null) {
+    if (view.isInMoment() || view.forks.caller != null || isOfSnapshot) {
       Moment moment =
           view.isInMoment() ? runner.block(() -> runner.core().taskMoments().share(strand)) : null;
-      Fork fork = new Fork(view.forks.whole(), moment);
+      Fork fork = new Fork(view.forks.whole(), moment, isOfSnapshot);
       forked.merge(task, fork, (earlier, later) -> later);
     }
   }
@@ -327,10 +330,12 @@ public final class Tasks {
     Viewpoint view = strand.viewpoint();
     List<Link> outer = strand.parents.links();
     Viewpoint outerCaller = view.forks.caller;
+    boolean wasOfSnapshot = view.forks.isOfSnapshot;
     boolean wasInCall = view.isInCall();
     Runnable end =
         () -> {
           view.forks.caller = outerCaller;
+          view.forks.isOfSnapshot = wasOfSnapshot;
           resume(strand, outer);
         };
     Runnable endWithMoment =
@@ -342,6 +347,7 @@ public final class Tasks {
     boolean joined =
         inherit(strand, Parents.union(outer, links), fork == null ? null : fork.moment);
     view.forks.caller = fork == null ? outerCaller : fork.caller.equals(view) ? null : fork.caller;
+    view.forks.isOfSnapshot = fork == null ? wasOfSnapshot : fork.isOfSnapshot;
     return joined ? endWithMoment : end;
   }
 

@@ -1,27 +1,36 @@
 package io.oneheap.systemtests.faults;
 
+import static java.util.concurrent.ForkJoinPool.defaultForkJoinWorkerThreadFactory;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.BatchRefusedException;
+import io.oneheap.Delegated;
 import io.oneheap.LaterBatchRefusedException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Stranger;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -170,6 +179,75 @@ class RethrownRefusalsIT {
               .isExactlyInstanceOf(BatchRefusedException.class);
           pool.shutdown();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"field", "delegated", "atomic", "adder", "map", "queue"})
+  void norDoesASnapshotsFork_whichCannotWriteHoweverLateItBegins(String kind) {
+    node.run(
+        heap -> {
+          Order order = heap.root("snapshot " + kind, Order::new);
+          Tallies tallies = heap.root("tallies " + kind, Tallies::new);
+          ForkJoinTask<?> late = ForkJoinTask.adapt(() -> tallies.add(kind));
+          var thrown = new CompletableFuture<Throwable>();
+          ThrowingCallable block =
+              () -> {
+                synchronized (order) {
+                  assertThat(heap.snapshot(() -> late.fork().isDone())).isFalse();
+                  debitAndReserve(order, false);
+                }
+              };
+          // Its one thread has no spare, so the fork begins after the block.
+          var pool =
+              new ForkJoinPool(
+                  1,
+                  defaultForkJoinWorkerThreadFactory,
+                  null,
+                  false,
+                  1,
+                  1,
+                  1,
+                  any -> true,
+                  1,
+                  DAYS);
+          pool.execute(() -> thrown.complete(catchThrowable(block)));
+
+          assertThat(thrown.join()).isExactlyInstanceOf(BatchRefusedException.class);
+          assertThatThrownBy(late::join).hasMessageContaining("snapshot");
+          assertThat(tallies.total()).isZero();
+          pool.submit(() -> tallies.add(kind)).get();
+          assertThat(tallies.total()).isOne();
+          pool.shutdown();
+        });
+  }
+
+  static final class Tallies {
+    final Counter counter = new Counter();
+    final AtomicLong atomic = new AtomicLong();
+    final LongAdder adder = new LongAdder();
+    final Map<String, String> map = new ConcurrentHashMap<>();
+    final BlockingQueue<String> queue = new LinkedBlockingQueue<>();
+    int calls;
+
+    void add(String kind) {
+      switch (kind) {
+        case "field" -> counter.add();
+        case "delegated" -> call();
+        case "atomic" -> atomic.incrementAndGet();
+        case "adder" -> adder.increment();
+        case "map" -> map.put(kind, kind);
+        default -> queue.add(kind);
+      }
+    }
+
+    @Delegated
+    synchronized void call() {
+      calls++;
+    }
+
+    synchronized long total() {
+      return counter.count + calls + atomic.get() + adder.sum() + map.size() + queue.size();
+    }
   }
 
   private static void runToEnd(String kind, ExecutorService pool, Runnable task) throws Exception {
