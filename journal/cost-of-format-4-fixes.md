@@ -1,7 +1,7 @@
 # What the fixes after 61f5d626 cost
 
 Comparisons, each of three alternating runs on an idle 32-core machine, with `./oneheap bench WORKLOAD --seconds 10 --warm-up 15`.
-The figures are thousands of requests a second in a closed loop. The last is in [benchmarks.md](../docs/benchmarks.md#this-release).
+The figures are thousands of requests a second in a closed loop. The last is in [benchmarks.md](cost-of-the-rules.md).
 
 The first was at 69025515, with about three quarters of the fixes in. Its purpose was to find a collapse of the hot lock early. There was none.
 
@@ -64,6 +64,6 @@ The sixth:
 
 By its medians the losses are 22%, 41% and 19%, with 25% more processor time. The new commit's `hot` is where it was, and the old one's ran faster.
 
-The last, at 306ff557, is [in the manual](../docs/benchmarks.md#this-release). By its medians the losses are 25%, 27% and 14%, with 24% more processor time.
+The last, at 306ff557, is [in the manual](cost-of-the-rules.md). By its medians the losses are 25%, 27% and 14%, with 24% more processor time.
 
 No fix was timed alone. Not timed at all: a node's start, renderings, a concurrent map's `size`, queues, web sessions, and the stall of a failover.
