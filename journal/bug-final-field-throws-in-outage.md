@@ -7,3 +7,11 @@
 - **Test:** `LostLockIT.aThreadThatHasLostItsLockStillReadsTheFinalFieldThatHasIt`.
 
 That test covers an expiry. `TakersInOutageIT` reads a string, two numbers and a lock from `final` fields while their stripe is dead.
+
+## A read that was already waiting (fixed)
+
+- **Found** by the check of the promises on four stripes: 11 reads with seed 862911531, and 6 with seed 983790984. They waited out the outage, or threw at `oneheap.timeout`.
+- **Cause:** the read asked only once whether its stripe was serving. If the copy was outdated and the lease still good, it then waited for the refetch like any other read.
+- **Fix:** `FinalReads` asks again at each wake-up, and each tick wakes such a read while some stripe is not serving. If the servers vanish in silence, it waits until the lease lapses.
+- **Not built:** waking every waiting call at a lapse. One that is queued for a lock could lose its place.
+- **Test:** `LostLinkScenariosTest.aFinalFieldIsServedIfItsRefetchMeetsAnOutage`.

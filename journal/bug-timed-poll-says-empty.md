@@ -16,3 +16,12 @@ If there is nothing to do, that answer rests on no lock. An untimed call does no
 
 **Open, as `timed-poll-outwaits-limit`:** a poll behind an undecided put could take an older element, but the queue has one lock, which that batch keeps.
 And a poll that finds an element must publish its thread's writes with it, so it needs their stripe.
+
+## A stripe that had just answered counted as silent (fixed)
+
+- **Found** by the check of the promises on four stripes, seed 862911531, during repeated failovers. A timed poll of a full queue returned null, 1.8 s after its stripe had acknowledged that node's write.
+- **Cause:** only a renewal's answer ended a silence. A new active first welcomes the node, which acknowledges its saved batches, and answers the renewal one save later.
+  If it fails in between, two failovers count as one outage. The record has no messages, so that order is inferred from the code.
+- **Fix:** a welcome ends the silence too, as does a batch that is saved, prepared or decided. None of them extends the lease.
+- **Not built:** counting every message. An active that cannot save still answers pings and fetches, so timed calls would not end in that outage.
+- **Test:** `LostLinkScenariosTest.aTimedCallDoesNotGiveUpOnAStripeThatHasAnsweredButNotYetRenewed`.

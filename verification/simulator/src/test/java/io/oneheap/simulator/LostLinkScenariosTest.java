@@ -2,10 +2,14 @@ package io.oneheap.simulator;
 
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Patience;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
@@ -13,6 +17,8 @@ import io.oneheap.simulator.faults.Faults;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node does between losing its link to the active and its next welcome. */
 class LostLinkScenariosTest extends Story {
@@ -43,6 +49,48 @@ class LostLinkScenariosTest extends Story {
     sees(reader.read(one.detail()), one.detail(), 0);
     sim.world.runFor(2 * SECOND);
     fails(reader.read(one.detail()), HeapUnavailableException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFinalFieldIsServedIfItsRefetchMeetsAnOutage(boolean closesTheLink) {
+    succeeds(a.thread().read(one.detail()));
+    reconnect(a); // The copy must now be fetched again.
+    Handle object = a.handle(one.detail().object);
+    Slots cached = requireNonNull(object.shape());
+    boolean[] woken = {false};
+    Strand reader = a.core.newStrand(() -> woken[0] = true);
+    holdMessagesTo(a);
+    assertThat(a.core.finalReads.read(reader, object, 0, cached)).isNull();
+
+    sim.faults.killStripe(0);
+    if (closesTheLink) {
+      a.lastWire().lose();
+    }
+    sim.world.runFor(closesTheLink ? 200 * MILLISECOND : 3 * SECOND);
+
+    assertThat(woken[0]).isTrue();
+    assertThat(a.core.finalReads.read(reader, object, 0, cached)).isSameAs(cached);
+    assertThat(reader.stall.isWaiting()).isFalse();
+  }
+
+  @Test
+  void aTimedCallDoesNotGiveUpOnAStripeThatHasAnsweredButNotYetRenewed() {
+    sim.excuses.excuseExpiry(a, sim.stripes.get(0));
+    Faults.Fault outage = sim.faults.killStripe(0);
+    sim.world.runFor(4 * SECOND);
+    sim.cues.atNext("welcome", a, () -> a.lastWire().resumeUntil("welcome"));
+    outage.heal();
+    sim.await("the welcome", () -> a.core.memberships().get(0).isInTouch());
+    assertThat(a.hasLease()).isFalse();
+    Strand caller = a.core.newStrand(() -> {});
+    caller.stall.patience = new Patience(caller, 1, a.core.memberships().nowNanos(), 0, true);
+    Handle lock = a.handle(one.lock());
+
+    assertThat(a.core.acquire(caller, lock, Mode.WRITE)).as("it waits").isFalse();
+
+    a.core.cancel(caller, lock);
+    a.lastWire().resume();
   }
 
   @Test

@@ -129,6 +129,7 @@ final class StripeReceiver implements ToNode {
   public void saved(long number, long stamp) {
     shown(stamp);
     advance(stamp);
+    membership.lease.answered();
     window.onSaved(number, stamp);
   }
 
@@ -147,12 +148,14 @@ final class StripeReceiver implements ToNode {
   @Override
   public void prepared(long number, long vote) {
     shown(vote);
+    membership.lease.answered();
     window.onPrepared(number, vote);
   }
 
   @Override
   public void decided(long number, long stamp) {
     shown(stamp);
+    membership.lease.answered();
     window.onDecided(number, stamp);
   }
 

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * gains on it counts as time that has passed. The wall clock can only shorten a lease.
  */
 public final class Lease {
-  /** A stripe that renews nothing for this long is in an outage. A failover is shorter. */
+  /** A stripe that is silent for this long is in an outage. A failover is shorter. */
   public static final long AWAY_NANOS = 3_000_000_000L;
 
   /** Even a failover on overloaded machines is shorter than this. */
@@ -42,7 +42,7 @@ public final class Lease {
   private boolean suspended = true;
 
   /** Counted in ticks, which leaves out the node's own pauses. */
-  private long unrenewedNanos;
+  private long silentNanos;
 
   public Lease(LongSupplier clock, LongSupplier wallMillis) {
     this.clock = clock;
@@ -95,16 +95,24 @@ public final class Lease {
     return lapsed;
   }
 
+  /**
+   * Ends the stripe's silence, on a welcome, a save or a renewal. A pong or a copy does not count,
+   * since an active that cannot save still sends those.
+   */
+  public void answered() {
+    silentNanos = 0;
+  }
+
   public boolean isAway() {
-    return unrenewedNanos >= AWAY_NANOS;
+    return silentNanos >= AWAY_NANOS;
   }
 
   boolean isLongAway() {
-    return unrenewedNanos >= LONG_AWAY_NANOS;
+    return silentNanos >= LONG_AWAY_NANOS;
   }
 
   void tick() {
-    unrenewedNanos += Ticks.NANOS;
+    silentNanos += Ticks.NANOS;
   }
 
   void length(long nanos) {
@@ -119,7 +127,7 @@ public final class Lease {
   /** Extends the lease, and returns whether that ended a lapse. */
   public boolean renewed(long sentAt) {
     compareClocks();
-    unrenewedNanos = 0;
+    answered();
     long newEndNanos = sentAt - missedNanos + lengthNanos;
     if (newEndNanos - endNanos > 0) {
       endNanos = newEndNanos;

@@ -136,6 +136,7 @@ public final class Membership {
     joined = true;
     welcomed = true;
     lease.length(leaseNanos);
+    lease.answered();
   }
 
   /** Notes a stamp that the stripe has shown this node, which the next check-in reports. */

@@ -7,6 +7,9 @@ public final class Stall {
   /** Set during a timed or interruptible call. */
   public @Nullable Patience patience;
 
+  /** Whether the waiting call has an answer to give if a stripe stops serving. */
+  public boolean endsWithService;
+
   boolean waiting;
   long sinceNanos;
 

@@ -48,6 +48,7 @@ public final class Stalls {
   public void done(Strand strand) {
     if (strand.stall.waiting) {
       strand.stall.waiting = false;
+      strand.stall.endsWithService = false;
       stalled.remove(strand);
     }
   }
@@ -58,6 +59,9 @@ public final class Stalls {
 
   /** In an outage, wakes the calls that must end, and looks into why the queued ones wait. */
   public void tick(Consumer<Waiter> lookForHolder) {
+    if (!memberships.areServing(memberships.everyStripe())) {
+      stalled.stream().filter(each -> each.stall.endsWithService).forEach(Strand::wake);
+    }
     if (!memberships.hasLeases(memberships.everyStripe()) || isAnyAway(memberships.everyStripe())) {
       if (memberships.isStriped() && outageTicks++ % TICKS_BETWEEN_LOOKS == 0) {
         stalled.stream()

@@ -1,5 +1,6 @@
 package io.oneheap.node.threads;
 
+import io.oneheap.node.core.FinalReads;
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.KeptGrants;
@@ -178,12 +179,9 @@ public final class LookUps {
     return page;
   }
 
-  /** Returns false if a read would wait for a stripe to return, or find its section failed. */
+  /** See {@link FinalReads#isServing}. */
   public boolean isServing(Strand strand, Handle handle) {
-    Memberships stripes = core.memberships();
-    return strand.section.failure == null
-        && !stripes.hasExpiredSince(strand.section.expiries, strand.holds.stripes())
-        && stripes.areServing(strand.holds.stripes() | stripes.of(handle.id()).bit());
+    return core.finalReads.isServing(strand, handle);
   }
 
   public boolean hasLockOnAbsentStripe(Strand strand) {

@@ -228,13 +228,20 @@ public final class Node implements AutoCloseable {
     return version;
   }
 
-  /** Returns one slot of {@link #read}. A task then relies on no draft of the other slots. */
-  public @Nullable Object readSlot(Strand strand, Handle handle, int slot) {
+  /**
+   * Returns one slot of {@link #read}. A task then relies on no draft of the other slots. For a
+   * final field, {@code inOutage} is the copy to use if service stops.
+   */
+  public @Nullable Object readSlot(
+      Strand strand, Handle handle, int slot, @Nullable Slots inOutage) {
     SlotSource clean = strand.viewpoint().cleanSource(handle);
     Object value = clean == null ? null : clean.get(slot);
-    return clean != null && strand.viewpoint().stillShows(handle)
-        ? value
-        : readFor(strand, handle, slot).get(slot);
+    if (clean != null && strand.viewpoint().stillShows(handle)) {
+      return value;
+    }
+    return inOutage == null
+        ? readFor(strand, handle, slot).get(slot)
+        : runner.block(() -> core.finalReads.read(strand, handle, slot, inOutage)).get(slot);
   }
 
   /** Does {@link #readSlot} for a packed body. */

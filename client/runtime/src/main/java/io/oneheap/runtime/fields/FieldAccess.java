@@ -166,12 +166,11 @@ public final class FieldAccess {
     int slot = handle.fieldSlots()[number];
     // A final field is never stale, and a thread in trouble must still find the lock to leave.
     Slots cached = layoutOf(handle).isFinal(number) ? handle.shape() : null;
-    if (cached != null
-        && slot < cached.length()
-        && !Shared.node().lookUps.isServing(strand, handle)) {
-      return cached.get(slot);
+    Slots inOutage = cached != null && slot < cached.length() ? cached : null;
+    if (inOutage != null && !Shared.node().lookUps.isServing(strand, handle)) {
+      return inOutage.get(slot);
     }
-    return Shared.node().readSlot(strand, handle, slot);
+    return Shared.node().readSlot(strand, handle, slot, inOutage);
   }
 
   /** Finishes the read of a number for which {@link #box} found no box. */
