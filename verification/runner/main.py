@@ -17,6 +17,7 @@ from workers import Result, log_of, run, share_machine
 SECONDS = Path(__file__).with_name("seconds.json")
 # A test runs up to a dozen JVMs, and most fail if one stalls for 3 s. See journal/one-test-queue.md.
 CORES_PER_JOB = 4
+MOST_JOBS = 16  # More would leave each too few ports.
 LINES_OF_A_FAILURE = 150
 
 
@@ -44,7 +45,8 @@ def main() -> int:
     seconds: dict[str, int] = json.loads(SECONDS.read_text())
     jobs.sort(key=lambda job: -seconds.get(job.name, math.inf))
     began = time.monotonic()
-    results = run_all(jobs, options.jobs or max(1, len(os.sched_getaffinity(0)) // CORES_PER_JOB))
+    fitting = max(1, len(os.sched_getaffinity(0)) // CORES_PER_JOB)
+    results = run_all(jobs, options.jobs or min(fitting, MOST_JOBS))
     if options.record:
         kept = seconds if options.patterns else {}
         kept |= {result.job.name: round(result.seconds) for result in results}
