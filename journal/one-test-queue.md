@@ -23,6 +23,9 @@ Each job has four cores and its own ports. `LeaseIT`'s test that fills every cor
 The first run shared its machine with eight other builds, at a load of about 100. All 350 jobs passed in 914 s, with 5,038 tests, and no limit was
 changed. The jobs added up to 6,773 s, and the longest took 156 s.
 
+Two more runs beside other work had no time-out. One took 1,142 s at a load of 150. The other gave a job only 500 ports,
+which is too few for `PortsTest`, so the number of jobs at a time has a cap.
+
 ## The gaps
 
 - `tasks`, `coordination` and `atomicity` run whole on Java 25.
