@@ -15,6 +15,9 @@ A run asks for three cores. Those marked "starved" got 0.6 to 2, measured every 
 | d1748479 | 1, starved for its first minutes | 538197318 | All 47 | 526,487 | `quiet` 1. Before the judge was corrected, also `truthful` 1 and `additions` 1 |
 | d1748479 | 4, with JDK 25, `PACE=1000`, starved for its first minutes | 862911531 | All 55 | 316,275 | `polled` 1, `final-fields` 11, `truthful` 2, `quiet` 2, `recovering` 1. Before the judge knew of seals, also `moment` 10 and `moment-existed` 11 |
 | 800b2c1d | 4 | 983790984 | 27, in 780 s | 344,469 | `final-fields` 6 |
+| 4202c473 | 1 | 829822937 | All 47 | 533,411 | `moment` 439, `moment-existed` 575, `truthful` 2 |
+| 4202c473 | 1, a control with no tasks | 829822937 | None, for 60 s | 57,169 | `moment` 53, `moment-existed` 71, in 166 renderings |
+| 4202c473 | 1, a control with no tasks and no hot sections | 829822937 | None, for 45 s | 45,066 | None, in 120 renderings |
 
 `PACE=1000` makes most pauses ten times as long. It was chosen so that a whole deck would end on starved cores, and does not replace a run at the usual pace.
 
@@ -33,6 +36,18 @@ The causes come from reading the code beside the record.
 
 The first cause is not confirmed. On one stripe, nine renderings that began while all servers were paused did not tear, perhaps since the first read waits for the lease. Several stripes were not tried.
 The three `failover` calls took 8.6 to 10 s. No control shows that starvation alone caused them.
+
+### At 4202c473
+
+**`later-block-splits-rendering`.** On one stripe, 575 of 1,464 renderings showed no one moment, and 11 of them half of an `atomically`. That needs no fault. No call, snapshot or backup did so.
+Since f4816bab, a lock starts a new moment once a block under it has handed over a task, or written after saving a part. The load has both kinds: the parents of tasks, and the callers of hot sections.
+With neither, no rendering was split. The manual gives this as a limit, but the lock does not record when its block began. So a block that began after the rendering, and cannot have set it off, splits it too.
+The judge was not changed, so its counts include the documented cases, and could hide a rare second cause.
+Test: `RenderingLocksIT.aRenderingKeepsItsMomentBesideALaterBlockThatHasATask`.
+
+**`snapshot-fork-claims-save`.** A lock around a snapshot still throws `PartlySavedException` with nothing written. `Tasks.fork` leaves a snapshot's fork uncounted. But a fork from a thread outside the pool
+also passes the pool's own hook, and `Tasks.handOver` counts it. The test of that fix forks from the pool's thread.
+Test: `RethrownRefusalsIT.norDoesASnapshotsForkFromAPlainThread`.
 
 ## Changes to the judge
 

@@ -31,6 +31,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -420,6 +421,20 @@ class RenderingLocksIT {
     sale.get();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "later-block-splits-rendering: a lock does not record when its block began",
+      withExceptions = AssertionError.class)
+  void aRenderingKeepsItsMomentBesideALaterBlockThatHasATask() {
+    Sale withATask =
+        show -> {
+          show.sell();
+          CompletableFuture.runAsync(() -> {}).join();
+        };
+
+    assertThat(besideASale(Plain::new, Show::toString, withATask)).isEqualTo(BEFORE_THE_SALE);
+  }
+
   private static Response response(Show show) {
     Page page = new Page(show, Map.of("price", BigDecimal.TEN));
     return new Response(200, new ArrayList<>(List.of(page)));
@@ -427,7 +442,13 @@ class RenderingLocksIT {
 
   interface Maker extends Supplier<Show>, Serializable {}
 
+  interface Sale extends Consumer<Show>, Serializable {}
+
   private static String besideASale(Maker maker, Renderer renderer) {
+    return besideASale(maker, renderer, Show::sell);
+  }
+
+  private static String besideASale(Maker maker, Renderer renderer, Sale block) {
     return node.call(
         heap -> {
           Show show = heap.root(UUID.randomUUID().toString(), maker);
@@ -444,7 +465,7 @@ class RenderingLocksIT {
               new FutureTask<>(
                   () -> {
                     awaitLockWait(reader);
-                    show.whileLocked(show::sell);
+                    show.whileLocked(() -> block.accept(show));
                   },
                   null);
           new Thread(sale).start();

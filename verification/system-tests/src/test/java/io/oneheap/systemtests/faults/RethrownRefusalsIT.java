@@ -37,6 +37,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task's refusal that leaves the block around it tells whether that block has saved anything. */
 class RethrownRefusalsIT {
@@ -219,6 +220,32 @@ class RethrownRefusalsIT {
           assertThat(tallies.total()).isOne();
           pool.shutdown();
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "snapshot-fork-claims-save: the pool counts a fork from a thread that is not its own",
+      withExceptions = AssertionError.class)
+  void norDoesASnapshotsForkFromAPlainThread() {
+    Class<?> thrown =
+        node.call(
+            heap -> {
+              Order order = heap.root("plain thread's snapshot", Order::new);
+              var blockHasEnded = new CompletableFuture<Boolean>();
+              ForkJoinTask<?> slow = ForkJoinTask.adapt(() -> blockHasEnded.join());
+              Throwable refusal =
+                  catchThrowable(
+                      () -> {
+                        synchronized (order) {
+                          heap.snapshot(() -> slow.fork().isDone());
+                          debitAndReserve(order, false);
+                        }
+                      });
+              blockHasEnded.complete(true);
+              return refusal.getClass();
+            });
+
+    assertThat(thrown).isEqualTo(BatchRefusedException.class);
   }
 
   static final class Tallies {
