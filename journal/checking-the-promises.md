@@ -15,6 +15,7 @@ A run asks for three cores. Those marked "starved" got 0.6 to 2, measured every 
 | d1748479 | 1, starved for its first minutes | 538197318 | All 47 | 526,487 | `quiet` 1. Before the judge was corrected, also `truthful` 1 and `additions` 1 |
 | d1748479 | 4, with JDK 25, `PACE=1000`, starved for its first minutes | 862911531 | All 55 | 316,275 | `polled` 1, `final-fields` 11, `truthful` 2, `quiet` 2, `recovering` 1. Before the judge knew of seals, also `moment` 10 and `moment-existed` 11 |
 | 800b2c1d | 4 | 983790984 | 27, in 780 s | 344,469 | `final-fields` 6 |
+| 4202c473 | 4, with JDK 25, on five cores | 363747410 | All 55, and 20 of them again, in 1,380 s | 925,255 | `moment` 395, `moment-existed` 551, `final-fields` 2 |
 | 4202c473 | 1 | 829822937 | All 47 | 533,411 | `moment` 439, `moment-existed` 575, `truthful` 2 |
 | 4202c473 | 1, a control with no tasks | 829822937 | None, for 60 s | 57,169 | `moment` 53, `moment-existed` 71, in 166 renderings |
 | 4202c473 | 1, a control with no tasks and no hot sections | 829822937 | None, for 45 s | 45,066 | None, in 120 renderings |
@@ -39,7 +40,8 @@ The three `failover` calls took 8.6 to 10 s. No control shows that starvation al
 
 ### At 4202c473
 
-**`later-block-splits-rendering`.** On one stripe, 575 of 1,464 renderings showed no one moment, and 11 of them half of an `atomically`. That needs no fault. No call, snapshot or backup did so.
+**`later-block-splits-rendering`.** On one stripe, 575 of 1,464 renderings showed no one moment, and 11 of them half of an `atomically`. On four, it was 551 of 1,816, and 8 showed half of a batch.
+That needs no fault. No call, snapshot or backup did so.
 Since f4816bab, a lock starts a new moment once a block under it has handed over a task, or written after saving a part. The load has both kinds: the parents of tasks, and the callers of hot sections.
 With neither, no rendering was split. The manual gives this as a limit, but the lock does not record when its block began. So a block that began after the rendering, and cannot have set it off, splits it too.
 The judge was not changed, so its counts include the documented cases, and could hide a rare second cause.
@@ -48,6 +50,11 @@ Test: `RenderingLocksIT.aRenderingKeepsItsMomentBesideALaterBlockThatHasATask`.
 **`snapshot-fork-claims-save`.** A lock around a snapshot still throws `PartlySavedException` with nothing written. `Tasks.fork` leaves a snapshot's fork uncounted. But a fork from a thread outside the pool
 also passes the pool's own hook, and `Tasks.handOver` counts it. The test of that fix forks from the pool's thread.
 Test: `RethrownRefusalsIT.norDoesASnapshotsForkFromAPlainThread`.
+
+**`final-field-waits-for-lease`.** Twice, a read of a final field began as its node went deaf, and returned the right value after 2.05 and 2.07 s. The check allows 2 s.
+No connection closes in that fault, so `FinalReads` [waits until the lease lapses](bug-final-field-throws-in-outage.md). No read waited out an outage or threw. No test is expected to fail for this.
+
+The four stripes never reached `never-stale-in-outage`, and had only 5 timed polls under a lock of a stripe that was away.
 
 ## Changes to the judge
 
@@ -60,3 +67,6 @@ Test: `RethrownRefusalsIT.norDoesASnapshotsForkFromAPlainThread`.
 | A block with an addition may take effect and throw `PartlySavedException` | A wrong guess: the addition saves the block, and the release can then find the lease expired | The whole block is saved |
 | `restore` gets `--no-clock-ran-ahead` | It refuses without an option. `--highest-token` would tell it the answer | Tokens rise, as before |
 | A pause ends when the run does | `recovering` broke over a thread that was in the load's own pause, of up to 50 s at `PACE=1000` | |
+
+The excuse for renderings is wider than the manual's rule. It runs from 3 s before a fault until 6 s after it, and includes packet loss. On four stripes at d1748479, it covered 205 of 1,349 renderings.
+The 11 that needed it all began during a cut or an outage, so the margins hid nothing there.
