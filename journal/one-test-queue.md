@@ -26,6 +26,9 @@ changed. The jobs added up to 6,773 s, and the longest took 156 s.
 Two more runs beside other work had no time-out. One took 1,142 s at a load of 150. The other gave a job only 500 ports,
 which is too few for `PortsTest`, so the number of jobs at a time has a cap.
 
+On a quiet machine at 770b725a, all of `.ci/run` took 929 s: 107 to build, and 821 for 363 jobs. That misses the goal of 900 s. One job failed, on a
+[real race](bug-coroutines-swap-fates.md). More jobs at a time were not tried.
+
 ## The gaps
 
 - `tasks`, `coordination` and `atomicity` run whole on Java 25.
