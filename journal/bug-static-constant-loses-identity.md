@@ -39,3 +39,21 @@ Two have no name to go by. A copy that an earlier release stored is byte for byt
 Of 19 everyday constants, five are refused by this rule. A bare `Arrays.asList`, an `EnumSet` and a `TimeZone` can really change.
 A record that holds a read-only view, and a class that caches its hash in a field that is not transient, cannot be told from objects that do.
 Each was stored once it had the line that its message gives.
+
+## Asking everywhere
+
+Four holes were left: a view, a value that was read before its class ran, Kotlin's sets and maps, and a library's constants. In the first two the node has a copy beside its constant, and only the program's `==` knew them for one.
+
+| Hole | Fix |
+|---|---|
+| A library's `==` | It is woven as the program's is |
+| An identity hash | A constant and its copies get theirs from the name. Names are now given at once, which deleted the queue of unnamed constants |
+| `IdentityHashMap`, an unshared `AtomicReference` | `JdkComparisonWeaver`. The atomic asks only after a failure |
+| A monitor | A value's copies use that of the first |
+| Kotlin's `setOf` and `mapOf` | They are twins while they are equal |
+| A library's constants | They are noted as the program's are. So one that can change is refused, and reading `new Object()` or an empty array runs that library class's initializer |
+
+Returning the node's own view was not chosen: it wraps the node's own collection, and so would miss a change that the writer makes to the stored one.
+Putting an early copy into the field as its class runs would not reach the values inside a table.
+
+- **Test:** `StaticValuesIT`, and `Wallet.kt` in the compatibility tests.

@@ -51,12 +51,12 @@ Two nodes stored and compared 31 kinds of constant. With numbers, `compareAndSet
 | `BigDecimal.valueOf(5)`, `ZERO.setScale(2)`, a small `BigInteger`, `Locale.forLanguageTag` | What the JDK's factory returns twice counts as the JDK's constant |
 
 Matching by content whenever the expected value has no number would cover more. But a new equal decimal would then match, and in one JVM it does not.
-So `late-static-value-is-two` is open: a value that each node makes after its static field is set. `StaticValuesIT` shows all of these.
+That left `late-static-value-is-two`, which has [its own entry](bug-late-static-value-is-two.md). `StaticValuesIT` shows all of these.
 
 ## What is left
 
 For strings and value-based classes the heap stores the content, and not which of two equal instances it was. So if a node stores a second instance, a later fetch gives the first: a library's `==` or a monitor can tell, and for values other than strings and boxes any `==`.
-A library also tells apart the equal boxes of two slots, or of two fetches. `ValueIdentityIT.ofTwoEqualStringsTheFirstOutlastsAnEviction` and `equalStringsBoxesAndTimesFromTheHeapAreOneValue` show it.
+A library's `==` has [since been woven](bug-static-constant-loses-identity.md#asking-everywhere) too. `ValueIdentityIT.twoEqualStringsThatWereStoredAreOne` and `equalStringsBoxesAndTimesFromTheHeapAreOneValue` show it.
 
 The program's own static final values are in [another entry](bug-static-constant-loses-identity.md).
 

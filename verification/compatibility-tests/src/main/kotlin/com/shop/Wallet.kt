@@ -44,6 +44,7 @@ class Wallet(val owner: String) {
       check(extras.isEmpty() && marks.isEmpty())
       check(constants[0] === Open && constants[1] === FREE)
       check(constants.drop(2) == listOf(REGIONS, RATES, DAYS))
+      check(constants[2] === REGIONS && constants[3] === RATES && constants[4] === DAYS)
       recent[0] = pence
       recent.reverse()
     }

@@ -12,6 +12,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -75,6 +76,8 @@ enum Bridge {
   HANDLED(Consumer.class),
   HANDLED_FOR_FORKS(Consumer.class),
   REFLECTING(Consumer.class),
+  IS_SAME(BiPredicate.class),
+  IS_SAME_KEY(BiPredicate.class),
   HOOKS(Function.class);
 
   private static final String CLASS = "java/lang/OneHeapBridge";

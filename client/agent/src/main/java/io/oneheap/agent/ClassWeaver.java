@@ -109,10 +109,8 @@ final class ClassWeaver {
       SignalWeaver.weave(method, hierarchy);
       SynchronizingWeaver.weave(node, method, hierarchy);
       weaveCode(node, method);
-      if (outline.reach() != Reach.INSTANCES
-          && method.name.equals("<clinit>")
-          && Survey.mayMakeValues(reader)) {
-        ConstantWeaver.weaveLibrary(node.name, method);
+      if (outline.reach() != Reach.INSTANCES && method.name.equals("<clinit>")) {
+        ConstantWeaver.weaveLibrary(reader, method);
       }
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(reader, method);
@@ -154,7 +152,7 @@ final class ClassWeaver {
     CollectionWeaver.weave(method);
     IdentityHashWeaver.weave(method, hierarchy);
     if (outline.reach() == Reach.INSTANCES && method.name.equals("<clinit>")) {
-      ConstantWeaver.weave(outline, method, hierarchy);
+      ConstantWeaver.weave(outline, method);
     }
     ComparisonWeaver.weave(method);
   }

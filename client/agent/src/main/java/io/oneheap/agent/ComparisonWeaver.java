@@ -31,9 +31,7 @@ final class ComparisonWeaver {
 
   private ComparisonWeaver() {}
 
-  static void weave(MethodNode method) {
-    // For each box under construction, whether a reference to it outlasts its constructor.
-    Deque<Boolean> stayOnStack = new ArrayDeque<>();
+  static void weaveComparisons(MethodNode method) {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       int opcode = instruction.getOpcode();
       if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
@@ -41,7 +39,17 @@ final class ComparisonWeaver {
             instruction,
             Code.hook(Comparisons.class, "isSame", Type.BOOLEAN_TYPE, Code.OBJECT, Code.OBJECT));
         ((JumpInsnNode) instruction).setOpcode(opcode == IF_ACMPEQ ? IFNE : IFEQ);
-      } else if (opcode == NEW && BOX.matcher(((TypeInsnNode) instruction).desc).matches()) {
+      }
+    }
+  }
+
+  static void weave(MethodNode method) {
+    weaveComparisons(method);
+    // For each box under construction, whether a reference to it outlasts its constructor.
+    Deque<Boolean> stayOnStack = new ArrayDeque<>();
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      int opcode = instruction.getOpcode();
+      if (opcode == NEW && BOX.matcher(((TypeInsnNode) instruction).desc).matches()) {
         stayOnStack.push(instruction.getNext().getOpcode() == DUP);
       } else if (constructsBox(instruction) && Boolean.TRUE.equals(stayOnStack.poll())) {
         method.instructions.insert(

@@ -17,9 +17,10 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Hooks the arrays, locks and reflection of a class that knows nothing of the named packages. Only
- * the methods that a {@link Survey} chose are parsed; the rest are copied as bytes. The class keeps
- * its fields, its modifiers and all but private methods, and so its serialVersionUID.
+ * Hooks the arrays, locks, constants, comparisons and reflection of a class that knows nothing of
+ * the named packages. Only the methods that a {@link Survey} chose are parsed; the rest are copied
+ * as bytes. The class keeps its fields, its modifiers and all but private methods, and so its
+ * serialVersionUID.
  */
 final class LibraryWeaver {
   /** No hook needs more. Working out the exact depth would slow an application's start. */
@@ -142,8 +143,11 @@ final class LibraryWeaver {
     } else if ((need & Survey.ASKS_CLASS) != 0) {
       NameWeaver.weave(node.name, method);
     }
-    if ((need & Survey.MAKES_VALUES) != 0) {
-      ConstantWeaver.weaveLibrary(node.name, method);
+    if ((need & Survey.MAKES_CONSTANTS) != 0) {
+      ConstantWeaver.weaveLibrary(reader, method);
+    }
+    if ((need & Survey.COMPARES) != 0) {
+      ComparisonWeaver.weaveComparisons(method);
     }
   }
 

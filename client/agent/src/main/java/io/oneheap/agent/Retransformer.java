@@ -7,6 +7,7 @@ import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.atomics.AtomicHooks;
+import io.oneheap.runtime.fields.Comparisons;
 import io.oneheap.runtime.fields.DivertedCalls;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.sharing.ArrayMirror;
@@ -27,6 +28,7 @@ import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -72,6 +74,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   /** Registers the transformer, and weaves the classes that came before it. */
   synchronized void start(Transformer transformer) throws Throwable {
     JdkHooks.list();
+    Comparisons.link();
     LoaderWeaver finder = new LoaderWeaver();
     finder.apply(ClassLoader.getSystemClassLoader(), Rewriter.class.getName()); // Links it.
     Bridge.FIND_CLASS.set(finder);
@@ -144,9 +147,29 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       change(JdkCallWeaver.PRINTERS, classFile -> rewrite(classFile, JdkCallWeaver::weavePrinter));
       change(
           JdkCallWeaver.connectWalks(), classFile -> rewrite(classFile, JdkCallWeaver::weaveWalks));
+      watchComparisons();
     } catch (Throwable e) {
       throw JdkHooks.refusal(e);
     }
+  }
+
+  /** They are redefined, so that an atomic's own change comes on top of this one. */
+  private void watchComparisons() throws Throwable {
+    if (changed.add(IdentityHashMap.class)) {
+      JdkComparisonWeaver.connect();
+      List<ClassDefinition> definitions = new ArrayList<>();
+      for (Class<?> type : JdkComparisonWeaver.CLASSES) {
+        byte[] woven = rewrite(classFileOf(type), JdkComparisonWeaver::weave);
+        definitions.add(new ClassDefinition(type, JdkHooks.checked(type, woven)));
+      }
+      instrumentation.redefineClasses(definitions.toArray(new ClassDefinition[0]));
+    }
+  }
+
+  @Override
+  public List<Class<?>> loadedClasses() {
+    Class<?>[] all = instrumentation.getAllLoadedClasses();
+    return List.of(all);
   }
 
   @Override

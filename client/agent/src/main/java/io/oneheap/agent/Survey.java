@@ -15,6 +15,8 @@ import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.ICONST_5;
+import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
+import static org.objectweb.asm.Opcodes.IF_ACMPNE;
 import static org.objectweb.asm.Opcodes.IINC;
 import static org.objectweb.asm.Opcodes.INVOKEDYNAMIC;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
@@ -29,7 +31,6 @@ import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 import static org.objectweb.asm.Opcodes.TABLESWITCH;
-import static org.objectweb.asm.Opcodes.V1_5;
 
 import io.oneheap.agent.classfile.ArrayCallees;
 import java.util.HashSet;
@@ -54,7 +55,6 @@ final class Survey {
   private static final int ALOAD_0 = 42;
   private static final int WIDE = 196;
   private static final int ENUM_VALUES_LENGTH = 10;
-  private static final int UTF8_TAG = 1;
   private static final int METHOD_HANDLE_TAG = 15;
 
   /** The method uses a monitor, a lock, a clock or reflection, or it pauses. */
@@ -83,21 +83,13 @@ final class Survey {
 
   private static final int KNOWN = 128;
 
-  /** It is a static initializer that may make a decimal, a UUID or the like. */
-  static final int MAKES_VALUES = 256;
+  /** It is a static initializer that may make a constant, or a decimal or the like. */
+  static final int MAKES_CONSTANTS = 256;
+
+  /** It compares two references, which may be copies of one value. */
+  static final int COMPARES = 512;
 
   private static final List<String> INITIALIZER = List.of("<clinit>");
-
-  private static final List<String> VALUE_TYPES =
-      List.of(
-          "java/math/BigDecimal",
-          "java/math/BigInteger",
-          "java/net/URI",
-          "java/util/UUID",
-          "Ljava/math/BigDecimal;",
-          "Ljava/math/BigInteger;",
-          "Ljava/net/URI;",
-          "Ljava/util/UUID;");
 
   private final byte[] classFile;
   private final ClassReader reader;
@@ -150,18 +142,7 @@ final class Survey {
     return false;
   }
 
-  /** A class that is older than Java 5 could not name itself to the hook. */
-  static boolean mayMakeValues(ClassReader reader) {
-    for (int i = 1; i < reader.getItemCount(); i++) {
-      int item = reader.getItem(i);
-      if (item > 0 && reader.readByte(item - 1) == UTF8_TAG && isAnyOf(reader, item, VALUE_TYPES)) {
-        return reader.readUnsignedShort(6) >= V1_5;
-      }
-    }
-    return false;
-  }
-
-  private static int fieldsOf(ClassReader reader) {
+  static int fieldsOf(ClassReader reader) {
     return reader.header + 8 + 2 * reader.readUnsignedShort(reader.header + 6);
   }
 
@@ -176,7 +157,7 @@ final class Survey {
 
   /**
    * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ASKS_CLASS},
-   * {@link #ARRAYS}, {@link #UNWINDS} and {@link #MAKES_VALUES}.
+   * {@link #ARRAYS}, {@link #UNWINDS}, {@link #MAKES_CONSTANTS} and {@link #COMPARES}.
    */
   int[] needsOfMethods() {
     int at = methodsOf(reader);
@@ -193,8 +174,9 @@ final class Survey {
       int found = ofMethod(at) | ((u2(at) & ACC_SYNCHRONIZED) != 0 ? LOCKS_ITSELF : 0);
       boolean callsBackLocked = (found & CALLS_BACK) != 0 && (found & LOCKS_ITSELF) != 0;
       found = callsBackLocked ? found | HOOKED : found & ~(CALLS_BACK | LOCKS_ITSELF);
-      if (isAnyOf(reader, reader.getItem(u2(at + 2)), INITIALIZER) && mayMakeValues(reader)) {
-        found |= MAKES_VALUES;
+      if (isAnyOf(reader, reader.getItem(u2(at + 2)), INITIALIZER)
+          && (LibraryConstants.mayBeMadeBy(reader))) {
+        found |= MAKES_CONSTANTS;
       }
       needs[i] = (found & ARRAYS) == ARRAYS ? found : found & ~ARRAYS;
       at = endOfMember(reader, at);
@@ -202,7 +184,7 @@ final class Survey {
     return needs;
   }
 
-  private static int endOfMember(ClassReader reader, int member) {
+  static int endOfMember(ClassReader reader, int member) {
     int at = member + 8;
     for (int left = reader.readUnsignedShort(member + 6); left > 0; left--) {
       at += 6 + reader.readInt(at + 2);
@@ -263,6 +245,8 @@ final class Survey {
         found |= isArrayClass(u2(at + 1)) ? GETS_ARRAY : 0;
       } else if (opcode == INVOKEDYNAMIC) {
         found |= lambdas | ofResult(text(nameAndType(u2(at + 1)) + 2));
+      } else if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
+        found |= COMPARES;
       } else if (opcode == MONITORENTER) {
         found |= !isStatic && locksOwnInstance(recent) ? LOCKS_ITSELF : HOOKED;
       }
@@ -369,7 +353,7 @@ final class Survey {
         || startsWith(name, "notify");
   }
 
-  private static boolean isAnyOf(ClassReader reader, int utf8, List<String> texts) {
+  static boolean isAnyOf(ClassReader reader, int utf8, List<String> texts) {
     for (String text : texts) {
       if (reader.readUnsignedShort(utf8) == text.length() && startsWith(reader, utf8, text)) {
         return true;

@@ -221,13 +221,8 @@ public final class Hierarchy {
 
   /** Tells whether the program says that a native method touches nothing shared. */
   public boolean isListedAsLocal(String className, String method) {
-    return ListedFields.hasLine(className, method + "()", false, loader)
-        || ListedFields.hasLine(className, "*()", false, loader);
-  }
-
-  /** Tells whether the program says that a static constant is shared as any other object. */
-  public boolean isListedAsShared(String className, String field) {
-    return ListedFields.hasLine(className, field, true, loader);
+    return ListedFields.isLocal(className, method + "()", loader)
+        || ListedFields.isLocal(className, "*()", loader);
   }
 
   private Optional<Outline> outline(String name) {

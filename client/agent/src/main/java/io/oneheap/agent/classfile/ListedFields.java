@@ -63,9 +63,9 @@ final class ListedFields {
         .anyMatch(field -> field.name.equals(name) && (field.access & ACC_STATIC) == staticFlag);
   }
 
-  static boolean hasLine(String className, String member, boolean isShared, ClassLoader loader) {
+  static boolean isLocal(String className, String member, ClassLoader loader) {
     Map<String, Boolean> lines = of(loader).listed.getOrDefault(dotted(className), Map.of());
-    return Objects.equals(lines.get(member), isShared);
+    return Objects.equals(lines.get(member), false);
   }
 
   private static ListedFields of(ClassLoader loader) {

@@ -13,6 +13,7 @@ import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StaticConstants;
+import io.oneheap.runtime.sharing.StaticValues;
 import io.oneheap.runtime.sharing.ThreadLocks;
 import io.oneheap.runtime.sharing.ValueInstances;
 import io.oneheap.runtime.shipping.Locals;
@@ -260,6 +261,7 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
     } else if (StaticConstants.areOne(held, expected) || ConstantValues.areOne(held, expected)) {
       return true;
     } else if (ValueInstances.hasNumber(held)) {
+      StaticValues.requireKnownToDiffer(held, expected);
       return false;
     }
     @Nullable Object[] ours = Shared.partsOfValue(held);

@@ -21,6 +21,20 @@ public final class Comparisons {
             && areInterchangeable(one, other));
   }
 
+  /**
+   * Does {@link #isSame} in an identity map, where only a key with the same hash is sure to be met.
+   */
+  public static boolean isSameKey(@Nullable Object one, @Nullable Object other) {
+    return one == other
+        || (System.identityHashCode(one) == System.identityHashCode(other) && isSame(one, other));
+  }
+
+  /** Loads what a comparison needs, since a class loader may make one. */
+  public static void link() {
+    isSame(new Object(), new Object());
+    isSame("", 0);
+  }
+
   private static boolean areInterchangeable(Object one, @Nullable Object other) {
     if (!JoinedHeap.exists()) {
       return false;

@@ -97,7 +97,9 @@ public final class Invocations {
       Unwoven.refuse(monitor, call);
       if (monitor != null && HeapBoxes.monitorOf(monitor) != monitor) {
         throw new UnshareableException(
-            "Equal boxed numbers share one monitor, which is out of reach of " + call + ".");
+            "Equal boxed numbers, and the copies of a constant, share one monitor, which is out of reach of "
+                + call
+                + ".");
       }
     }
   }

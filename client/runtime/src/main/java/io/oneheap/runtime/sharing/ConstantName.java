@@ -2,12 +2,21 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.MemberLines;
+import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.jvm.Renames;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
+import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.Kinds;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.net.URL;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -18,7 +27,32 @@ import java.util.stream.Stream;
  * just the field, or both for a constant that has moved.
  */
 final class ConstantName {
+  /** By class loader, since reading them for each constant would slow a program's start. */
+  private static final WeakIdentityMap<Renames> RENAMES = new WeakIdentityMap<>(gone -> {});
+
   private ConstantName() {}
+
+  /**
+   * Returns the name as one text. A flaw in the renames must not fail an initializer, and is
+   * reported when the heap is used. A library's initializer may be part of the loader's search.
+   */
+  static String textOf(Class<?> declarer, String field) {
+    String present = declarer.getName() + "#" + field;
+    if (!Installation.exists() || !Installation.get().packages().contain(declarer)) {
+      return present;
+    }
+    Object loader = Objects.requireNonNullElse(declarer.getClassLoader(), Object.class);
+    Renames renames = RENAMES.get(loader);
+    if (renames == null) {
+      try {
+        renames = Installation.get().renames();
+      } catch (RuntimeException flawed) {
+        return present;
+      }
+      RENAMES.putIfAbsent(loader, renames);
+    }
+    return renames.ofStaticField(declarer, field);
+  }
 
   static List<String> of(Class<?> declarer, String field) {
     return of(declarer, field, Installation.get().renames());
@@ -30,6 +64,25 @@ final class ConstantName {
     return mark < 0
         ? List.of(Kinds.heapNameOf(declarer), first)
         : List.of(first.substring(0, mark), first.substring(mark + 1));
+  }
+
+  /** People write a nested class with a dot or with a dollar sign. */
+  static boolean isListedAsShared(Class<?> declarer, String field) {
+    String key = (declarer.getName() + "#" + field).replace('$', '.');
+    ClassLoader loader =
+        Objects.requireNonNullElse(declarer.getClassLoader(), ClassLoader.getSystemClassLoader());
+    try {
+      for (URL file : Collections.list(loader.getResources(Woven.FIELDS_FILE))) {
+        for (Map.Entry<String, String> line : MemberLines.read(file)) {
+          if (line.getKey().replace('$', '.').equals(key) && line.getValue().equals("shared")) {
+            return true;
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + Woven.FIELDS_FILE, e);
+    }
+    return false;
   }
 
   static String howToMove(Class<?> declarer, String field) {
@@ -52,10 +105,10 @@ final class ConstantName {
   private static Stream<Field> staticFields(Supplier<Class<?>> load) {
     try {
       Class<?> declarer = load.get();
-      return Installation.get().packages().contain(declarer)
-          ? Arrays.stream(declarer.getDeclaredFields())
-              .filter(field -> Modifier.isStatic(field.getModifiers()))
-          : Stream.empty();
+      return Packages.isReserved(declarer.getName().replace('.', '/'))
+          ? Stream.empty()
+          : Arrays.stream(declarer.getDeclaredFields())
+              .filter(field -> Modifier.isStatic(field.getModifiers()));
     } catch (UnshareableException | LinkageError absent) {
       return Stream.empty();
     }

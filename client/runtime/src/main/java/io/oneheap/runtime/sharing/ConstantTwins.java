@@ -1,13 +1,9 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.runtime.jvm.HashHeaders;
-import io.oneheap.runtime.jvm.Installation;
-import io.oneheap.runtime.jvm.Renames;
-import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.StableHash;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -28,34 +24,23 @@ public final class ConstantTwins {
         }
       };
 
-  /** By class loader, since reading them for each constant would slow a program's start. */
-  private static final WeakIdentityMap<Renames> RENAMES = new WeakIdentityMap<>(gone -> {});
+  /** Those of the sets and maps that only Kotlin's types keep from changing. */
+  private static final Set<Integer> READ_ONLY = ConcurrentHashMap.newKeySet();
 
   private ConstantTwins() {}
 
   /** Precedes the first use of a constant's identity hash by the runtime. */
   static void note(Object constant, Class<?> declarer, String field) {
     if (constant instanceof Shareable) {
-      int hash = Shared.identityHashFor(StableHash.ofText(firstNameOf(declarer, field)));
+      int hash = Shared.identityHashFor(StableHash.ofText(ConstantName.textOf(declarer, field)));
       if (HashHeaders.offer(constant, hash)) {
         HASHES.get(constant.getClass()).add(hash);
       }
     }
   }
 
-  /** A flaw in the renames must not fail an initializer. It is reported when the heap is used. */
-  private static String firstNameOf(Class<?> declarer, String field) {
-    Object loader = Objects.requireNonNullElse(declarer.getClassLoader(), Object.class);
-    Renames renames = RENAMES.get(loader);
-    if (renames == null) {
-      try {
-        renames = Installation.get().renames();
-      } catch (RuntimeException flawed) {
-        return declarer.getName() + "#" + field;
-      }
-      RENAMES.putIfAbsent(loader, renames);
-    }
-    return renames.ofStaticField(declarer, field);
+  static void noteReadOnly(Object constant) {
+    READ_ONLY.add(System.identityHashCode(constant));
   }
 
   /** Tells whether an object has the hash of a constant. */
@@ -74,6 +59,8 @@ public final class ConstantTwins {
         && (Shared.handleOf(one) != null || Shared.handleOf(other) != null)
         && System.identityHashCode(one) == System.identityHashCode(other)
         && include(one)
-        && SameData.isInBoth(one, other);
+        && (READ_ONLY.contains(System.identityHashCode(one))
+            ? one.equals(other)
+            : SameData.isInBoth(one, other));
   }
 }

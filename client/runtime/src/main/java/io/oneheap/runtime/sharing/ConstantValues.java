@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.state.Boxes;
 import io.oneheap.runtime.jvm.HashHeaders;
-import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OwnCode;
-import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;
 import io.oneheap.runtime.spi.Catalog;
@@ -15,25 +13,23 @@ import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.JdkConstants;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.StableHash;
-import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values in static final fields of the named packages, such as a box, a time, a comparator or a
- * {@code List.of}. Each is stored with a hash of its field's name, which tells it from an equal
- * value.
+ * The values in static final fields, such as a box, a time, a comparator or a {@code List.of}. Each
+ * is stored with a hash of its field's name, which tells it from an equal value.
  *
  * <p>A node reads its own constant if that has the same data, and holds no shared object. A read
  * runs no initializer, so the node may not have the constant yet. It then reads a copy that has the
- * same name, by which {@code ==} knows the two for one. Not for programs.
+ * same name, by which {@code ==}, identity maps, atomics and monitors know the two for one. Not for
+ * programs.
  */
 public final class ConstantValues implements ValueKind, Catalog {
   public static final ConstantValues KIND = new ConstantValues();
@@ -59,21 +55,11 @@ public final class ConstantValues implements ValueKind, Catalog {
 
   private static final WeakValueMap OWN = new WeakValueMap();
 
-  /** A name rests on the list of renames, which is read only once a name is needed. */
-  private static final Queue<Noted> UNNAMED = new ConcurrentLinkedQueue<>();
+  /** For each name that has had a copy, the instance whose monitor all of them use. */
+  private static final WeakValueMap FIRST = new WeakValueMap();
 
-  private static volatile boolean anyCopies;
-
-  private static final class Noted extends WeakReference<Object> {
-    final WeakReference<Class<?>> declarer;
-    final String field;
-
-    Noted(Object value, Class<?> declarer, String field) {
-      super(value);
-      this.declarer = new WeakReference<>(declarer);
-      this.field = field;
-    }
-  }
+  /** The classes of the copies, and of the constants that have one. */
+  private static final Set<Class<?>> COPIED = ConcurrentHashMap.newKeySet();
 
   private ConstantValues() {}
 
@@ -82,8 +68,23 @@ public final class ConstantValues implements ValueKind, Catalog {
     if (mayBeNamed(value)
         && !HeapBoxes.hasBeenInHeap(value)
         && Arrays.stream(EMPTIES).noneMatch(empty -> empty == value)) {
-      UNNAMED.add(new Noted(value, declarer, field));
+      long name = StableHash.ofText(ConstantName.textOf(declarer, field));
+      give(name, value);
+      OWN.offer(name, value);
+      if (FIRST.get(name) != null) {
+        COPIED.add(value.getClass());
+      }
     }
+  }
+
+  /** A value keeps its first name. That gives it the identity hash of its copies. */
+  private static void give(long name, Object value) {
+    HashHeaders.offer(value, Shared.identityHashFor(name));
+    NAMES.putIfAbsent(value, name);
+  }
+
+  static boolean hasName(Object value) {
+    return nameOf(value) != null;
   }
 
   /** Tells whether a value is stored with a name. */
@@ -98,13 +99,22 @@ public final class ConstantValues implements ValueKind, Catalog {
 
   /** Tells whether two values are one constant, as two JVMs made it. */
   public static boolean areOne(@Nullable Object one, @Nullable Object other) {
-    if (one == null || other == null || !anyCopies) {
+    if (one == null || other == null || !COPIED.contains(one.getClass())) {
       return false;
     }
     Long name = nameOf(one);
+    Long otherName = name == null ? null : nameOf(other);
     return name != null
-        && name.equals(nameOf(other))
+        && otherName != null
+        && (name.equals(otherName) || OWN.get(name) == other || OWN.get(otherName) == one)
         && (one.equals(other) || SameData.isIn(one, other));
+  }
+
+  /** Returns the object that has the monitor of another: itself, unless it is one of several. */
+  static Object monitorOf(Object value) {
+    Long name = COPIED.contains(value.getClass()) ? nameOf(value) : null;
+    Object first = name == null ? value : FIRST.offer(name, value);
+    return first != value && areOne(value, first) ? first : value;
   }
 
   /** A constant has been hashed, as few other values have. So those need no look-up. */
@@ -112,7 +122,6 @@ public final class ConstantValues implements ValueKind, Catalog {
     if (!mayBeNamed(value) || HashHeaders.isUnhashed(value)) {
       return null;
     }
-    nameAll();
     return NAMES.get(value);
   }
 
@@ -123,24 +132,6 @@ public final class ConstantValues implements ValueKind, Catalog {
     return Shared.isSlotValue(value)
         ? HeapBoxes.isUncached(value)
         : value.getClass() != Object.class && !value.getClass().isArray();
-  }
-
-  /** Threads that race here do the same, in the same order. */
-  private static void nameAll() {
-    if (UNNAMED.isEmpty()) {
-      return;
-    }
-    Renames renames = Installation.get().renames();
-    for (Noted noted = UNNAMED.peek(); noted != null; noted = UNNAMED.peek()) {
-      Object value = noted.get();
-      Class<?> declarer = noted.declarer.get();
-      if (value != null && declarer != null) {
-        long name = StableHash.ofText(renames.ofStaticField(declarer, noted.field));
-        OWN.offer(name, value);
-        NAMES.putIfAbsent(value, name);
-      }
-      UNNAMED.remove(noted);
-    }
   }
 
   @Override
@@ -175,13 +166,17 @@ public final class ConstantValues implements ValueKind, Catalog {
     @Nullable Object[] rest = Arrays.copyOfRange(parts, FIRST_PART, parts.length);
     Object copy =
         type == BOX ? copyOfBox(requireNonNull(rest[0])) : Kinds.valueKindOf(type).make(rest);
-    nameAll();
     Object own = OWN.get(name);
     if (own != null && !holdsShared(rest) && SameData.isIn(own, copy)) {
       return own;
     }
-    anyCopies = true;
-    NAMES.putIfAbsent(copy, name);
+    if (own != null) {
+      HashHeaders.offer(copy, System.identityHashCode(own));
+      COPIED.add(own.getClass());
+    }
+    give(name, copy);
+    FIRST.offer(name, own != null ? own : copy);
+    COPIED.add(copy.getClass());
     return copy;
   }
 

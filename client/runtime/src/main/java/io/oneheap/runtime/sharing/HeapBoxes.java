@@ -96,10 +96,10 @@ public final class HeapBoxes {
         && MADE_WITH_NEW.get(box) == null;
   }
 
-  /** Returns the object that has the monitor of another: itself, unless it is such a box. */
+  /** Returns the object that has the monitor of another: itself, unless it is one of several. */
   public static Object monitorOf(Object object) {
     return isUncached(object) && MADE_WITH_NEW.get(object) == null
         ? MONITORS.offer(new Key(object.getClass(), Boxes.bitsOf(object)), object)
-        : object;
+        : ConstantValues.monitorOf(object);
   }
 }

@@ -17,19 +17,18 @@ import org.jspecify.annotations.Nullable;
 public final class Sentinels implements ValueKind, Catalog {
   public static final Sentinels KIND = new Sentinels();
 
-  /** Each one's class, by its name in the heap, and its field. */
-  private static final WeakIdentityMap<List<String>> FIELDS = new WeakIdentityMap<>(gone -> {});
+  private static final WeakIdentityMap<Boolean> ALL = new WeakIdentityMap<>(gone -> {});
 
   private Sentinels() {}
 
   /** Precedes a static initializer's store of such a field. */
   public static void note(Object value, Class<?> declarer, String field) {
-    FIELDS.putIfAbsent(value, ConstantName.of(declarer, field));
+    ALL.putIfAbsent(value, true);
     StaticConstants.noteField(value, declarer, field);
   }
 
   public static boolean contain(Object value) {
-    return FIELDS.get(value) != null;
+    return ALL.get(value) != null;
   }
 
   @Override
@@ -44,7 +43,7 @@ public final class Sentinels implements ValueKind, Catalog {
 
   @Override
   public @Nullable Object[] parts(Object value) {
-    List<String> field = requireNonNull(FIELDS.get(value));
+    List<String> field = StaticConstants.heapNameOf(value);
     Object plain =
         value instanceof String text ? text.intern() : Boxes.like(value, Boxes.bitsOf(value));
     return new Object[] {field.get(0), field.get(1), plain};

@@ -36,6 +36,7 @@ public final class Sharing {
   /** Returns the slot values for {@code roots}. */
   static @Nullable Object[] share(@Nullable Object[] roots, int partition, String where) {
     StackRoom.forOperation();
+    StaticValues.catchUp();
 
     while (true) {
       Graph graph = new Graph(roots, where);

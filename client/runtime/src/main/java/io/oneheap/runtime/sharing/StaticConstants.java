@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Composite;
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;
@@ -28,9 +29,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects in static final fields of the named packages, such as a null object or Kotlin's
- * {@code object}. Each node has its own, so an immutable one travels as the name of its field, and
- * any other is refused.
+ * The objects in static final fields, such as a null object or Kotlin's {@code object}. Each node
+ * has its own, so an immutable one travels as the name of its field, and any other is refused.
  *
  * <p>A shared copy goes with the name. A node reads that if it lacks the constant, or has another
  * class or other data in it. Any other node needs its own, even if it must run the class's
@@ -67,6 +67,8 @@ public final class StaticConstants implements ValueKind, Catalog {
 
     volatile boolean isKnownImmutable;
 
+    private volatile @Nullable Boolean isListed;
+
     /** Null until it is first needed, like {@link #copy}. */
     volatile @Nullable List<String> heapName;
 
@@ -85,6 +87,16 @@ public final class StaticConstants implements ValueKind, Catalog {
         isKnownImmutable = true;
       }
       return isKnownImmutable;
+    }
+
+    /** A listed constant is shared as any other object. */
+    boolean isListed() {
+      Boolean known = isListed;
+      if (known == null) {
+        known = ConstantName.isListedAsShared(declarer(), field);
+        isListed = known;
+      }
+      return known;
     }
 
     Class<?> declarer() {
@@ -118,16 +130,33 @@ public final class StaticConstants implements ValueKind, Catalog {
     new StaticTables(declarer, field).note(value);
   }
 
-  static void noteField(Object value, Class<?> declarer, String field) {
-    KNOWN.putIfAbsent(value, new Constant(declarer, field));
+  /** Does {@link #note} outside the named packages, where it must be quick. */
+  public static void noteInLibrary(@Nullable Object value, Class<?> declarer, String field) {
+    if (value == null || !Installation.exists()) {
+      return;
+    }
+    if (value instanceof String text) {
+      HeapStrings.noteConstant(text);
+    } else if (!(value instanceof Enum)) {
+      ConstantValues.note(value, declarer, field);
+      Class<?> type = value.getClass();
+      if (value instanceof Shareable || type.isArray() || type.getName().startsWith("java.")) {
+        ConstantTwins.note(value, declarer, field);
+        noteField(value, declarer, field);
+      }
+    }
+    StaticValues.note(value, declarer, field);
   }
 
-  /** Does {@link #note} for a field whose value is to be shared as any other. */
-  public static void noteListed(@Nullable Object value, Class<?> declarer, String field) {
-    if (value != null) {
-      note(value, declarer, field);
-      forget(value);
-    }
+  /** Does {@link #note} for what comes straight from Kotlin's {@code setOf} or {@code mapOf}. */
+  public static void noteReadOnly(Object value, Class<?> declarer, String field) {
+    note(value, declarer, field);
+    forget(value);
+    ConstantTwins.noteReadOnly(value);
+  }
+
+  static void noteField(Object value, Class<?> declarer, String field) {
+    KNOWN.putIfAbsent(value, new Constant(declarer, field));
   }
 
   /** A root's own value is shared as any other object, whatever else holds it. */
@@ -140,7 +169,8 @@ public final class StaticConstants implements ValueKind, Catalog {
     Constant constant = KNOWN.get(value);
     return constant != null
         && !constant.declarer.refersTo(null)
-        && Kinds.of(value.getClass()) instanceof Kind;
+        && Kinds.of(value.getClass()) instanceof Kind
+        && !constant.isListed();
   }
 
   /** Tells whether an unshared object is stored by its name. */
@@ -151,7 +181,7 @@ public final class StaticConstants implements ValueKind, Catalog {
   /** Throws if an unshared object or a value is a constant that must not be stored. */
   public static void requireStorable(Object value) {
     Constant constant = KNOWN.get(value);
-    if (constant == null || constant.declarer.refersTo(null)) {
+    if (constant == null || constant.declarer.refersTo(null) || constant.isListed()) {
       return;
     } else if (!constant.isImmutable(value)) {
       throw new UnshareableException(
@@ -180,6 +210,10 @@ public final class StaticConstants implements ValueKind, Catalog {
   /** Returns a constant's name, which is the same on every node, or null for any other object. */
   public static @Nullable String nameOf(Object value) {
     return travelsByName(value) ? requireNonNull(KNOWN.get(value)).heapName().toString() : null;
+  }
+
+  static List<String> heapNameOf(Object constant) {
+    return requireNonNull(KNOWN.get(constant)).heapName();
   }
 
   /** Does {@link #nameOf} for a shared object, which has one only if it is a constant's copy. */

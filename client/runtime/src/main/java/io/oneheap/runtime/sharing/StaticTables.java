@@ -82,7 +82,7 @@ final class StaticTables {
       }
     } else if (Shared.isSlotValue(part)) {
       HeapBoxes.meet(part);
-    } else if (part != null && !ValueInstances.hasBeenInHeap(part)) {
+    } else if (part != null && !HeldValues.isOne(part) && !ValueInstances.hasBeenInHeap(part)) {
       ConstantValues.note(part, declarer, nameOfParts);
     }
   }

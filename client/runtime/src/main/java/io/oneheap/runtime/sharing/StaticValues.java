@@ -1,124 +1,125 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
-import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JdkConstants;
-import io.oneheap.runtime.types.JoinedHeap;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.net.URI;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
-import java.util.Locale;
+import java.util.IdentityHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the decimals, UUIDs and the like that a static field holds at any depth, a library's too.
- * One JVM has each once. Each node makes its own, so numbers would tell them apart. Not for
- * programs.
+ * Names the decimals, UUIDs and the like that a static initializer leaves in its class's fields, a
+ * library's too. One JVM has each once. Each node makes its own, so numbers would tell them apart.
+ * Not for programs.
  */
 public final class StaticValues {
-  private static final Set<Class<?>> TYPES =
-      Set.of(BigDecimal.class, BigInteger.class, UUID.class, URI.class, Locale.class);
-
-  private static final int MOST_PARTS = 2048;
-
-  private static final ClassValue<List<Field>> REFERENCE_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected List<Field> computeValue(Class<?> type) {
-          if (type == Object.class) {
-            return List.of();
-          }
-          List<Field> fields = new ArrayList<>(get(type.getSuperclass()));
-          try {
-            for (Field field : type.getDeclaredFields()) {
-              if (!Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
-                fields.add(field);
-              }
-            }
-          } catch (LinkageError absent) {
-            return List.of(); // A field's class is in a library that the program does without.
-          }
-          return fields;
-        }
-      };
+  /** By the class whose initializer is running. One that has failed stays, and is not used. */
+  private static final Map<Class<?>, StaticValues> OPEN = new ConcurrentHashMap<>();
 
   private final Class<?> declarer;
 
-  /** Not a set, which would give each part an identity hash before the heap could choose one. */
-  private final List<Object> parts = new ArrayList<>();
+  /** Tells equal values of one field apart. Their places would not: a Map.of has no one order. */
+  private final Map<String, Integer> counts = new HashMap<>();
 
   private StaticValues(Class<?> declarer) {
     this.declarer = declarer;
   }
 
-  /** Precedes a static initializer's store. It runs none of the program's code. */
-  public static void note(@Nullable Object held, Class<?> declarer, String field) {
-    if (!Installation.exists()) {
-      return;
+  /** Starts a static initializer. */
+  public static void begin(Class<?> declarer) {
+    if (Installation.exists()) {
+      OPEN.put(declarer, new StaticValues(declarer));
     }
-    Map<Object, Integer> counts = new HashMap<>();
-    for (Object part : new StaticValues(declarer).partsOf(held)) {
-      if (TYPES.contains(part.getClass())
-          && JdkConstants.nameOf(part) == null
-          && !ValueInstances.hasBeenInHeap(part)) {
-        // Not its place, since the order of a Map.of differs between JVMs.
-        int count = counts.merge(part, 1, Integer::sum);
-        ConstantValues.note(part, declarer, field + "[" + part.hashCode() + "]" + count);
+  }
+
+  /** Precedes its store to a field. */
+  static void note(Object held, Class<?> declarer, String field) {
+    StaticValues open = OPEN.get(declarer);
+    if (open != null) {
+      open.name(held, field, true);
+    }
+  }
+
+  /** Precedes its return. */
+  public static void end(Class<?> declarer) {
+    StaticValues open = OPEN.remove(declarer);
+    if (open != null) {
+      open.nameTheRest();
+    }
+  }
+
+  /** Precedes a store to the heap, which an initializer may make before it ends. */
+  static void catchUp() {
+    for (StaticValues open : OPEN.values()) {
+      if (InitializerEffects.threadIn(open.declarer) == Thread.currentThread()) {
+        open.nameTheRest();
       }
     }
   }
 
-  private List<Object> partsOf(@Nullable Object held) {
-    add(held);
-    for (int i = 0; i < parts.size(); i++) {
-      Object part = parts.get(i);
-      if (part instanceof Object[] array) {
-        Arrays.stream(array).limit(MOST_PARTS).forEach(this::add);
-      } else if (!TYPES.contains(part.getClass())) {
-        for (Field field : REFERENCE_FIELDS.get(part.getClass())) {
-          add(JdkInternals.get(part, field));
+  private void nameTheRest() {
+    for (Field field : HeldValues.staticFields(declarer)) {
+      name(JdkInternals.peekStatic(field), field.getName(), false);
+    }
+  }
+
+  /** A value may need a second name, since classes run in another order on another node. */
+  private void name(@Nullable Object held, String field, boolean evenIfNamed) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>(2));
+    for (Object value : HeldValues.in(held, declarer)) {
+      if (JdkConstants.nameOf(value) == null
+          && (evenIfNamed || !ConstantValues.hasName(value))
+          && !(ConstantValues.hasName(value) && seen.contains(value))
+          && !ValueInstances.hasBeenInHeap(value)) {
+        String group = field + "[" + value.hashCode() + "]";
+        ConstantValues.note(value, declarer, group + counts.merge(group, 1, Integer::sum));
+        seen.add(value);
+      }
+    }
+  }
+
+  /**
+   * Precedes the failure of a compare-and-set. Where each node has put a value of its own in a
+   * static field later on, one JVM might have had one or two.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public static void requireKnownToDiffer(Object held, Object expected) {
+    if (!HeldValues.isOne(held)
+        || !held.equals(expected)
+        || !ValueInstances.isFromElsewhere(held)
+        || ValueInstances.isFromElsewhere(expected)
+        || ConstantValues.hasName(expected)
+        || JdkConstants.nameOf(expected) != null) {
+      return;
+    }
+    Installation installation = Installation.get();
+    for (Class<?> type : installation.rewriter().loadedClasses()) {
+      if (installation.packages().contain(type) && !type.isArray()) {
+        for (Field field : HeldValues.staticFields(type)) {
+          Object inField = JdkInternals.peekStatic(field);
+          if (HeldValues.in(inField, type).stream().anyMatch(value -> value == expected)) {
+            throw cannotTell(expected, field);
+          }
         }
       }
     }
-    return parts;
   }
 
-  private void add(@Nullable Object part) {
-    if (part == null || parts.size() == MOST_PARTS || !isOrMayHoldValue(part)) {
-      return;
-    }
-    for (Object known : parts) {
-      if (known == part) {
-        return;
-      }
-    }
-    if (!JoinedHeap.exists() || Shared.handleOf(part) == null) {
-      parts.add(part);
-    }
-  }
-
-  /** Leaves out another package's services, such as a logger or an executor. */
-  private boolean isOrMayHoldValue(Object part) {
-    return TYPES.contains(part.getClass())
-        || part instanceof Object[]
-        || part instanceof Shareable
-        || part instanceof Record
-        || part instanceof Collection
-        || part instanceof Map
-        || part instanceof Map.Entry
-        || part instanceof Optional
-        || part.getClass().getPackageName().equals(declarer.getPackageName());
+  private static UnshareableException cannotTell(Object expected, Field field) {
+    return new UnshareableException(
+        ("Cannot tell whether the stored %s, which another JVM made, is the one in %s.%s. Each"
+                + " node has its own statics, and this one got that value after its class's"
+                + " initializer. Make it in the initializer, get it from heap.root, or pass"
+                + " compareAndSet the value that you read. Nothing was changed.")
+            .formatted(
+                expected.getClass().getSimpleName(),
+                field.getDeclaringClass().getName(),
+                field.getName()));
   }
 }

@@ -13,6 +13,9 @@ public interface Rewriter {
    */
   void watchCalls();
 
+  /** Returns all of the JVM's classes. */
+  List<Class<?>> loadedClasses();
+
   /** Keeps reflection from initialising a class for another node's delegated call. */
   void watchReflection();
 

@@ -266,13 +266,16 @@ class StaticConstantsIT extends TwoNodes {
 
   /** Earlier releases stored every constant with an {@code equals} as this one is. */
   @Test
-  void aConstantThatWasStoredWithNoNameIsTwoObjectsToALibrary() {
+  void aConstantThatWasStoredWithNoNameIsOneToALibrary_butTwoLocks() {
     share(() -> new Box(Tariff.NOTHING))
         .on(
             bob,
             box -> {
               assertThat(box.value == Tariff.NOTHING).isTrue();
-              assertThat(box.value).isEqualTo(Tariff.NOTHING).isNotSameAs(Tariff.NOTHING);
+              assertThat(box.value).isEqualTo(Tariff.NOTHING).isSameAs(Tariff.NOTHING);
+              synchronized (Tariff.NOTHING) {
+                assertThat(Thread.holdsLock(box.value)).isFalse();
+              }
             });
   }
 

@@ -1,13 +1,17 @@
 package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
 import io.oneheap.unwoven.Rates;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +19,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One JVM has each of these values once, though every node makes its own. */
 class StaticValuesIT extends TwoNodes {
@@ -75,19 +78,107 @@ class StaticValuesIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late-static-value-is-two: nothing shows that a static field holds it",
-      withExceptions = AssertionError.class)
   void whatAStaticMapIsGivenLater() {
     assertEachIsOne(() -> List.copyOf(Fares.FILLED_LATER.values()));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "static-constant-loses-identity: a library's == tells the stored view from its own",
-      withExceptions = AssertionError.class)
   void aReadOnlyView() {
     assertEachIsOne(() -> List.of(Fares.EXTRAS));
+  }
+
+  @Test
+  void aLibrarysOtherConstants() {
+    assertEachIsOne(
+        () ->
+            List.of(
+                Rates.SURCHARGES.get("night"),
+                Rates.GRACE,
+                Rates.ZONES,
+                Rates.NONE,
+                Rates.NO_NAMES,
+                Rates.UNSET));
+  }
+
+  @Test
+  void aLibrarysConstantThatCanChangeIsRefused() {
+    assertThatThrownBy(() -> share(() -> new Box(Rates.STEPS)))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContainingAll("it can change", "Rates#STEPS = shared");
+  }
+
+  static class Unread {
+    static final BigDecimal FEE = new BigDecimal("1.25");
+    static final List<String> NAMES = Collections.singletonList("north");
+    static final Map<String, Integer> VIEW = Collections.unmodifiableMap(new HashMap<>());
+
+    static List<Object> all() {
+      return List.of(FEE, NAMES, VIEW);
+    }
+  }
+
+  @Test
+  void whatIsReadBeforeItsClassHasRunIsOneWhereverIdentityIsAsked() {
+    share(Unread::all)
+        .on(
+            bob,
+            stored -> {
+              Map<Object, Integer> places = new IdentityHashMap<>();
+              stored.forEach(copy -> places.put(copy, places.size()));
+              for (int i = 0; i < stored.size(); i++) {
+                Object copy = stored.get(i);
+                Object own = Unread.all().get(i);
+                assertThat(copy).isSameAs(own);
+                assertThat(places.get(own)).isEqualTo(i);
+                assertThat(new AtomicReference<>(copy).compareAndSet(own, null)).isTrue();
+                AtomicReference<Object> cell = new AtomicReference<>(own);
+                assertThat(cell.compareAndExchange(copy, "next")).isSameAs(own);
+                assertThat(cell.get()).isEqualTo("next");
+                synchronized (own) {
+                  assertThat(Thread.holdsLock(copy)).isTrue();
+                }
+              }
+            });
+  }
+
+  static class Opening {
+    static final List<BigDecimal> FLOATS = new ArrayList<>();
+    static final AtomicReference<BigDecimal> TILL;
+
+    static {
+      FLOATS.add(new BigDecimal("150.00"));
+      TILL = Heap.connect().root("till", () -> new AtomicReference<>(FLOATS.get(0)));
+    }
+  }
+
+  @Test
+  void whatAnInitializerStoresBeforeItEnds() {
+    alice.run(heap -> assertThat(Opening.TILL.get()).isSameAs(Opening.FLOATS.get(0)));
+    bob.run(heap -> assertThat(Opening.TILL.compareAndSet(Opening.FLOATS.get(0), null)).isTrue());
+  }
+
+  static class Settings {
+    static final Map<String, BigDecimal> LOADED = new HashMap<>();
+
+    static BigDecimal get(String text) {
+      return LOADED.computeIfAbsent(text, BigDecimal::new);
+    }
+  }
+
+  @Test
+  void whatEachNodeMakesAfterTheInitializerIsItsOwn_andCompareAndSetSaysSo() {
+    share(() -> new AtomicReference<>(Settings.get("7.75")))
+        .on(
+            bob,
+            cell -> {
+              BigDecimal own = Settings.get("7.75");
+              assertThat(cell.get()).isEqualTo(own).isNotSameAs(own);
+              assertThatThrownBy(() -> cell.compareAndSet(own, null))
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll("Settings.LOADED", "heap.root");
+              assertThat(cell.compareAndSet(Settings.get("8.25"), null)).isFalse();
+              assertThat(cell.compareAndSet(cell.get(), null)).isTrue();
+            });
   }
 
   static class Tenant {

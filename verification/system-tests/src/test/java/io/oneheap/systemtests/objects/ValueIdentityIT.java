@@ -74,7 +74,7 @@ class ValueIdentityIT extends TwoNodes {
     }
   }
 
-  /** AssertJ is not woven, so it compares as any library does. */
+  /** AssertJ is outside the named packages, so it compares as any library does. */
   private static void assertSame(List<Object> some, List<Object> others) {
     for (int i = 0; i < some.size(); i++) {
       assertThat(some.get(i)).isSameAs(others.get(i));
@@ -315,7 +315,7 @@ class ValueIdentityIT extends TwoNodes {
   }
 
   @Test
-  void ofTwoEqualStringsTheFirstOutlastsAnEviction() {
+  void twoEqualStringsThatWereStoredAreOne() {
     share(Box::new)
         .on(
             small,
@@ -325,7 +325,7 @@ class ValueIdentityIT extends TwoNodes {
               booking.state = second;
               box.set(booking);
               evict(booking, box);
-              assertThat(booking.state).isSameAs("OPEN").isNotSameAs(second);
+              assertThat(booking.state).isSameAs("OPEN").isSameAs(second);
             });
   }
 
@@ -375,9 +375,7 @@ class ValueIdentityIT extends TwoNodes {
             bob,
             both -> {
               assertSameHere(both.get(0), both.get(1));
-              assertThat(both.get(0).get(1))
-                  .as("a box, to a library")
-                  .isNotSameAs(both.get(1).get(1));
+              assertSame(both.get(0), both.get(1));
             });
   }
 
