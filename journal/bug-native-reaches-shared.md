@@ -9,3 +9,15 @@
 - **What it finds by itself** (`native-finds-shared-itself`): no Java code runs when JNI follows another class's static field, so such a call looks like one that touches nothing. Only a native agent could watch the fields, and OneHeap is all Java. Refusing every native call would stop Netty and every compression library, which know nothing of the program's classes. So only a native method of the named packages is refused, until one line lists it. A C function that JNA binds gets no `JNIEnv`, and needs no line. A library's own finds remain a limit.
 - **Test:** `UnwovenCodeIT.aNativeMethodOfTheNamedPackagesRunsOnlyIfItIsListed`. The case `native-reaches-shared` has the call-backs and the limit, since they need a C compiler.
 - **Cost:** a test of a static flag at each return of an object, and a thread-local look-up once the program has called a native method of its own. Inside a call back, each such return looks at the stack. Native code that only called methods on such an object is now refused too, as it already was for arguments.
+
+## A class that can get no wrappers
+
+A loaded class can get no new methods, so one that an earlier agent had loaded kept its native methods, listed or not. So did a hidden class.
+
+| Option | Verdict |
+|---|---|
+| Redefine the unlisted method as one that throws | The earlier agent may have called it already, and left a native thread running. Not built |
+| Refuse every early class with a native method | Stops profilers and other agents that have their own, and programs that have listed theirs |
+| Refuse a class of the named packages that has an unlisted one: the start ends, or the hidden class fails to load | Chosen. One line or the agents' order ends it |
+
+`EarlyClassesIT` shows both refusals, and that a listed method still runs. A listed or library's method of such a class has only its callers' checks, as [agent.md](../docs/agent.md#what-the-agent-cannot-see) says.

@@ -111,6 +111,9 @@ final class Weaver {
 
   /** Weaves only the code of a class that is loaded, and so can get no new members. */
   byte @Nullable [] weaveEarly(@Nullable ClassLoader loader, String name, byte[] classFile) {
+    if (packages.contain(name)) {
+      NativeWeaver.requireListed(classFile, hierarchy(loader, Reach.CODE, true));
+    }
     if (isAnotherAgents(loader, name, classFile)) {
       return weaveOnlyLoader(classFile);
     }

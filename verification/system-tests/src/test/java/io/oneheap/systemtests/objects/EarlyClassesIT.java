@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.NodeSpec;
+import io.oneheap.systemtests.harness.Program;
+import io.oneheap.systemtests.harness.Program.Outcome;
 import io.oneheap.unwoven.BootLibrary;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -28,15 +32,9 @@ class EarlyClassesIT extends TwoNodes {
 
   @Test
   void classesThatAnEarlierAgentLoadedAreWovenButNotShared() throws IOException {
-    Path jar = directory.resolve("earlier.jar");
-    try (FileSystem zip = FileSystems.newFileSystem(jar, Map.of("create", true))) {
-      Files.write(
-          Files.createDirectory(zip.getPath("META-INF")).resolve("MANIFEST.MF"),
-          List.of("Premain-Class: " + EarlierAgent.class.getName()));
-    }
     Root<Box> root = share(() -> new Box(new int[] {40}));
     root.on(
-        CLUSTER.node("-javaagent:" + jar),
+        CLUSTER.node(agent(EarlierAgent.class)),
         box -> {
           EarlierAgent agent = new EarlierAgent();
           agent.increment(box);
@@ -46,6 +44,68 @@ class EarlyClassesIT extends TwoNodes {
               .hasMessageContainingAll("EarlierAgent", "before the others");
         });
     root.locked(alice, box -> assertThat(box.value).isEqualTo(42));
+  }
+
+  private static String agent(Class<?> premain) throws IOException {
+    Path jar = directory.resolve(premain.getSimpleName() + ".jar");
+    try (FileSystem zip = FileSystems.newFileSystem(jar, Map.of("create", true))) {
+      Files.write(
+          Files.createDirectory(zip.getPath("META-INF")).resolve("MANIFEST.MF"),
+          List.of("Premain-Class: " + premain.getName()));
+    }
+    return "-javaagent:" + jar;
+  }
+
+  /** An agent whose native method has no line in the list. */
+  public static final class Unlisted {
+    public static void premain(String options) {}
+
+    static native int poll();
+  }
+
+  /** One whose native method has. */
+  public static final class Listed {
+    public static void premain(String options) {}
+
+    static native int poll();
+  }
+
+  @Test
+  void anUnlistedNativeMethodThatAnEarlierAgentLoadedStopsTheStart() throws IOException {
+    try (Program program =
+        Program.java(
+            directory,
+            "-cp",
+            System.getProperty("java.class.path"),
+            agent(Unlisted.class),
+            "-javaagent:" + NodeSpec.agentJar() + "=packages=" + Box.class.getPackageName(),
+            "-version")) {
+      Outcome outcome = program.finish();
+      assertThat(outcome.exitCode()).isOne();
+      assertThat(outcome.err())
+          .contains("oneheap-fields.properties", "Unlisted#poll() = local", "before the others");
+    }
+  }
+
+  @Test
+  void aListedOneRuns() throws IOException {
+    CLUSTER
+        .node(agent(Listed.class))
+        .run(heap -> assertThatThrownBy(Listed::poll).isInstanceOf(UnsatisfiedLinkError.class));
+  }
+
+  @Test
+  void aHiddenClassWithAnUnlistedNativeMethodIsRefused() {
+    alice.run(
+        heap -> {
+          String file = Unlisted.class.getName().replace('.', '/') + ".class";
+          try (InputStream in = ClassLoader.getSystemResourceAsStream(file)) {
+            byte[] classFile = in.readAllBytes();
+            assertThatThrownBy(() -> MethodHandles.lookup().defineHiddenClass(classFile, true))
+                .isInstanceOf(ClassFormatError.class)
+                .hasMessageContaining("Unlisted#poll() = local");
+          }
+        });
   }
 
   @Test
