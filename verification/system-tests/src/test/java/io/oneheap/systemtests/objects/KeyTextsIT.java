@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
@@ -28,7 +29,8 @@ import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A concurrent map never takes equal registered values for two keys, whatever their texts. */
 class KeyTextsIT extends TwoNodes {
@@ -88,8 +90,11 @@ class KeyTextsIT extends TwoNodes {
   /** Its unwoven superclass keeps it from being shared as an object. */
   @SuppressWarnings("serial")
   static final class Station extends EventObject {
-    /** The one name whose hash code is the same in every JVM. */
+    /** Names that begin so have the same hash code in every JVM. */
     static final String HASHED_ALIKE = "nowhere";
+
+    /** Stands for an older version of the class. */
+    static volatile boolean mindsCase;
 
     Station(String name) {
       super(name);
@@ -97,13 +102,18 @@ class KeyTextsIT extends TwoNodes {
 
     @Override
     public boolean equals(Object other) {
-      return other instanceof Station that && toString().equalsIgnoreCase(that.toString());
+      return other instanceof Station that
+          && (mindsCase
+              ? source.equals(that.source)
+              : toString().equalsIgnoreCase(that.toString()));
     }
 
     @Override
     public int hashCode() {
       String name = toString().toLowerCase(Locale.ROOT);
-      return name.equals(HASHED_ALIKE) ? 0 : Objects.hash(name, ProcessHandle.current().pid());
+      return name.startsWith(HASHED_ALIKE)
+          ? name.hashCode()
+          : Objects.hash(name, ProcessHandle.current().pid());
     }
 
     @Override
@@ -123,13 +133,96 @@ class KeyTextsIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "equal-keys-in-different-buckets: nodes compare only the first key's hash code",
-      withExceptions = AssertionError.class)
   void anEqualKeyIsRefusedIfOnlySomeHashCodesOfItsClassDiffer() {
     alice.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
     assertAnEqualStationIsRefused(
         share(() -> new ConcurrentHashMap<>(Map.of(new Station(Station.HASHED_ALIKE), 0))));
+  }
+
+  /** The sizes reach into the log's last page, a full page, and a page that has been dropped. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70, 330})
+  void soItIsIfTheNodeHasAgreedOnEveryKeyBefore(int laterAdditions) {
+    Root<Map<Object, Integer>> root = stationsHashedAlike();
+    root.on(alice, map -> map.put(new Station("York"), 1));
+    root.on(alice, map -> comeAndGo(map, laterAdditions));
+    root.on(
+        bob,
+        map -> assertRefused(() -> map.putAll(Map.of(new Station("YORK"), 2)), "another text"));
+    root.on(bob, map -> assertRefused(() -> map.get(new Station("york")), "another text"));
+    root.on(alice, map -> assertThat(map).hasSize(2));
+  }
+
+  @Test
+  void nodesThatAgreeOnEveryKeyCanHaveMoreThanOneObjectHolds() {
+    Root<Map<Object, Integer>> root = stationsHashedAlike();
+    root.on(alice, map -> comeAndGo(map, 330));
+    for (int i = 0; i < 5; i++) {
+      int number = i;
+      root.on(
+          i % 2 == 0 ? bob : alice,
+          map -> map.put(new Station(Station.HASHED_ALIKE + longStation(number)), number));
+    }
+    root.on(bob, map -> assertRefused(() -> map.get(new Station("NOWHERE")), "another text"));
+    root.on(alice, map -> assertThat(map.size()).isEqualTo(6));
+  }
+
+  @Test
+  void ofTwoEqualKeysThatTwoNodesAddAtOnce_oneIsRefused() throws Exception {
+    for (int round = 0; round < 20; round++) {
+      Root<Map<Object, Integer>> root = stationsHashedAlike();
+      Pending<Void> other = start(root, alice, map -> addUnlessRefused(map, "York"));
+      root.on(bob, map -> addUnlessRefused(map, "YORK"));
+      other.get();
+      root.on(bob, map -> assertThat(map).hasSize(2));
+    }
+  }
+
+  private static void addUnlessRefused(Map<Object, Integer> map, String name) {
+    try {
+      map.put(new Station(name), 1);
+    } catch (UnshareableException e) {
+      assertThat(e).hasMessageContaining("another text");
+    }
+  }
+
+  @Test
+  void aMapThatAlreadyHasTwoEqualKeysKeepsBoth_andMissesNeither() {
+    Root<Map<Object, Integer>> root = stationsHashedAlike();
+    root.on(
+        alice,
+        map -> {
+          Station.mindsCase = true;
+          try {
+            map.putAll(Map.of(new Station("York"), 1, new Station("YORK"), 2));
+          } finally {
+            Station.mindsCase = false;
+          }
+        });
+    root.on(
+        bob,
+        map -> {
+          assertThat(map.put(new Station("Hull"), 3)).isNull();
+          assertThat(map.get(new Station("York"))).isOne();
+          assertThat(map.remove(new Station("YORK"))).isEqualTo(2);
+          map.put(new Station("Bath"), 4);
+          assertRefused(() -> map.get(new Station("YORK")), "another text");
+          assertRefused(() -> map.putAll(Map.of(new Station("YORK"), 5)), "another text");
+        });
+  }
+
+  private static void comeAndGo(Map<Object, Integer> map, int keys) {
+    for (int i = 0; i < keys; i++) {
+      map.put(new Station(Station.HASHED_ALIKE + i), i);
+      map.remove(new Station(Station.HASHED_ALIKE + i));
+    }
+  }
+
+  /** Both nodes have used the index, and have found no hash code that differs. */
+  private static Root<Map<Object, Integer>> stationsHashedAlike() {
+    Root<Map<Object, Integer>> root = stationsWith(Station.HASHED_ALIKE);
+    root.on(bob, map -> assertThat(map.get(new Station("Ely"))).isNull());
+    return root;
   }
 
   private static void assertAnEqualStationIsRefused(Root<Map<Object, Integer>> root) {
@@ -258,10 +351,14 @@ class KeyTextsIT extends TwoNodes {
   }
 
   private static Root<Map<Object, Integer>> stations() {
+    return stationsWith("York");
+  }
+
+  private static Root<Map<Object, Integer>> stationsWith(String first) {
     for (TestNode node : List.of(alice, bob)) {
       node.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
     }
-    return share(() -> new ConcurrentHashMap<>(Map.of(new Station("York"), 1)));
+    return share(() -> new ConcurrentHashMap<>(Map.of(new Station(first), 1)));
   }
 
   /** Bob's atomic body adds two keys. Between them, Alice locks the second to add it. */

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections.buckets;
 
 import static io.oneheap.runtime.collections.buckets.MapHeader.KEY_TEXTS;
+import static io.oneheap.runtime.collections.buckets.TextIndex.SEVERAL;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.BatchRefusedException;
@@ -15,13 +16,13 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Shared;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A key with a registered value in it is placed by that value's text, so an equal key with another
  * text would not find it. A {@link TextIndex} therefore has all such keys, and the equal key is
  * refused. It is {@link KeysByHashCode} at first. It becomes {@link KeysInOneObject} if two nodes
- * have different hash codes, or the map has keys from before it had an index.
+ * have different hash codes for any key, or the map has keys from before it had an index.
  *
  * <p>A key is saved in the index before it is added to the map, and leaves after it has gone, each
  * time under the lock of its bucket. So the index may have too many keys, and never too few. Its
@@ -43,15 +44,16 @@ final class KeyTexts {
   /** The same for a removed key, which then stays in the index until a later write. */
   private static final long TIDYING_NANOS = Duration.ofMillis(50).toNanos();
 
-  private static final String WITNESS = "a key and its hash";
-
   private final BucketMap<?, ?> map;
   private final Node node;
   private final MapHeader header;
   private final Supplier<Map<Object, Long>> newHashMap;
 
-  /** The names of the kept keys that this node hashes as their first node did. */
-  private final Set<String> agreed = ConcurrentHashMap.newKeySet(1);
+  /**
+   * By the classes in the key that is sought. A check passes over the keys that it cannot read, and
+   * this node may register their classes later.
+   */
+  private final Map<List<Class<?>>, HashCheck> checks = new ConcurrentHashMap<>(1);
 
   /** The keys that this node has removed from the map, and not yet from the index. */
   private final Queue<Object> removed = new ConcurrentLinkedQueue<>();
@@ -68,11 +70,11 @@ final class KeyTexts {
 
   /** Precedes taking a key for absent. */
   void beforeMiss(Object key) {
-    if (KeyHash.hasRegisteredValue(key) && prepare(key, false)) {
-      Long place = use(Mode.READ, keys -> keys.get(key));
+    if (KeyHash.hasRegisteredValue(key) && prepare(false)) {
+      Long place = use(key, Mode.READ, keys -> keys.get(key));
       if (place != null
           && place != KeyHash.of(key)
-          && map.holds(map.table.read(node.strand(), place), key)) {
+          && (place == SEVERAL || map.holds(map.table.read(node.strand(), place), key))) {
         throw refusal(key);
       }
     }
@@ -81,14 +83,14 @@ final class KeyTexts {
   /** Makes the writes that add a key, under its bucket's lock. */
   void adding(Strand strand, Object key, Runnable writes) {
     if (KeyHash.hasRegisteredValue(key)) {
-      prepare(key, true);
+      prepare(true);
       tidy(strand);
       long own = KeyHash.of(key);
       Function<TextIndex, @Nullable Long> enter = keys -> keys.putIfAbsent(key, own);
-      for (Long other = use(Mode.WRITE, enter);
+      for (Long other = use(key, Mode.WRITE, enter);
           other != null && other != own;
-          other = use(Mode.WRITE, enter)) {
-        if (dropIfAbsent(key, other, PATIENCE_NANOS) != Finding.ABSENT) {
+          other = use(key, Mode.WRITE, enter)) {
+        if (other == SEVERAL || dropIfAbsent(key, other, PATIENCE_NANOS) != Finding.ABSENT) {
           throw refusal(key);
         }
       }
@@ -99,9 +101,6 @@ final class KeyTexts {
   /** Makes the writes that remove a key, under its bucket's lock. */
   void removing(Strand strand, @Nullable Object key, Runnable writes) {
     if (key != null && KeyHash.hasRegisteredValue(key) && exist()) {
-      if (index instanceof KeysByHashCode && use(Mode.READ, keys -> keys.get(key)) == null) {
-        moveToOneObject(); // This key's hash code differs, though the tested ones may not.
-      }
       tidy(strand);
       removed.add(key);
     }
@@ -147,6 +146,7 @@ final class KeyTexts {
             return Finding.PRESENT;
           }
           use(
+              key,
               Mode.WRITE,
               keys -> {
                 keys.remove(key, place);
@@ -160,56 +160,72 @@ final class KeyTexts {
     return node.handle(map.table.bucketId(place));
   }
 
-  /** A table's buckets have their own locks, so its users only keep it from being replaced. */
-  private @Nullable Long use(Mode mode, Function<TextIndex, @Nullable Long> work) {
-    @Nullable Long[] result = {null};
-    for (boolean isDone = false; !isDone; ) {
-      boolean wasOneObject = index instanceof KeysInOneObject;
-      Supplier<Boolean> attempt =
+  /** What came of one turn under the guard. Only with {@code AGREES} was the work done. */
+  private record Attempt(HashCheck.Result check, long logLength, @Nullable Long result) {}
+
+  /** Does some work on the index, once that is sure to find any key that is equal to this one. */
+  private @Nullable Long use(Object key, Mode mode, Function<TextIndex, @Nullable Long> work) {
+    HashCheck check =
+        checks.computeIfAbsent(KeyHash.editableClassesIn(key), any -> new HashCheck());
+    while (true) {
+      TextIndex expected = requireNonNull(index);
+      Supplier<Optional<Attempt>> locked =
           () -> {
             TextIndex keys = requireNonNull(readIndex());
-            boolean isLockedRightly = wasOneObject || keys instanceof KeysByHashCode;
-            result[0] = isLockedRightly ? work.apply(keys) : null;
-            return isLockedRightly;
+            return keys.getClass() == expected.getClass()
+                ? Optional.of(attempt(keys, check, work))
+                : Optional.empty(); // It has been replaced, and so needs other locks.
           };
-      isDone =
-          (wasOneObject && mode == Mode.WRITE)
-              ? writeOneObject(attempt)
-              : header.locked(Mode.READ, attempt);
+      Attempt made = lockedFor(expected, key, mode, locked).orElse(null);
+      if (made == null) {
+        continue;
+      }
+      if (made.check == HashCheck.Result.AGREES) {
+        check.passed(made.logLength);
+        return made.result;
+      } else if (made.check == HashCheck.Result.DIFFERS
+          || !check.walk((KeysByHashCode) expected, made.logLength)) {
+        moveToOneObject();
+      }
     }
-    return result[0];
   }
 
-  /** Sees to it that the index can find a key like this. Returns false if none is needed yet. */
-  private boolean prepare(Object key, boolean toAdd) {
-    while (!(index instanceof KeysInOneObject)) {
-      if (map.storedKeys.isMapOld()
-          || !header.locked(Mode.READ, () -> hashCodesWillDo(key, toAdd))) {
-        moveToOneObject();
-      } else if (index == null && toAdd) {
-        header.locked(Mode.WRITE, this::makeTable);
-      } else {
-        break;
-      }
+  private static Attempt attempt(
+      TextIndex keys, HashCheck check, Function<TextIndex, @Nullable Long> work) {
+    if (!(keys instanceof KeysByHashCode table)) {
+      return new Attempt(HashCheck.Result.AGREES, HashCheck.NEVER, work.apply(keys));
+    }
+    HashCheck.Result found = check.ofNewKeys(table);
+    Long result = found == HashCheck.Result.AGREES ? work.apply(keys) : null;
+    return new Attempt(found, table.log().length(), result);
+  }
+
+  private <T> T lockedFor(TextIndex keys, Object key, Mode mode, Supplier<T> work) {
+    if (mode == Mode.READ) {
+      return header.locked(Mode.READ, work);
+    }
+    return keys instanceof KeysByHashCode table
+        ? header.lockedWith(table.bucketOf(key), work)
+        : writeOneObject(work);
+  }
+
+  /** Sees to it that the index has all the map's keys. Returns false if none is needed yet. */
+  private boolean prepare(boolean toAdd) {
+    if (index instanceof KeysInOneObject) {
+      return true;
+    } else if (map.storedKeys.isMapOld() || (index == null && wasGivenUp())) {
+      moveToOneObject();
+    } else if (index == null && toAdd) {
+      header.locked(Mode.WRITE, this::makeTable);
+      return exist();
     }
     return index != null;
   }
 
-  /** Tests the index's first key, and its first with the classes of this one. */
-  private boolean hashCodesWillDo(Object key, boolean toAdd) {
-    if (!(readIndex() instanceof KeysByHashCode table)) {
-      return !Boolean.FALSE.equals(header.get(KEY_TEXTS)); // So data format 4 gave up an index.
-    }
-    for (String name :
-        List.of(WITNESS, WITNESS + KeyHash.editableClassesIn(key).stream().distinct().toList())) {
-      Boolean agrees = agreed.contains(name) ? null : table.agreesOn(name, toAdd ? key : null);
-      if (Boolean.FALSE.equals(agrees)) {
-        return false;
-      } else if (agrees != null) {
-        agreed.add(name);
-      }
-    }
-    return true;
+  /** Reads the index, and tells whether data format 4 gave it up. */
+  private boolean wasGivenUp() {
+    return header.locked(
+        Mode.READ, () -> readIndex() == null && Boolean.FALSE.equals(header.get(KEY_TEXTS)));
   }
 
   private boolean makeTable() {
@@ -219,19 +235,34 @@ final class KeyTexts {
 
   private void moveToOneObject() {
     boolean isOld = map.storedKeys.isMapOld();
-    writeOneObject(
+    Supplier<Boolean> move =
         () -> {
           TextIndex present = readIndex();
-          if (!(present instanceof KeysInOneObject)) {
-            store(!isOld && present instanceof KeysByHashCode table ? table.all() : keysOfMap());
+          if (present instanceof KeysInOneObject) {
+            return true;
+          } else if (node.blocks.unsavedWrites(node.strand()).getAsBoolean()) {
+            return false; // A walk would miss that addition. The release waits for it.
           }
+          Map<Object, Long> places = newHashMap.get();
+          BiConsumer<Object, Long> add =
+              (key, place) -> places.merge(key, place, (a, b) -> a.equals(b) ? a : SEVERAL);
+          if (!isOld && present instanceof KeysByHashCode table) {
+            table.forEach(add);
+          } else {
+            forEachKeyOfMap(add);
+          }
+          int partition = Ids.partition(header.map().id());
+          header.set(KEY_TEXTS, Shared.encode(places, partition, map.contents.name()));
           return true;
-        });
+        };
+    for (boolean isMoved = false; !isMoved; ) {
+      isMoved = writeOneObject(move);
+    }
     header.locked(Mode.READ, () -> readIndex() != null);
   }
 
   /** The program knows nothing of that object, so a refusal must say what it is. */
-  private boolean writeOneObject(Supplier<Boolean> work) {
+  private <T> T writeOneObject(Supplier<T> work) {
     try {
       return header.locked(Mode.WRITE, work);
     } catch (BatchRefusedException refused) {
@@ -247,33 +278,25 @@ final class KeyTexts {
     }
   }
 
-  private Map<Object, Long> keysOfMap() {
-    Map<Object, Long> places = new HashMap<>();
+  private void forEachKeyOfMap(BiConsumer<Object, Long> action) {
     for (var cursor = new BucketCursor<>(map, null); cursor.hasNext(); ) {
       cursor.advance();
       Object stored = StoredKeys.readableKey(cursor);
       if (stored != null && KeyHash.hasRegisteredValue(stored)) {
-        places.put(stored, KeyHash.of(stored));
+        action.accept(stored, KeyHash.of(stored));
       }
     }
-    return places;
-  }
-
-  private void store(Map<Object, Long> places) {
-    Map<Object, Long> shareable = newHashMap.get();
-    shareable.putAll(places);
-    header.set(
-        KEY_TEXTS, Shared.encode(shareable, Ids.partition(header.map().id()), map.contents.name()));
   }
 
   /** Needs the guard. The slot has the object that owns the table, or else the one object. */
   @SuppressWarnings("unchecked")
   private @Nullable TextIndex readIndex() {
     if (header.get(KEY_TEXTS) instanceof Ref owner) {
+      BucketTable table = new BucketTable(node, node.handle(owner.id()));
       index =
           Shared.decode(owner) instanceof Map<?, ?> places
               ? new KeysInOneObject((Map<Object, Long>) places)
-              : new KeysByHashCode(new BucketTable(node, node.handle(owner.id())), map.contents);
+              : new KeysByHashCode(table, new IndexLog(header, table), map.contents);
     }
     return index;
   }

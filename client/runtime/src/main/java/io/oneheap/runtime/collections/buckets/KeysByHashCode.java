@@ -5,6 +5,7 @@ import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -13,89 +14,104 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.Shared;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** An index of any size, in a second table. It works while all nodes have the same hash codes. */
-record KeysByHashCode(BucketTable table, Contents contents) implements TextIndex {
+/**
+ * An index of any size, in a second table. It serves a node that has passed its {@link HashCheck}.
+ * A change needs the lock of {@link #bucketOf}, as well as the guard's write lock.
+ */
+record KeysByHashCode(BucketTable table, IndexLog log, Contents contents) implements TextIndex {
   @Override
   public @Nullable Long get(Object key) {
-    return placeIn(table.read(strand(), KeyHash.byHashCodes(key)), key);
+    return placeIn(read(bucketOf(key)), key);
   }
 
   @Override
   public @Nullable Long putIfAbsent(Object key, long place) {
     Handle bucket = bucketOf(key);
-    return table.<@Nullable Long>write(
-        strand(),
-        bucket,
-        version -> {
-          Long present = placeIn(version, key);
-          if (present == null) {
-            table.append(
-                strand(),
-                bucket,
-                Shared.encode(key, Ids.partition(bucket.id()), contents.name()),
-                place);
-          }
-          return present;
-        });
+    Long present = placeIn(read(bucket), key);
+    if (present == null) {
+      Object stored = Shared.encode(key, Ids.partition(bucket.id()), contents.name());
+      log.append(bucket.id());
+      table.append(strand(), bucket, stored, place);
+    }
+    return present;
   }
 
   @Override
   public void remove(Object key, long place) {
     Handle bucket = bucketOf(key);
-    table.write(
-        strand(),
-        bucket,
-        version -> {
-          if (Long.valueOf(place).equals(placeIn(version, key))) {
-            table.remove(strand(), bucket, find(version, key));
+    Slots version = read(bucket);
+    if (Long.valueOf(place).equals(placeIn(version, key))) {
+      table.remove(strand(), bucket, find(version, key));
+    }
+  }
+
+  /** Tells whether this node would put each key of these buckets where it is. */
+  boolean hashesAlike(List<Handle> buckets) {
+    contents.node().prefetch(buckets);
+    for (Handle bucket : buckets) {
+      Slots version = read(bucket);
+      for (int entry : entriesOfKeys(version)) {
+        Object key = readableKey(version, entry);
+        if (key != null && table.bucketId(KeyHash.byHashCodes(key)) != bucket.id()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** A key that this node cannot read is equal to none that it has. */
+  private @Nullable Object readableKey(Slots version, int entry) {
+    try {
+      return contents.get(version, entry + KEY);
+    } catch (UnshareableException e) {
+      return null;
+    }
+  }
+
+  void forEach(BiConsumer<Object, Long> action) {
+    allPages(
+        buckets -> {
+          contents.node().prefetch(buckets);
+          for (Handle bucket : buckets) {
+            Slots version = read(bucket);
+            for (int entry : entriesOfKeys(version)) {
+              Long place = (Long) requireNonNull(version.get(entry + VALUE));
+              action.accept(contents.get(version, entry + KEY), place);
+            }
           }
           return true;
         });
   }
 
-  /**
-   * Tests this node's hash code of the key that is kept under a name, with that of its first node.
-   *
-   * @param first is kept if there is none
-   * @return null if there is none
-   */
-  @Nullable Boolean agreesOn(String name, @Nullable Object first) {
-    Object kept = table.get(strand(), name);
-    if (kept == null && first != null) {
-      Object pair = List.of(first, KeyHash.byHashCodes(first));
-      IntFunction<Object> encode =
-          partition -> requireNonNull(Shared.encode(pair, partition, contents.name()));
-      kept = table.computeIfAbsent(strand(), name, encode);
+  /** Tests the saved buckets, a page at a time, until a test fails. */
+  boolean allPages(Predicate<List<Handle>> test) {
+    for (long after = 0; ; ) {
+      Page page = table.scan(strand(), after, ReadAhead.maxWindow(contents.node()));
+      if (!test.test(page.buckets())) {
+        return false;
+      } else if (!page.more()) {
+        return true;
+      }
+      after = page.buckets().get(page.buckets().size() - 1).id();
     }
-    return Shared.decode(kept) instanceof List<?> pair
-        ? pair.get(1).equals(KeyHash.byHashCodes(pair.get(0)))
-        : null;
   }
 
-  Map<Object, Long> all() {
-    Map<Object, Long> all = new HashMap<>();
-    long after = 0;
-    for (boolean more = true; more; ) {
-      Page page = table.scan(strand(), after, ReadAhead.maxWindow(contents.node()));
-      contents.node().prefetch(page.buckets());
-      for (Handle bucket : page.buckets()) {
-        Slots version = Shared.read(bucket);
-        for (int entry : table.entries(version)) {
-          if (version.get(entry + VALUE) instanceof Long place) {
-            all.put(contents.get(version, entry + KEY), place);
-          }
-        }
-        after = bucket.id();
-      }
-      more = page.more();
-    }
-    return all;
+  /** Leaves out the log's pages, and the samples that data format 4 kept. */
+  private int[] entriesOfKeys(Slots version) {
+    return Arrays.stream(table.entries(version))
+        .filter(entry -> version.get(entry + VALUE) instanceof Long)
+        .toArray();
+  }
+
+  private Slots read(Handle bucket) {
+    return contents.node().read(strand(), bucket);
   }
 
   private @Nullable Long placeIn(Slots version, Object key) {
@@ -107,7 +123,7 @@ record KeysByHashCode(BucketTable table, Contents contents) implements TextIndex
     return table.find(version, at -> key.equals(contents.get(version, at + KEY)));
   }
 
-  private Handle bucketOf(Object key) {
+  Handle bucketOf(Object key) {
     return contents.node().handle(table.bucketId(KeyHash.byHashCodes(key)));
   }
 

@@ -24,6 +24,11 @@ record MapHeader(Node node, Handle map) {
   /** Null, or the owner of the counts of {@link Clears}. */
   static final int CLEARS = 3;
 
+  // These three are those of the IndexLog.
+  static final int LOG_LENGTH = 4;
+  static final int FIRST_LOG_PAGE = 5;
+  static final int LAST_LOG_PAGE = 6;
+
   /** Returns the slots of a new map. */
   static Object[] image() {
     return new Object[] {true};
@@ -36,10 +41,28 @@ record MapHeader(Node node, Handle map) {
 
   /** Holds the map's guard, for {@link #get} and {@link #set}. */
   <T> T locked(Mode mode, Supplier<T> work) {
+    return onNewStrand(node.guardOf(map), mode, work);
+  }
+
+  /**
+   * Holds a bucket's write lock around the guard's. The guard's release then publishes, and so the
+   * next thread can take it while that batch is being saved.
+   */
+  <T> T lockedWith(Handle bucket, Supplier<T> work) {
+    return apart(
+        bucket, () -> Unwinding.locked(node, node.strand(), node.guardOf(map), Mode.WRITE, work));
+  }
+
+  /** Holds some other write lock, and not the guard. */
+  <T> T apart(Handle lock, Supplier<T> work) {
+    return onNewStrand(lock, Mode.WRITE, work);
+  }
+
+  private <T> T onNewStrand(Handle lock, Mode mode, Supplier<T> work) {
     Strand strand = node.newStrand();
     Strand callers = node.swapStrand(strand);
     try {
-      return Unwinding.locked(node, strand, node.guardOf(map), mode, work);
+      return Unwinding.locked(node, strand, lock, mode, work);
     } finally {
       node.swapStrand(callers);
     }

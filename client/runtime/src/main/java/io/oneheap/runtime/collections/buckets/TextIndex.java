@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * its text. It is used under the {@linkplain MapHeader#locked map's guard}, on that strand.
  */
 interface TextIndex {
+  /** Stands for the places of equal keys that a map had before its index could tell. */
+  long SEVERAL = KeyHash.NONE;
+
   @Nullable Long get(Object key);
 
   /** Returns the place that was there, if any. */
