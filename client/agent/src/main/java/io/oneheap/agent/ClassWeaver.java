@@ -37,7 +37,7 @@ final class ClassWeaver {
   /** Why a method cannot be woven, by its name and descriptor. */
   private final Map<String, String> refusals = new HashMap<>();
 
-  /** The methods that fit only without offers and single guards. */
+  /** The methods that fit only without offers, single guards and {@link ChangeWeaver}'s hooks. */
   private final Set<String> tooLargeToShip = new HashSet<>();
 
   /** Null outside the named packages. */
@@ -116,6 +116,9 @@ final class ClassWeaver {
       ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);
       ClockWeaver.weave(method);
+      if (!tooLargeToShip.contains(method.name + method.desc)) {
+        ChangeWeaver.weave(method, hierarchy);
+      }
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);
       }

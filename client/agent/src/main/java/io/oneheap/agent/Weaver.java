@@ -137,7 +137,7 @@ final class Weaver {
 
   /**
    * A method reference initialises its class when it is first called, wherever it was made. It may
-   * also be an addition, or a signal.
+   * also be an addition, a signal, or a change to a copy.
    */
   private byte @Nullable [] guardLambda(
       @Nullable ClassLoader loader, String name, byte[] classFile) {
@@ -152,6 +152,7 @@ final class Weaver {
     for (MethodNode method : node.methods) {
       guarded |= packages.contain(name) && additions.weave(method);
       guarded |= ShippingWeaver.guardOutsider(node, method, hierarchy);
+      guarded |= ChangeWeaver.weave(method, hierarchy);
     }
     if (!guarded) {
       return null;

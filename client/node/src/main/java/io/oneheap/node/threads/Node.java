@@ -456,6 +456,7 @@ public final class Node implements AutoCloseable {
 
   /** See {@link NodeCore#release}. */
   public void release(Strand strand, Handle handle) {
+    boolean hadFailed = strand.section.failure != null;
     try {
       saveAdditions(strand, handle);
       guests.beforeRelease(strand, handle);
@@ -473,6 +474,8 @@ public final class Node implements AutoCloseable {
       throw guests.releaseFailed(strand, e);
     } catch (Error e) {
       throw breakDown(e);
+    } finally {
+      guests.afterRelease(strand, hadFailed);
     }
   }
 
@@ -498,6 +501,8 @@ public final class Node implements AutoCloseable {
       runner.leave(() -> core.releaseUnchanged(strand, handle));
     } catch (Error e) {
       throw breakDown(e);
+    } finally {
+      guests.afterRelease(strand, false);
     }
   }
 

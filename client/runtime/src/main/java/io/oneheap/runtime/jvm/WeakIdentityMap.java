@@ -49,13 +49,22 @@ public final class WeakIdentityMap<V> {
 
   /** Returns the value that the instance had already, or null. */
   public @Nullable V putIfAbsent(Object instance, V value) {
+    purge();
+    return entries.putIfAbsent(new Key(instance, collected), value);
+  }
+
+  public void put(Object instance, V value) {
+    purge();
+    entries.put(new Key(instance, collected), value);
+  }
+
+  private void purge() {
     for (Object key = collected.poll(); key != null; key = collected.poll()) {
       V gone = entries.remove((Key) key);
       if (gone != null) {
         onCollected.accept(gone);
       }
     }
-    return entries.putIfAbsent(new Key(instance, collected), value);
   }
 
   public void remove(Object instance) {

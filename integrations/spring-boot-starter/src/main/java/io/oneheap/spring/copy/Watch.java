@@ -62,16 +62,29 @@ public final class Watch {
 
   /** Any thread may ask. Without the owner's lock, a yes can be about another thread's work. */
   public boolean hasChanged() {
-    try {
-      for (Seen seen : objects) {
-        if (seen.hasChanged()) {
-          return true;
-        }
+    return hasChangedBeside(object -> false);
+  }
+
+  /** The same, leaving out some objects. It asks after each only once it has seen a change. */
+  public boolean hasChangedBeside(Predicate<Object> isLeftOut) {
+    for (Seen seen : objects) {
+      if (mayHaveChanged(seen) && !isLeftOut.test(seen.object)) {
+        return true;
       }
-      return false;
+    }
+    return false;
+  }
+
+  private static boolean mayHaveChanged(Seen seen) {
+    try {
+      return seen.hasChanged();
     } catch (ConcurrentModificationException | IndexOutOfBoundsException changingNow) {
       return true;
     }
+  }
+
+  public Stream<Object> changeable() {
+    return objects.stream().filter(seen -> seen.shape.canChange()).map(seen -> seen.object);
   }
 
   /** Watches the same objects from now on. Returns this if another thread is changing them. */

@@ -18,7 +18,7 @@ final class AtomicCopies implements Participant {
     this.visit = visit;
     this.undoRest = visit.markUndoings();
     visit.allSessions().forEach(OneHeapSession::writeCopiesAsTheyAre);
-    copies().forEach(each -> marks.put(each, each.mark()));
+    copies().forEach(each -> marks.put(each, each.marks().mark()));
   }
 
   /** Without the session's lock it writes nothing: a request takes that before any other. */
@@ -36,7 +36,7 @@ final class AtomicCopies implements Participant {
     try {
       undoRest.run();
       if (copies().stream()
-          .allMatch(each -> marks.getOrDefault(each, each::restoreAsLent).getAsBoolean())) {
+          .allMatch(each -> marks.getOrDefault(each, each.marks()::restoreAsLent).getAsBoolean())) {
         return;
       }
     } catch (RuntimeException e) {

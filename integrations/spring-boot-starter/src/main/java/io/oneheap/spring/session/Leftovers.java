@@ -29,10 +29,10 @@ final class Leftovers {
     }
   }
 
-  /** Returns the object of this copy, if it is up to date. */
+  /** Returns the object of this copy, if it is up to date and no other thread's block has it. */
   @Nullable Loan find(StoredCopy copy) {
     for (Loan loan : loans) {
-      if (loan.origin.copy.equals(copy)) {
+      if (loan.origin.copy.equals(copy) && loan.othersClaim() == null) {
         if (loan.isGood() && loans.containsAll(loan.graph.loans())) {
           return loan;
         }
@@ -69,7 +69,8 @@ final class Leftovers {
 
   /** Reads no copy, so it sends nothing. */
   boolean haveChanged() {
-    return loans.stream().anyMatch(loan -> loan.isProgramsToChange() && loan.hasChanged())
+    return loans.stream()
+            .anyMatch(it -> it.isProgramsToChange() && it.othersClaim() == null && it.hasChanged())
         && bodies.get() == 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import java.util.stream.Stream;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.UnknownFields;
@@ -16,6 +17,9 @@ final class Loan {
   final Origin origin;
   volatile Graph graph;
 
+  /** The graph that {@link CopyWatcher} has last been given. */
+  volatile @Nullable Graph watched;
+
   /** The later request that has taken it over, until that leaves it in turn. */
   volatile @Nullable Copies heir;
 
@@ -25,7 +29,21 @@ final class Loan {
    * @param unknown has their fields that this release lacks
    * @param isEarly whether they were packed while the program may have been at work on them
    */
-  record Graph(Watch watch, List<Loan> loans, UnknownFields unknown, boolean isEarly) {}
+  record Graph(Watch watch, List<Loan> loans, UnknownFields unknown, boolean isEarly) {
+    /** Returns what to pack for these attributes. */
+    static Object rootOf(List<Loan> group) {
+      return group.size() == 1
+          ? group.get(0).value
+          : group.stream().flatMap(loan -> Stream.of(loan.origin.copy, loan.value)).toArray();
+    }
+
+    /** Returns each copy that was packed with this one, and its attribute, in turn. */
+    static Object[] pairsIn(Watch watch, StoredCopy copy) {
+      return watch.root() instanceof Object[] all && all.length > 0 && all[0] instanceof StoredCopy
+          ? all
+          : new Object[] {copy, watch.root()};
+    }
+  }
 
   record State(Graph graph, Object version) {}
 
@@ -41,13 +59,40 @@ final class Loan {
   }
 
   /** An object that has become shared counts too: the copy must refer to it, to follow it. */
-  boolean hasChanged() {
+  boolean differs() {
     return graph.watch.hasAny(hooks::isShared) || graph.watch.hasChanged();
+  }
+
+  /** Does not count the changes that another thread's block is to save. */
+  boolean hasChanged() {
+    return differs() && !isLeftToBlock();
+  }
+
+  /** Returns the claim that another thread has on these objects. */
+  @Nullable Claim othersClaim() {
+    for (Loan member : graph.loans) {
+      Claim claim = member.origin.claim.get();
+      if (claim != null && !claim.thread.equals(Thread.currentThread())) {
+        return claim;
+      }
+    }
+    return null;
+  }
+
+  private boolean isLeftToBlock() {
+    Claim claim = othersClaim();
+    return claim != null && claim.covers(graph);
+  }
+
+  /** Returns whether it has a change to save, which is mixed with another thread's block's. */
+  boolean clashes() {
+    Claim claim = othersClaim();
+    return claim != null && differs() && !claim.covers(graph);
   }
 
   /** An early version must be packed again, to share what can be shared. */
   boolean needsSaving() {
-    return hasChanged() || (graph.isEarly && isGood());
+    return hasChanged() || (graph.isEarly && isGood() && othersClaim() == null);
   }
 
   boolean wasSavedEarlyAs(Copier.Packed packed) {

@@ -1,5 +1,7 @@
 package io.oneheap.spring.session;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import io.oneheap.spring.stored.StoredCopy;
 
 /**
@@ -19,9 +21,20 @@ final class Origin {
   /** Replaced at each save but an early one, which only notes what a thread is still doing. */
   volatile Object lastFullSave = new Object();
 
+  /** Set if that was because a block failed, which had changed it. */
+  volatile boolean droppedWithBlock;
+
+  final AtomicReference<@Nullable Claim> claim = new AtomicReference<>();
+  volatile @Nullable CopyWatcher watcher;
+
   Origin(StoredCopy copy, Object version) {
     this.copy = copy;
     this.version = version;
+  }
+
+  void dropWithBlock() {
+    droppedWithBlock = true;
+    dropped = true;
   }
 
   /** Returns whether nobody has saved another version since. */

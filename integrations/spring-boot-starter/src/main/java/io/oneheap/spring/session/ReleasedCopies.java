@@ -18,7 +18,11 @@ final class ReleasedCopies implements Releases {
 
   @Override
   public void entering() {
-    unlessBusy(visits::beginBlock);
+    unlessBusy(
+        () -> {
+          visits.blocks().entering();
+          visits.beginBlock();
+        });
   }
 
   @Override
@@ -27,7 +31,7 @@ final class ReleasedCopies implements Releases {
     if (visit != null) {
       visit.requireUnspoilt();
     }
-    forEachSession(ReleasedCopies::joinBatch);
+    unlessBusy(() -> visits.blocks().publishing(() -> forEachSession(ReleasedCopies::joinBatch)));
   }
 
   private static void joinBatch(OneHeapSession session, CopyChanges own) {
@@ -42,18 +46,29 @@ final class ReleasedCopies implements Releases {
 
   @Override
   public void failed(HeapException cause) {
-    forEachSession(
-        (session, own) -> {
-          if (own.areIn(session.copies())) {
-            session.dropChangedCopies(cause);
-          }
-        });
+    visits.blocks().failed();
+    unlessBusy(
+        () ->
+            forEachSession(
+                (session, own) -> {
+                  if (own.areIn(session.copies())) {
+                    session.dropChangedCopies(cause);
+                  }
+                }));
+  }
+
+  @Override
+  public void left(boolean hadFailed) {
+    if (hadFailed) {
+      visits.blocks().failed();
+    }
+    visits.blocks().left();
   }
 
   private void forEachSession(BiConsumer<OneHeapSession, CopyChanges> action) {
     CopyChanges own = visits.ownChanges();
     if (own != null) {
-      unlessBusy(() -> own.visit().allSessions().forEach(it -> action.accept(it, own)));
+      own.visit().allSessions().forEach(it -> action.accept(it, own));
     }
   }
 

@@ -25,9 +25,15 @@ final class Visits {
   private final ThreadLocal<@Nullable CopyChanges> sinceBlock = new ThreadLocal<>();
 
   private final FrameworkHooks hooks;
+  private final BlockCopies blocks;
 
   Visits(FrameworkHooks hooks) {
     this.hooks = hooks;
+    this.blocks = new BlockCopies(this, hooks);
+  }
+
+  BlockCopies blocks() {
+    return blocks;
   }
 
   /** Returns what leaves it again. */

@@ -1,0 +1,93 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.runtime.jvm.HashHeaders;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
+import io.oneheap.runtime.types.JdkState;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the store of web sessions that a thread is about to change an unshared object of a copied
+ * attribute. Thread-safe. Not for programs.
+ */
+public final class WatchedWrites {
+  private static final WeakIdentityMap<Consumer<Object>> WATCHERS =
+      new WeakIdentityMap<>(gone -> {});
+
+  /** What the JDK's and the runtime's views and iterators call the collection behind them. */
+  private static final Set<String> OWNER_FIELDS =
+      Set.of("shell", "this$0", "root", "map", "m", "c");
+
+  private static final ClassValue<Optional<Field>> OWNERS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Field> computeValue(Class<?> type) {
+          boolean mayBeView =
+              JdkState.isJdk(type)
+                  ? type.getEnclosingClass() != null
+                  : type.getName().startsWith("io.oneheap.runtime.");
+          return mayBeView ? ownerIn(type) : Optional.empty();
+        }
+      };
+
+  /** Not volatile: whatever hands a watched object to a thread also shows it this. */
+  private static boolean inUse;
+
+  private WatchedWrites() {}
+
+  /** Replaces an object's watcher, which must not refer to it. */
+  public static void watch(Object object, @Nullable Consumer<Object> watcher) {
+    inUse = true;
+    if (watcher == null) {
+      WATCHERS.remove(object);
+    } else if (!watcher.equals(WATCHERS.get(object))) {
+      WATCHERS.put(object, watcher);
+    }
+  }
+
+  /** Precedes a write to a field or an element. */
+  public static void writing(@Nullable Object object) {
+    if (inUse && object != null && !HashHeaders.isUnhashed(object)) {
+      tell(object);
+    }
+  }
+
+  /** Precedes a call that changes an object, or the collection of which that is a view. */
+  public static void changing(@Nullable Object object) {
+    if (inUse && object != null) {
+      changingThrough(object);
+    }
+  }
+
+  private static void changingThrough(Object object) {
+    writing(object);
+    Field owner = OWNERS.get(object.getClass()).orElse(null);
+    if (owner != null) {
+      changing(JdkInternals.get(object, owner));
+    }
+  }
+
+  private static void tell(Object object) {
+    Consumer<Object> watcher = WATCHERS.get(object);
+    if (watcher != null) {
+      watcher.accept(object);
+    }
+  }
+
+  private static Optional<Field> ownerIn(@Nullable Class<?> type) {
+    if (type == null) {
+      return Optional.empty();
+    }
+    for (Field field : type.getDeclaredFields()) {
+      if (OWNER_FIELDS.contains(field.getName()) && !Modifier.isStatic(field.getModifiers())) {
+        return Optional.of(field);
+      }
+    }
+    return ownerIn(type.getSuperclass());
+  }
+}

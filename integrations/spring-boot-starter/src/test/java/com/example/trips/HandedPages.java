@@ -1,0 +1,226 @@
+package com.example.trips;
+
+import static com.example.trips.TripSite.note;
+import static com.example.trips.TripSite.pause;
+
+import com.example.trips.Trip.Train;
+import io.oneheap.Heap;
+import io.oneheap.spring.session.OneHeapSessionRepository;
+import java.util.concurrent.CompletableFuture;
+import jakarta.servlet.http.HttpSession;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.springframework.security.authentication.UsernamePasswordAuthenticationToken;
+import org.springframework.security.core.context.SecurityContext;
+import org.springframework.security.core.context.SecurityContextImpl;
+import org.springframework.util.function.ThrowingSupplier;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+/** Pages that hand a copy to a worker in a way that ties it to no request. */
+@RestController
+class HandedPages {
+  private static final String LOGIN = "SPRING_SECURITY_CONTEXT";
+
+  private final Heap heap;
+  private final OneHeapSessionRepository sessions;
+  private final BlockingQueue<Optional<Runnable>> queue = new LinkedBlockingQueue<>();
+
+  /** One of each kind of part that can change. */
+  static final class Parts implements Serializable {
+    int count;
+    final int[] numbers = {2, 1};
+    final List<Object> list = new ArrayList<>(List.of("a", "b"));
+    final Map<String, String> map = new HashMap<>(Map.of("k", "v"));
+    final Date date = new Date(0);
+
+    @Override
+    public String toString() {
+      return count + Arrays.toString(numbers) + list + map + date.getTime();
+    }
+  }
+
+  static final class Member implements Serializable {
+    int points;
+  }
+
+  HandedPages(Heap heap, OneHeapSessionRepository sessions) {
+    this.heap = heap;
+    this.sessions = sessions;
+    for (int i = 0; i < 4; i++) {
+      Thread worker =
+          new Thread(
+              () -> {
+                while (true) {
+                  ThrowingSupplier.of(queue::take).get().orElseThrow().run();
+                }
+              });
+      worker.setDaemon(true);
+      worker.start();
+    }
+  }
+
+  private void hand(String gate, Runnable work) {
+    queue.add(
+        Optional.of(
+            () -> {
+              try {
+                work.run();
+                note("saved " + gate);
+              } catch (RuntimeException e) {
+                note("remedy " + String.valueOf(e.getMessage()).contains("withLock") + gate);
+                note("refused " + gate);
+              }
+            }));
+  }
+
+  @GetMapping("/handed/fill")
+  void fill(HttpSession session) {
+    Trip.of(session).extra = new Parts();
+    var login = UsernamePasswordAuthenticationToken.authenticated(new Member(), null, List.of());
+    session.setAttribute(LOGIN, new SecurityContextImpl(login));
+  }
+
+  @GetMapping("/handed/saved")
+  String saved(String id) {
+    var session = sessions.findById(id);
+    var login = session.<SecurityContext>getAttribute(LOGIN).getAuthentication();
+    return "%s %s %s"
+        .formatted(
+            session.<Train>getAttribute("train").free,
+            session.<Trip>getAttribute("trip").extra,
+            login == null ? "nobody" : ((Member) login.getPrincipal()).points);
+  }
+
+  /** The request keeps the objects until its worker has finished, so nothing else saves them. */
+  @GetMapping("/handed/change")
+  CompletableFuture<Void> change(HttpSession session, String gate, String how) {
+    Parts parts = (Parts) Trip.of(session).extra;
+    SecurityContext login = (SecurityContext) session.getAttribute(LOGIN);
+    Train train = Trip.train(session);
+    var done = new CompletableFuture<Void>();
+    hand(
+        gate,
+        () -> {
+          try {
+            synchronized (train) {
+              train.free--;
+              changeIn(parts, login, how);
+            }
+          } finally {
+            pause(gate);
+            done.complete(null);
+          }
+        });
+    return done;
+  }
+
+  private static void changeIn(Parts parts, SecurityContext login, String how) {
+    Member member = (Member) login.getAuthentication().getPrincipal();
+    switch (how) {
+      case "field" -> parts.count++;
+      case "element" -> parts.numbers[0] = 7;
+      case "sort" -> Arrays.sort(parts.numbers);
+      case "list" -> parts.list.add("c");
+      case "reverse" -> Collections.reverse(parts.list);
+      case "reference" -> List.of("c").forEach(parts.list::add);
+      case "iterator" -> {
+        Iterator<Object> each = parts.list.iterator();
+        each.next();
+        each.remove();
+      }
+      case "view" -> parts.map.keySet().remove("k");
+      case "entry" -> parts.map.entrySet().iterator().next().setValue("w");
+      case "date" -> parts.date.setTime(5);
+      case "principal" -> member.points++;
+      case "login" -> login.setAuthentication(null);
+      case "both" -> member.points = ++parts.count;
+      default -> { // The principal can be saved, and then the trip cannot.
+        member.points++;
+        parts.list.add(Thread.currentThread());
+      }
+    }
+  }
+
+  /** The worker waits before its block, and again at the end of that. */
+  @GetMapping("/handed/take")
+  void take(HttpSession session, String gate, String end) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    Runnable body =
+        () -> {
+          trip.take(train, "1A");
+          pause(gate);
+          if (end.equals("throw")) {
+            throw new IllegalStateException("The card was declined");
+          } else if (end.equals("unshareable")) {
+            heap.root("refused " + gate, Thread::currentThread);
+          }
+        };
+    hand(
+        gate,
+        () -> {
+          pause(gate);
+          if (end.equals("throw")) {
+            heap.atomically(List.of(train), body);
+          } else {
+            synchronized (train) {
+              body.run();
+            }
+          }
+        });
+  }
+
+  /** The request changes the trip too, and ends in the midst of the worker's block. */
+  @GetMapping("/handed/mix")
+  void mix(HttpSession session, String gate) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    Train other = heap.root(gate, Train::new);
+    Semaphore taken = new Semaphore(0);
+    hand(
+        gate,
+        () -> {
+          synchronized (other) {
+            trip.take(other, "1A");
+            taken.release();
+            pause(gate);
+          }
+        });
+    taken.acquireUninterruptibly();
+    trip.take(train, "2B");
+  }
+
+  /** The request changes the trip, and then three workers do, each under a lock of its own. */
+  @GetMapping("/handed/crowd")
+  void crowd(HttpSession session, String gate) {
+    Trip trip = Trip.of(session);
+    trip.seats.append("r");
+    for (int i = 0; i < 3; i++) {
+      Train own = heap.root(gate + i, Train::new);
+      hand(
+          gate,
+          () -> {
+            synchronized (own) {
+              trip.take(own, "w");
+            }
+          });
+    }
+  }
+
+  @GetMapping("/handed/free")
+  int free(String name) {
+    return heap.root(name, Train::new).free;
+  }
+}
