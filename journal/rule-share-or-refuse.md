@@ -88,7 +88,7 @@ locales and libraries' lists. A `@SessionAttributes` form went through binding, 
 
 `handed-copy-misses-batch`: a worker gets a copy through a field, and changes it in a block. Take two runs. In one the worker made the change. In the other, the request's own thread did,
 in a block that is still open, and the worker's block is unrelated. With no hook on the write, the node sees the same in both as the worker leaves its lock.
-Saving the copy then tears the second run. Refusing stops any background job whenever some request has a changed copy. So it is a limit.
+Saving the copy then tears the second run. Refusing stops any background job whenever some request has a changed copy. So it was taken for a limit, until [a hook that only names the writer](bug-handed-copy-misses-batch.md) told the runs apart.
 No confirmed change is lost by it: the copy is saved before the request's next output, or the request fails.
 
 "After its response" was too narrow for a change that is saved apart from its block. A request that ends during its task's block saves that task's change to the copy early,
@@ -97,6 +97,6 @@ for the same reason. So there are two limits.
 ## What is left
 
 - **A limit.** A copy that is changed in place after its response, with no `setAttribute`, can lose that change. Nothing confirmed it, and no hook sees it.
-- **A limit.** A change to a copy without the session's lock can be saved apart from its block.
+- A change that a library's code makes to a copy, without the session's lock, [can be saved apart from its block](bug-handed-copy-misses-batch.md#what-is-left).
 - A request that changes a copy during its task's block, and then holds the session for 250 ms, is refused with that block. It looks the same as a block that made the change.
 - A new part that cannot be copied at all, such as a `PriorityQueue`, is shared by the next save. That ends its iterators, as any sharing does. Refusing it would stop the many programs that do not walk it then.

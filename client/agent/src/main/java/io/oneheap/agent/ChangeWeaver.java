@@ -2,6 +2,7 @@ package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
@@ -13,11 +14,13 @@ import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.WatchedWrites;
 import io.oneheap.runtime.spi.Woven;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -71,10 +74,7 @@ final class ChangeWeaver {
           && write.getOpcode() == PUTFIELD
           && !method.name.equals("<init>")
           && mayBeCopied(write, hierarchy)) {
-        Temporary value = Temporary.in(method, Type.getType(write.desc));
-        method.instructions.insertBefore(
-            write, Code.listOf(value.store(), new InsnNode(DUP), hook("writing")));
-        method.instructions.insertBefore(write, value.take());
+        hookBefore(method, write, List.of(Type.getType(write.desc)), "writing");
       }
       mostLocals = Math.max(mostLocals, method.maxLocals);
     }
@@ -87,18 +87,36 @@ final class ChangeWeaver {
     String name = call.owner + "." + call.name;
     if (call.getOpcode() != INVOKESTATIC) {
       if (CHANGES.matcher(call.name).matches() && mayRunUnwoven(call, hierarchy)) {
-        SignalWeaver.hookAround(method, call, 0, hook("changing"), null);
+        hookBefore(method, call, operandsAfter(call, 0), "changing");
       }
     } else if (call.name.startsWith(Woven.SETTER_PREFIX) || ARRAY_HOOKS.containsKey(name)) {
       int operand = ARRAY_HOOKS.getOrDefault(name, 1);
-      SignalWeaver.hookAround(method, call, operand, hook("writing"), null);
+      hookBefore(method, call, operandsAfter(call, operand), "writing");
     } else if (STATIC_CHANGES.matcher(name).matches()) {
-      SignalWeaver.hookAround(method, call, 1, hook("changing"), null);
+      hookBefore(method, call, operandsAfter(call, 1), "changing");
     }
   }
 
-  private static MethodInsnNode hook(String name) {
-    return Code.hook(WatchedWrites.class, name, Type.VOID_TYPE, Code.OBJECT);
+  private static List<Type> operandsAfter(MethodInsnNode call, int operand) {
+    List<Type> arguments = List.of(Type.getArgumentTypes(call.desc));
+    return arguments.subList(operand, arguments.size());
+  }
+
+  /** Gives a hook the operand below the {@code later} ones, and the last, which may be stored. */
+  private static void hookBefore(
+      MethodNode method, AbstractInsnNode change, List<Type> later, String hook) {
+    List<Temporary> kept = later.stream().map(type -> Temporary.in(method, type)).toList();
+    int last = later.size() - 1;
+    InsnList before = new InsnList();
+    kept.forEach(operand -> before.insert(operand.store()));
+    before.add(new InsnNode(DUP));
+    before.add(
+        last >= 0 && Code.isReference(later.get(last))
+            ? kept.get(last).load()
+            : new InsnNode(ACONST_NULL));
+    before.add(Code.hook(WatchedWrites.class, hook, Type.VOID_TYPE, Code.OBJECT, Code.OBJECT));
+    kept.forEach(operand -> before.add(operand.take()));
+    method.instructions.insertBefore(change, before);
   }
 
   private static boolean mayRunUnwoven(MethodInsnNode call, Hierarchy hierarchy) {

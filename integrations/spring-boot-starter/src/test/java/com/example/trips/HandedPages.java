@@ -6,7 +6,6 @@ import static com.example.trips.TripSite.pause;
 import com.example.trips.Trip.Train;
 import io.oneheap.Heap;
 import io.oneheap.spring.session.OneHeapSessionRepository;
-import java.util.concurrent.CompletableFuture;
 import jakarta.servlet.http.HttpSession;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.springframework.security.authentication.UsernamePasswordAuthenticationToken;
@@ -142,6 +142,7 @@ class HandedPages {
       }
       case "view" -> parts.map.keySet().remove("k");
       case "entry" -> parts.map.entrySet().iterator().next().setValue("w");
+      case "drain" -> new LinkedBlockingQueue<>(List.of("c")).drainTo(parts.list);
       case "date" -> parts.date.setTime(5);
       case "principal" -> member.points++;
       case "login" -> login.setAuthentication(null);
@@ -217,6 +218,26 @@ class HandedPages {
             }
           });
     }
+  }
+
+  /** The worker's block changes a part that the request has added, and has yet to save. */
+  @GetMapping("/handed/addPart")
+  void addPart(HttpSession session, String gate) {
+    Parts parts = new Parts();
+    Trip.of(session).extra = parts;
+    Train train = Trip.train(session);
+    Semaphore changed = new Semaphore(0);
+    hand(
+        gate,
+        () -> {
+          synchronized (train) {
+            train.free--;
+            parts.list.add("c");
+            changed.release();
+            pause(gate);
+          }
+        });
+    changed.acquireUninterruptibly();
   }
 
   @GetMapping("/handed/free")

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block's change to a copy is saved with that block or not at all, whoever handed it over. */
 class HandedCopiesIT extends OnTripSite {
@@ -42,6 +43,14 @@ class HandedCopiesIT extends OnTripSite {
     assertThat(saved).isEqualTo(expected);
     assertThat(status).isEqualTo(expected.startsWith("9") ? 200 : 500);
     assertThat(a.get("/handed/saved?id=" + id)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "library-changes-copy-unseen: no hook sees the JDK's own call of add",
+      withExceptions = AssertionError.class)
+  void aChangeThatTheJdkMakesSharesItsBlocksFate() {
+    eachKindOfChangeSharesItsBlocksFate("drain", "9 0[2, 1][a, b, c]{k=v}0 0");
   }
 
   @Test
@@ -91,6 +100,14 @@ class HandedCopiesIT extends OnTripSite {
     assertThat(outcome()).isEqualTo("refused");
     assertThat(b.get("/handed/free?name=" + gate)).isEqualTo("10");
     assertEverywhere("10 ");
+  }
+
+  @Test
+  void aNewPartIsNotSavedAheadOfTheBlockThatHasChangedIt() {
+    user.get(b, "/handed/fill");
+    assertThat(paused("/handed/addPart").join().statusCode()).isEqualTo(500);
+    assertThat(outcome()).isEqualTo("refused");
+    assertThat(a.get("/handed/saved?id=" + id)).isEqualTo("10 0[2, 1][a, b]{k=v}0 0");
   }
 
   @Test

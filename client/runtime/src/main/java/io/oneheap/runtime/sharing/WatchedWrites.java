@@ -1,5 +1,6 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.FrameworkHooks.Watcher;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
@@ -8,7 +9,6 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * attribute. Thread-safe. Not for programs.
  */
 public final class WatchedWrites {
-  private static final WeakIdentityMap<Consumer<Object>> WATCHERS =
-      new WeakIdentityMap<>(gone -> {});
+  private static final WeakIdentityMap<Watcher> WATCHERS = new WeakIdentityMap<>(gone -> {});
 
   /** What the JDK's and the runtime's views and iterators call the collection behind them. */
   private static final Set<String> OWNER_FIELDS =
@@ -41,7 +40,7 @@ public final class WatchedWrites {
   private WatchedWrites() {}
 
   /** Replaces an object's watcher, which must not refer to it. */
-  public static void watch(Object object, @Nullable Consumer<Object> watcher) {
+  public static void watch(Object object, @Nullable Watcher watcher) {
     inUse = true;
     if (watcher == null) {
       WATCHERS.remove(object);
@@ -50,32 +49,36 @@ public final class WatchedWrites {
     }
   }
 
+  public static @Nullable Watcher watcherOf(Object object) {
+    return WATCHERS.get(object);
+  }
+
   /** Precedes a write to a field or an element. */
-  public static void writing(@Nullable Object object) {
+  public static void writing(@Nullable Object object, @Nullable Object stored) {
     if (inUse && object != null && !HashHeaders.isUnhashed(object)) {
-      tell(object);
+      tell(object, stored);
     }
   }
 
   /** Precedes a call that changes an object, or the collection of which that is a view. */
-  public static void changing(@Nullable Object object) {
+  public static void changing(@Nullable Object object, @Nullable Object stored) {
     if (inUse && object != null) {
-      changingThrough(object);
+      changingThrough(object, stored);
     }
   }
 
-  private static void changingThrough(Object object) {
-    writing(object);
+  private static void changingThrough(Object object, @Nullable Object stored) {
+    writing(object, stored);
     Field owner = OWNERS.get(object.getClass()).orElse(null);
     if (owner != null) {
-      changing(JdkInternals.get(object, owner));
+      changing(JdkInternals.get(object, owner), stored);
     }
   }
 
-  private static void tell(Object object) {
-    Consumer<Object> watcher = WATCHERS.get(object);
+  private static void tell(Object object, @Nullable Object stored) {
+    Watcher watcher = watcherOf(object);
     if (watcher != null) {
-      watcher.accept(object);
+      watcher.writing(object, stored);
     }
   }
 

@@ -71,7 +71,8 @@ final class BlockCopies {
   /** Such a thread has the session's lock, and saves the copy with each batch anyway. */
   private boolean hasAsDispatcher(CopyWatcher copy) {
     Visit visit = visits.current();
-    Copies copies = visit == null || !visit.keeps(copy.session) ? null : visit.copiesOf(copy.session);
+    Copies copies =
+        visit == null || !visit.keeps(copy.session) ? null : visit.copiesOf(copy.session);
     return copies != null && copies.has(copy.loan());
   }
 

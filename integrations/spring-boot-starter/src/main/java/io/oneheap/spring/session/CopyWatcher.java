@@ -1,14 +1,15 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.FrameworkHooks.Watcher;
 import io.oneheap.spring.copy.Watch;
 import io.oneheap.spring.session.Loan.Graph;
 import io.oneheap.spring.stored.StoredSession;
 import java.lang.ref.WeakReference;
-import java.util.function.Consumer;
+import java.util.ConcurrentModificationException;
 import org.jspecify.annotations.Nullable;
 
 /** Hears of the application's writes to the objects of one copy, and keeps none of them alive. */
-final class CopyWatcher implements Consumer<Object> {
+final class CopyWatcher implements Watcher {
   final Store store;
   final StoredSession session;
   final Origin origin;
@@ -47,7 +48,56 @@ final class CopyWatcher implements Consumer<Object> {
   }
 
   @Override
-  public void accept(Object object) {
-    store.visits().blocks().writing(this, object);
+  public void writing(Object object, @Nullable Object stored) {
+    if (!store.hooks().isShared(object)) {
+      store.visits().blocks().writing(this, object);
+      Loan now = loan();
+      if (stored != null && now != null) {
+        new NewParts(now.graph).watchFrom(stored);
+      }
+    }
+  }
+
+  /** Watches what has been put in a copy, until the next save tells what the copy really has. */
+  private final class NewParts implements Watcher {
+    private final WeakReference<Graph> since;
+
+    NewParts(Graph graph) {
+      since = new WeakReference<>(graph);
+    }
+
+    void watchFrom(Object start) {
+      try {
+        store.copier().reaches(start, this::isKnown, this::watch);
+      } catch (ConcurrentModificationException | IndexOutOfBoundsException changingNow) {
+        // The program's write must not fail for that. The next save finds the other parts.
+      }
+    }
+
+    private boolean isKnown(Object part) {
+      Watcher watcher = store.hooks().watcherOf(part);
+      return store.hooks().isShared(part)
+          || (watcher instanceof NewParts parts ? parts.isInForce() : watcher != null);
+    }
+
+    /** Returns false, for the search to go on. */
+    private boolean watch(Object part) {
+      if (store.copier().copiesChangeable(part)) {
+        store.hooks().watchWrites(part, this);
+      }
+      return false;
+    }
+
+    private boolean isInForce() {
+      Loan now = loan();
+      return now != null && since.refersTo(now.graph);
+    }
+
+    @Override
+    public void writing(Object object, @Nullable Object stored) {
+      if (isInForce()) {
+        CopyWatcher.this.writing(object, stored);
+      }
+    }
   }
 }

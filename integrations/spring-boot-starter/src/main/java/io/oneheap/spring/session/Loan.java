@@ -1,6 +1,5 @@
 package io.oneheap.spring.session;
 
-import java.util.stream.Stream;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.UnknownFields;
@@ -8,6 +7,7 @@ import io.oneheap.spring.copy.Watch;
 import io.oneheap.spring.stored.StoredCopy;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The object that a request has of one copied attribute. */

@@ -1,8 +1,8 @@
 package io.oneheap.spring.session;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 import io.oneheap.spring.stored.StoredCopy;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which version of which copy a Java object stands for. The node remembers it for as long as the
