@@ -34,7 +34,7 @@ record CopyMarks(Store store, StoredSession session, List<Loan> loans, Map<Loan,
         .filter(loan -> !loans.contains(loan) && !loan.origin.dropped)
         .forEach(loans::add);
     boolean restored = true;
-    for (Loan loan : loans) {
+    for (Loan loan : List.copyOf(loans)) {
       State state = before.getOrDefault(loan, asLent.get(loan));
       if (state == null) {
         loan.origin.dropped = true;
