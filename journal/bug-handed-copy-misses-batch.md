@@ -39,6 +39,8 @@ Each of these came from trying to break the design:
 | The worker changes a part that the request has only just added | The hook also gets what is stored, and watches that until the next save |
 | A watched object becomes shared | It is no longer the copy's concern |
 
+**A wrong step.** The helper that lets a block finish was first called `awaitBlocks`. The agent takes any call named `await…` for a wait, so each save ended its page's moment. `ContainersIT` caught that.
+
 **The price.** A request that waits for an untied worker's block, which changes both a copy and a shared object, now fails. It already did for a task of its own.
 So does a block on a copy that is outdated or that the node has let go, whose change used to be lost. The hooks' time was not measured.
 

@@ -77,9 +77,9 @@ final class BlockCopies {
   }
 
   private Claim claim(CopyWatcher copy) {
-    copy.store.locks().awaitDispatch(copy.session); // So that it can save its own changes.
+    copy.store.locks().letDispatchEnd(copy.session); // So that it can save its own changes.
     while (true) {
-      if (!await(PATIENCE, () -> copy.origin.claim.get() == null)) {
+      if (!holdsWithin(PATIENCE, () -> copy.origin.claim.get() == null)) {
         throw new UnshareableException(
             "Another thread's block is changing this copied session attribute, and a copy is saved"
                 + " only whole."
@@ -98,7 +98,7 @@ final class BlockCopies {
   }
 
   /** Returns false if the time has passed first. */
-  static boolean await(Duration limit, BooleanSupplier condition) {
+  static boolean holdsWithin(Duration limit, BooleanSupplier condition) {
     long end = System.nanoTime() + limit.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - end > 0) {
