@@ -48,5 +48,41 @@ A hold is *exposed* once it wakes a thread, hands over a task or saves a part. I
 The stamp travels with grants and returns. Writes before a signal need no mark, since the woken thread waits for them, and breaks its seal if it gives up.
 The price is that a rendering beside such a writer can show two moments, as in one JVM.
 
-**Still open,** as `rendering-passes-running-block`: a block that sets a rendering off by output, a library, a counter or an unshared lock. Most blocks that log or count do so, and marking them all is the first option again.
-An inner lock of a getter also keeps the outer lock's moment, since a new one would tear what the outer lock guards.
+That left two wrong answers.
+
+## When a block was exposed
+
+| Bug | Cause |
+|---|---|
+| `later-block-splits-rendering` | The mark had no time, so a block that began after the rendering split it too: 30 to 39% of renderings in [the check of the promises](checking-the-promises.md) |
+| `rendering-passes-running-block` | Output, a library, a counter and an unshared lock left no mark, and an inner lock ignored its own |
+
+The first made the second unfixable: with no time, marking every block that logs splits every rendering near one. **One rule settles both.** A lock keeps the time from which each block
+was exposed, and a stamp that covers it. A rendering owes a lock only the blocks that were exposed when it began. The options below were reasoned, not measured, unless a result is given.
+
+| What dates a block | Result |
+|---|---|
+| The stamp that its node had heard | On an idle heap, a later block has the rendering's own stamp, as in the test |
+| The time at which it took the lock | A clock read in every acquisition, and earlier than need be |
+| A counter of renderings | Exact on one node, but a node with a cached grant hears of no other's |
+| The node's clock at its first exposure, converted to the active's at a return | Chosen. The active sends its time with each recall, renewal and opened moment, and every conversion errs toward showing the block |
+
+| What exposes it | Result |
+|---|---|
+| Every block | A busy writer is nearly always inside, so most renderings beside it would split |
+| Shipping's guards | They fire at a clock, and miss a `Vector` behind `List` |
+| The places where a deferred addition must be saved | Chosen, less the calls on shared objects. That list already answers "could another thread notice?" |
+
+An acquisition gains one store to a flag of the thread's own. Each hooked call, which includes the application's interface calls, gains a look at that flag. Neither cost was measured.
+
+**Wrong guesses.**
+
+- Merging the two oldest of a lock's eight blocks joined one from before the rendering to a burst of 20 after it, and the test saw all 20. Now the pair that is closest for its age is merged.
+- A block that writes nothing seemed to need no mark. But it can set a rendering off, wait for a sale, and leave: one JVM then shows the sale. The tests' own gate was such a block, and
+  they demanded the old value. Their gate is now held by a thread that tells and hears nothing, and `aBlockThatHasSetItOffPassesOnASaleThatItHasWaitedFor` has the old shape.
+  A rendering that meets such a block sounds the stripes again, and counts as beginning then.
+
+**An inner lock** that is owed a block starts a new moment if the outer lock has not changed. If it has, the old moment is wrong for one and the new for the other, so the rendering throws.
+
+**What is left** is in [limits.md](../docs/limits.md). A rendering that begins while an exposed block is inside can still split, and a writer that logs in its block is now such a one.
+The judge of the promises counts those, and has not been run since. A block that writes nothing, and hears of another node's change only through a socket, passes that on only if its node has heard of a later stamp.

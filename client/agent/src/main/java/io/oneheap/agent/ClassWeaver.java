@@ -8,6 +8,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.agent.shipping.ExposureWeaver;
 import io.oneheap.agent.shipping.ShippingWeaver;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -139,6 +140,7 @@ final class ClassWeaver {
       shipping.guard(method);
     } else {
       ShippingWeaver.guardOutsider(node, method, hierarchy);
+      ExposureWeaver.weaveLocks(method);
     }
     ArrayWeaver.weave(method, stacks, hierarchy);
     if (!hasFrames) {
@@ -147,10 +149,11 @@ final class ClassWeaver {
     FieldWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weaveClones(method, hierarchy);
     UnwindingWeaver.weave(method);
+    boolean isWatched = shipping != null && shipping.hasRoom(method);
     if (hierarchy.keepsMembers()) {
-      MonitorWeaver.weaveBlocks(method);
+      MonitorWeaver.weaveBlocks(method, isWatched);
     } else {
-      MonitorWeaver.weave(method);
+      MonitorWeaver.weave(method, isWatched);
     }
     CollectionWeaver.weave(method);
     IdentityHashWeaver.weave(method, hierarchy);

@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.V1_7;
 
 import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.shipping.ExposureWeaver;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -134,6 +135,7 @@ final class LibraryWeaver {
     }
     if ((need & Survey.HOOKED) != 0) {
       PauseWeaver.weaveLibrary(method);
+      ExposureWeaver.weaveLocks(method);
       weaveMonitors(method, locksOddly, where);
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(reader, method);
@@ -164,7 +166,7 @@ final class LibraryWeaver {
     if (locksOddly) {
       Guards.guardMonitors(method, where);
     } else {
-      MonitorWeaver.weaveBlocks(method);
+      MonitorWeaver.weaveBlocks(method, false);
     }
   }
 }

@@ -84,19 +84,20 @@ final class MonitorWeaver {
         .forEach(range -> noteHandler(range.handler));
   }
 
-  static void weave(MethodNode method) {
+  /** A method is watched if its calls have the hooks that expose a block. */
+  static void weave(MethodNode method, boolean isWatched) {
     if ((method.access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
       SynchronizedMethods.turnIntoBlock(method);
     }
-    weaveBlocks(method);
+    weaveBlocks(method, isWatched);
   }
 
   /** Leaves the method's own lock alone. No instance that inherits such a method is ever shared. */
-  static void weaveBlocks(MethodNode method) {
+  static void weaveBlocks(MethodNode method, boolean isWatched) {
     MonitorWeaver weaver = new MonitorWeaver(method);
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction.getOpcode() == MONITORENTER) {
-        weaver.weaveEnter(instruction);
+        weaver.weaveEnter(instruction, isWatched ? "entered" : "enteredUnwatched");
       } else if (instruction.getOpcode() == MONITOREXIT && instruction.getPrevious() != null) {
         // One that an empty block has lost is in no list.
         weaver.weaveExit(instruction);
@@ -131,7 +132,7 @@ final class MonitorWeaver {
     call.itf = false;
   }
 
-  private void weaveEnter(AbstractInsnNode enter) {
+  private void weaveEnter(AbstractInsnNode enter, String hook) {
     if (enter.getNext().getOpcode() == MONITOREXIT) { // How ecj compiles an empty block.
       code.set(enter.getNext(), Code.hook(EmptyBlock.class, "enterAndExit", VOID_TYPE, OBJECT));
       code.set(enter, new InsnNode(POP));
@@ -154,7 +155,7 @@ final class MonitorWeaver {
             monitor.store()));
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
-    code.insert(enter, between(start, "entered", monitor.index(), end));
+    code.insert(enter, between(start, hook, monitor.index(), end));
     method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, null));
   }
 

@@ -138,7 +138,7 @@ final class ProtocolSamples {
     to.lend(ID, List.of(new Want(7, 8)));
     to.await(ID);
     to.subscribe(ID, Limits.PUSHES);
-    to.giveBack(ID, 10, Mode.NONE, 11, 56, Long.MAX_VALUE);
+    to.giveBack(ID, 10, Mode.NONE, 11, 56, Exposures.NONE.plus(0, 4).plus(7, Exposures.UNSAVED));
     to.seen(57);
     to.reach(58);
     to.fetch(List.of(new Want(12, Long.MAX_VALUE)));
@@ -185,7 +185,8 @@ final class ProtocolSamples {
     for (Refusal reason : Refusal.values()) {
       to.refused(7, reason);
     }
-    to.grant(ID, Mode.WRITE, 8, 20, 19);
+    to.grant(ID, Mode.WRITE, 8, 20, Exposures.NONE.plus(3, 19));
+    to.time(21);
     to.recall(ID, Mode.READ);
     to.copy(ID, 9, Integer.MAX_VALUE, 23, new Input(body()));
     to.unchanged(ID, 10);

@@ -120,7 +120,13 @@ public final class AdditionWeaver {
         boolean mayThrow =
             !method.name.equals("<clinit>") && (!unlocks || isBeforeFinally(method, instruction));
         method.instructions.insertBefore(instruction, hook(mayThrow ? "save" : "saveBeforeUnlock"));
+        if (instruction instanceof MethodInsnNode call) {
+          ExposureWeaver.weaveCall(method, call);
+        }
       }
+    }
+    if (!unlocks) {
+      ExposureWeaver.weaveLocks(method);
     }
     return method.instructions.size() != all.length;
   }
@@ -128,6 +134,8 @@ public final class AdditionWeaver {
   /** For a method that is too large for the hooks, sees to it that nothing waits while it runs. */
   void weaveWithoutRoom(MethodNode method) {
     method.instructions.insert(hook("saveBeforeUnlock"));
+    method.instructions.insert(ExposureWeaver.expose());
+    ExposureWeaver.weaveLocks(method);
     QuietCode.Methods.lacksHooks(className, method.name);
   }
 

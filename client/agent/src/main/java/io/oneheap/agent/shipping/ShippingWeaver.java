@@ -111,7 +111,8 @@ public final class ShippingWeaver {
     }
   }
 
-  private boolean hasRoom(MethodNode method) {
+  /** Tells whether a method gets its offers, guards and hooks. */
+  public boolean hasRoom(MethodNode method) {
     return !tooLarge.contains(method.name + method.desc);
   }
 }

@@ -4,6 +4,7 @@ import io.oneheap.node.commit.Window;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.locks.Occupants;
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
@@ -166,7 +167,7 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token, long stamp, long exposed) {
+  public void grant(long lock, Mode mode, long token, long stamp, Exposures exposed) {
     link.expectActive();
     link.heard(stamp);
     node.grants.onGrant(lock, mode, token, stamp, exposed);
@@ -179,6 +180,12 @@ final class StripeReceiver implements ToNode {
   public void recall(long lock, Mode keep) {
     link.expectActive();
     node.grants.onRecall(lock, keep);
+  }
+
+  @Override
+  public void time(long micros) {
+    link.expectActive();
+    membership.time.heard(micros, node.memberships.nowMicros());
   }
 
   @Override

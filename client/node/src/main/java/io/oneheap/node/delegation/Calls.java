@@ -302,6 +302,9 @@ public final class Calls {
   Call send(Strand strand, Handle lock, @Nullable Object[] arguments, Message message) {
     Call call = new Call(strand, lock, memberships.of(lock.id()), arguments);
     call.sentAtTick = ticks;
+    if (strand.holds.count() > 0) {
+      strand.holds.sendingPart(memberships.nowMicros(), strand.writes().steps() + 1);
+    }
     occupants.calls(strand, lock);
     open.put(++lastNumber, call);
     byStrand.put(strand, call);

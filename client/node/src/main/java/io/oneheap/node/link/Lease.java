@@ -18,7 +18,7 @@ public final class Lease {
   private static final long LONG_AWAY_NANOS = 10_000_000_000L;
 
   /** The node's clock may run this much slower than a server's: one part in ten. */
-  private static final int DRIFT_SHARE = 10;
+  static final int DRIFT_SHARE = 10;
 
   private static final long NANOS_PER_MILLI = 1_000_000;
 

@@ -23,6 +23,7 @@ public final class Membership {
   public final Lease lease;
   public final Timeline timeline = new Timeline();
   public final StampWaits stampWaits;
+  public final StripeTime time = new StripeTime();
 
   private final String name;
   private final RandomGenerator random;
@@ -102,6 +103,7 @@ public final class Membership {
   /** Checks in with a new active. {@code declare} tells it what the node holds and has sent. */
   public void checkIn(long view, Consumer<ToStripe> declare) {
     welcomed = false;
+    time.forget();
     CheckIn checkIn =
         new CheckIn(view, id, !joined, ++connections, highestStamp, lastChange, era, name);
     link.begin(out -> out.checkIn(checkIn), highestStamp);

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -42,6 +43,7 @@ public final class Memberships {
   private volatile Membership[] members;
   private @Nullable Function<Membership, ToNode> receivers;
   private boolean isDescribed;
+  private final long startNanos;
 
   /** The id of the first stripe that this node checked in with, or 0. */
   private long firstStripeId;
@@ -57,6 +59,7 @@ public final class Memberships {
     this.stamps = stamps;
     this.factory = factory;
     this.members = new Membership[] {factory.create(0, seeds)};
+    this.startNanos = nowNanos();
   }
 
   /** Says who hears each stripe's messages. */
@@ -212,6 +215,11 @@ public final class Memberships {
   /** Reads the clock that all the leases share. Any thread may call this. */
   public long nowNanos() {
     return get(0).lease.nowNanos();
+  }
+
+  /** Does {@link #nowNanos} from the node's start, so that times can be compared as they are. */
+  public long nowMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(nowNanos() - startNanos);
   }
 
   /** Returns whether each of these stripes' leases is good now. */

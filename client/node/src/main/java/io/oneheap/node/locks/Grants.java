@@ -13,6 +13,7 @@ import io.oneheap.node.state.Lock;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.state.Waiter;
 import io.oneheap.node.strand.ChangeClock;
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.message.ToStripe;
@@ -91,11 +92,11 @@ public final class Grants {
     }
   }
 
-  public void onGrant(long id, Mode mode, long token, long stamp, long exposed) {
+  public void onGrant(long id, Mode mode, long token, long stamp, Exposures exposed) {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
     lock.raiseStamp(Mode.WRITE, stamp);
-    lock.raiseExposedStamp(exposed);
+    lock.grantedExposures = exposed;
     changes.advance(); // A grant may stand for changes to objects that this node does not follow.
     lock.handedOnAt = changes.now();
     if (Ids.isBucket(id)) {
@@ -154,6 +155,7 @@ public final class Grants {
   private void answerProbe(long id, long ticket) {
     Lock lock = find(id);
     if (lock != null && lock.isKeptByThreads()) {
+      lock.foundTaken(memberships.nowMicros());
       linkOf(lock).send(stripe -> stripe.busy(id, ticket));
     }
   }
@@ -366,7 +368,8 @@ public final class Grants {
     Batch newest = lock.dependencies().newestUnsettled();
     long afterBatch = newest == null ? 0 : newest.number;
     long stamp = Math.max(lock.stampFor(Mode.WRITE), lock.dependencies().stamp());
-    long exposed = lock.exposedStamp();
+    Exposures exposed =
+        lock.ownExposures().withTimes(memberships.get(lock.stripe).time::earliestAt);
     linkOf(lock)
         .send(
             stripe ->

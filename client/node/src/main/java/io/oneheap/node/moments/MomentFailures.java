@@ -4,7 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 
 /** What a call or a rendering throws when it cannot go on in one moment. */
-final class MomentFailures {
+public final class MomentFailures {
   private MomentFailures() {}
 
   static HeapException lost() {
@@ -25,6 +25,14 @@ final class MomentFailures {
         "This call or rendering has met a shared object that was created after its moment, and"
             + " what it has read so far has changed since. Repeat it. To avoid this, get the object"
             + " before the call, or from a shared collection.");
+  }
+
+  public static HeapException innerLockIsAhead() {
+    return new HeapUnavailableException(
+        "This rendering takes one lock inside another, and no one moment suits both: the outer lock"
+            + " has changed since the rendering began, and a block that may have set the rendering"
+            + " off was then inside the inner one. Repeat it. To avoid this, use heap.snapshot, or"
+            + " hold the outer lock around the rendering.");
   }
 
   static HeapException tooOld(long seconds) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.link.StripeTime;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.Seal;
@@ -40,7 +41,8 @@ final class Soundings {
   boolean mayOpen(Strand strand, Handle first) {
     Viewpoint view = strand.viewpoint();
     if (view.seal.isWorthAsking(habits[first.type & (HABITS - 1)]) && sound(strand, 0)) {
-      view.seal.heard(requireNonNull(view.sounding).heard == memberships.everyStripe());
+      Moment answered = requireNonNull(view.sounding);
+      view.seal.heard(answered, answered.heard == memberships.everyStripe());
     }
     return !view.seal.isOpening();
   }
@@ -56,6 +58,8 @@ final class Soundings {
     if (question == null || (needed & ~question.needed) != 0) {
       question = new Moment(numbers.getAsLong(), strand, 0);
       question.needed = needed;
+      question.askedAt = memberships.nowMicros();
+      question.answeredAt = new StripeTime.Reading[memberships.count()];
       question.unheard = memberships.leasedOrFailingOver() | needed;
       view.sounding = question;
       unanswered.put(question.number, question);
@@ -79,6 +83,7 @@ final class Soundings {
     Moment question = unanswered.get(number);
     if (question != null) {
       question.heard |= question.unheard & from.bit();
+      question.answeredAt[from.stripe] = from.time.last();
       stopAsking(question, from);
     }
   }

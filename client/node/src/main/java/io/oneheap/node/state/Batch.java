@@ -1,6 +1,7 @@
 package io.oneheap.node.state;
 
 import io.oneheap.HeapException;
+import io.oneheap.protocol.Exposures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -52,6 +53,9 @@ public final class Batch {
 
   /** The set of stripes that have prepared their part of the present attempt. */
   public long votedStripes;
+
+  /** From when others could know of a block that has written or seen it, while it is unsaved. */
+  volatile long exposedAt = Exposures.NEVER;
 
   private List<Lock> pinned = List.of();
   private List<Lock> pinnedByReaders = List.of();
@@ -129,6 +133,11 @@ public final class Batch {
     leftLocks.add(lock);
   }
 
+  /** Any thread may call this. */
+  synchronized void expose(long time) {
+    exposedAt = Math.min(exposedAt, time);
+  }
+
   /** Notes that the stripe is sure to refuse this batch, before it has said so. */
   public void doom(Supplier<HeapException> cause) {
     failure = cause;
@@ -139,6 +148,7 @@ public final class Batch {
     failure = cause;
     dependencies = Dependencies.NONE;
     for (Lock lock : leftLocks) {
+      lock.expose(exposedAt, stamp);
       Batch awaited = lock.dependencies().newestUnsettled();
       if (awaited == null) {
         lock.handedOnAt = Math.max(lock.handedOnAt, settledAt);

@@ -1,6 +1,7 @@
 package io.oneheap.node.state;
 
 import io.oneheap.HeapException;
+import io.oneheap.protocol.Exposures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -129,6 +130,22 @@ public final class Dependencies {
       }
     }
     return numbers;
+  }
+
+  /** Notes that others can know of these batches from this time on. Any thread may call this. */
+  public void expose(long time) {
+    for (Batch batch : batches) {
+      batch.expose(time);
+    }
+  }
+
+  /** Returns the earliest such time of an unsettled batch. */
+  long exposedAt() {
+    long first = Exposures.NEVER;
+    for (Batch batch : batches) {
+      first = batch.isSettled() ? first : Math.min(first, batch.exposedAt);
+    }
+    return first;
   }
 
   /** Returns when the last result came, or 0 if none has. */

@@ -1,5 +1,6 @@
 package io.oneheap.node.state;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
@@ -42,8 +43,13 @@ public final class Lock {
   /** The same for its readers on this node. Other readers need not follow them. */
   private long readersStamp;
 
-  private long exposedStamp;
-  private @Nullable Batch exposedBatch;
+  /** Those that came with the grant, by its stripe's clock. */
+  public Exposures grantedExposures = Exposures.NONE;
+
+  /** Those of this node's blocks since, by the node's clock. */
+  private Exposures ownExposures = Exposures.NONE;
+
+  private long foundTakenAt = Exposures.NEVER;
 
   private byte granted = code(Mode.NONE);
   private byte requested = code(Mode.NONE);
@@ -136,32 +142,30 @@ public final class Lock {
       unsettled.remove(handle.id());
     }
     hasDependencies = newest != null;
-    forgetExposedBatchIfSettled();
   }
 
-  /**
-   * Returns the earliest moment at which a rendering may count the lock as taken. Before it, a
-   * holder was inside and others could know that.
-   */
-  public long exposedStamp() {
-    forgetExposedBatchIfSettled();
-    return exposedBatch != null ? Long.MAX_VALUE : exposedStamp;
+  /** Returns this node's exposed blocks, with those that are not saved yet. */
+  public Exposures ownExposures() {
+    return ownExposures.plus(dependencies().exposedAt(), Exposures.UNSAVED);
   }
 
-  public void raiseExposedStamp(long later) {
-    exposedStamp = Math.max(exposedStamp, later);
+  /** Notes a block that others could know of from this time on, and a stamp that covers it. */
+  public void expose(long time, long covering) {
+    ownExposures = ownExposures.plus(time, covering);
   }
 
-  /** Follows the release by such a holder. */
-  public void expose() {
-    raiseExposedStamp(stamp);
-    exposedBatch = dependencies().newestUnsettled();
+  /** Notes that some thread is about to find the lock taken, which exposes a writer. */
+  public void foundTaken(long now) {
+    foundTakenAt = holders < 0 ? Math.min(foundTakenAt, now) : foundTakenAt;
   }
 
-  private void forgetExposedBatchIfSettled() {
-    if (exposedBatch != null && exposedBatch.isSettled()) {
-      raiseExposedStamp(exposedBatch.stamp);
-      exposedBatch = null;
+  /** Follows the release by a writer that may have been exposed, and have heard of a stamp. */
+  public void exposeWriter(long time, long heard) {
+    long first = Math.min(time, foundTakenAt);
+    if (first != Exposures.NEVER) {
+      foundTakenAt = Exposures.NEVER;
+      expose(first, Math.max(stamp, heard));
+      dependencies().expose(first);
     }
   }
 
@@ -430,6 +434,7 @@ public final class Lock {
     keep = code(Mode.WRITE);
     if (kept == Mode.NONE) {
       dependencies(Dependencies.NONE);
+      ownExposures = Exposures.NONE;
     }
   }
 

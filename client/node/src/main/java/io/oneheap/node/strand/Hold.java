@@ -4,6 +4,7 @@ import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.Lock;
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,12 @@ public final class Hold {
   /** The locks that are left together with this one. */
   public List<Handle> leftWith = List.of();
 
-  /** The count of {@link Writes#steps} when others could first know of this hold. */
-  public long exposedAt = Long.MAX_VALUE;
+  /** When the strand first did something under it that others could notice. */
+  long noticedAt = Exposures.NEVER;
+
+  // When it first sent a part of its work to be saved, and its count of steps with that part.
+  long partSentAt = Exposures.NEVER;
+  long stepsInPart;
 
   /** Whether a sealed rendering counts the lock as taken at its moment. */
   public boolean isBackdated;
@@ -59,5 +64,10 @@ public final class Hold {
     this.stripes = 1L << lock.stripe;
     this.mode = mode;
     this.sinceNanos = sinceNanos;
+  }
+
+  /** Returns from when others could know of it. A part that is the block's last hides nothing. */
+  public long exposedAt(Writes writes) {
+    return Math.min(noticedAt, writes.steps() > stepsInPart ? partSentAt : Exposures.NEVER);
   }
 }

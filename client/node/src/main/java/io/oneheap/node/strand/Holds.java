@@ -130,10 +130,17 @@ public final class Holds {
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
   }
 
-  /** Notes that another thread can know that the strand is inside these locks. */
-  public void expose(long steps) {
-    for (int i = holds.size() - 1; i >= 0 && holds.get(i).exposedAt > steps; i--) {
-      holds.get(i).exposedAt = steps;
+  void noticed(long now) {
+    for (int i = holds.size() - 1; i >= 0 && holds.get(i).noticedAt > now; i--) {
+      holds.get(i).noticedAt = now;
+    }
+  }
+
+  /** Notes that the work so far, which makes this many {@link Writes#steps}, leaves to be saved. */
+  public void sendingPart(long now, long steps) {
+    for (int i = holds.size() - 1; i >= 0 && holds.get(i).partSentAt > now; i--) {
+      holds.get(i).partSentAt = now;
+      holds.get(i).stepsInPart = steps;
     }
   }
 

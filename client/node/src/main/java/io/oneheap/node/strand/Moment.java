@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.node.link.StripeTime;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the stripe has been asked, and has said, about one strand's moment. Most never need one. */
 public final class Moment {
@@ -32,6 +34,11 @@ public final class Moment {
   public long heard;
 
   public long needed;
+
+  /** For a sounding: when it was asked, by the node's clock, and answered, by each stripe's. */
+  public long askedAt;
+
+  public StripeTime.@Nullable Reading[] answeredAt = {};
 
   /** The viewpoint's set of leased stripes, for its forks. */
   long leased;

@@ -27,6 +27,9 @@ public final class NotedReads {
   /** The runtime sets this at a sleep or a wait, for {@link EarlyReads}. */
   public boolean hasPaused;
 
+  /** Whether {@link Strand#expose} has anything to do. */
+  public boolean hasUnexposedHold;
+
   /** The newest stamp that a read may show. */
   private long limit;
 

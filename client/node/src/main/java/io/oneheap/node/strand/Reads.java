@@ -70,6 +70,7 @@ public final class Reads {
     shippedWrites.clear();
     shippedReads.clear();
     noted.forget();
+    noted.hasUnexposedHold = false;
     inSection = false;
     drafts.clear();
     own.clear();

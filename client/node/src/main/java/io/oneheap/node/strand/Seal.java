@@ -1,5 +1,7 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.node.link.StripeTime;
+import io.oneheap.node.state.Lock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,11 @@ public final class Seal {
 
   /** Whether the lock that the program is taking has a body that is known only to read. */
   public boolean bodyOnlyReads;
+
+  /** No earlier than the rendering began, by the node's clock and by each stripe's. */
+  private long beganAt;
+
+  private StripeTime.@Nullable Reading[] beganOn = {};
 
   private final boolean[] inRendering;
   private State state = State.BROKEN;
@@ -83,9 +90,23 @@ public final class Seal {
     return state == State.ASKING_STRIPES;
   }
 
+  /** Follows a lock that may have told the rendering of a change. It asks the stripes anew. */
+  void beginAgain() {
+    state = State.ASKING_STRIPES;
+  }
+
   /** Follows the round trip. A stripe that was away may have saved anything. */
-  public void heard(boolean fromEveryStripe) {
+  public void heard(Moment sounding, boolean fromEveryStripe) {
     state = fromEveryStripe ? State.SEALED : State.BROKEN;
+    beganAt = sounding.askedAt;
+    beganOn = sounding.answeredAt;
+  }
+
+  /** Returns a stamp that covers the blocks under a lock that may have set this rendering off. */
+  public long stampOwedTo(Lock lock, StripeTime time) {
+    return Math.max(
+        lock.ownExposures().stampAt(beganAt),
+        lock.grantedExposures.stampAt(time.latestAt(beganOn[lock.stripe])));
   }
 
   /** Notes that the thread takes a lock, or reads volatile state. */

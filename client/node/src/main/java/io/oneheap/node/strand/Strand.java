@@ -34,6 +34,7 @@ public final class Strand {
   public final Inheritance inherited = new Inheritance();
   private final Writes writes = new Writes();
   private final Viewpoint viewpoint;
+  private final Memberships memberships;
 
   /** The unsaved batches that the strand is ordered after. */
   public Dependencies dependencies = Dependencies.NONE;
@@ -77,6 +78,7 @@ public final class Strand {
   private @Nullable Handle bodyLock;
 
   public Strand(Runnable wake, Memberships memberships, NotedUses uses) {
+    this.memberships = memberships;
     this.waiter = new Waiter(wake);
     this.reads = new Reads(memberships.stamps);
     this.viewpoint = new Viewpoint(memberships, uses, reads, holds, section);
@@ -146,10 +148,22 @@ public final class Strand {
     return drafts.markCount() > 0;
   }
 
+  /**
+   * Precedes anything that could tell another thread that this one is inside its locks, or what it
+   * has seen there. A rendering that begins from now on shows this block under those locks.
+   */
+  public void expose() {
+    if (reads.noted.hasUnexposedHold) {
+      long now = memberships.nowMicros();
+      holds.noticed(now);
+      dependencies.expose(now);
+      reads.noted.hasUnexposedHold = false;
+    }
+  }
+
   /** Notes a save. Repeating a section that has handed this work over would repeat it too. */
   public void noteSaved() {
     section.hasSaved |= holds.count() > 0;
-    holds.expose(writes.steps());
     warnParents();
   }
 

@@ -174,6 +174,12 @@ public final class Viewpoint {
     return inRendering;
   }
 
+  /** Has a sealed rendering go on as if it began now. Its moment must be closed too. */
+  public void renewSeal() {
+    sounding = null;
+    seal.beginAgain();
+  }
+
   private void beginOutermost() {
     forks.forgetMoves();
     generation++;

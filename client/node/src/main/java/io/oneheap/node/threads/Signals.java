@@ -91,7 +91,7 @@ public final class Signals {
    */
   public boolean mayTell() {
     Strand strand = current.get();
-    return strand.holdsWriteLock() || !strand.signals.isEmpty() || strand.isTask();
+    return strand.holds.count() > 0 || !strand.signals.isEmpty() || strand.isTask();
   }
 
   /** Precedes a write that others synchronize with. See {@link Signal#wakes}. */
@@ -192,9 +192,7 @@ public final class Signals {
 
   /** Passes on what the strand has heard, and the writes of its parents. Its own if {@code own}. */
   void tell(Strand strand, int place, boolean wakes, boolean own) {
-    if (wakes) {
-      strand.holds.expose(strand.writes().steps());
-    }
+    strand.expose();
     if (strand.viewpoint().servesCalls()) {
       return;
     } else if (own) {

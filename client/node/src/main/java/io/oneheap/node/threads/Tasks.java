@@ -169,7 +169,7 @@ public final class Tasks {
     if (strand.holds.count() == 0) {
       return List.of();
     }
-    strand.holds.expose(0); // A task does not wait for the writes so far, as a woken thread does.
+    strand.expose();
     Parent parent = asParent(strand);
     return List.of(strand.isAtomic() ? Link.ofAtomicBody(parent) : new Link(parent));
   }

@@ -34,6 +34,7 @@ public final class CallMoments {
   public static void start(Node joined) {
     Installation.get().rewriter().watchCalls();
     joined.watchStrands(ThreadReads::use);
+    ThreadReads.use(joined.strand()); // Joining may have made this one already.
     node = joined;
   }
 

@@ -5,6 +5,7 @@ import io.oneheap.runtime.collections.contents.ReflectiveCalls;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.monitors.Monitors;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.BlockExposure;
 import io.oneheap.runtime.spi.Shareable;
 import java.io.Serializable;
 import java.lang.reflect.InvocationHandler;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,18 @@ import org.jspecify.annotations.Nullable;
  * would, which the JDK's wrappers cannot, so once shared it excludes other nodes too.
  */
 final class SynchronizedProxy implements InvocationHandler {
+  /** The methods that run their last argument under the lock. */
+  private static final Set<String> RUNS_FUNCTION =
+      Set.of(
+          "forEach",
+          "removeIf",
+          "replaceAll",
+          "sort",
+          "compute",
+          "computeIfAbsent",
+          "computeIfPresent",
+          "merge");
+
   final Object target;
   private final Class<?> type;
 
@@ -74,6 +88,9 @@ final class SynchronizedProxy implements InvocationHandler {
     try {
       synchronized (monitor) {
         Monitors.entered(monitor);
+        if (RUNS_FUNCTION.contains(name)) {
+          BlockExposure.calling(arguments[arguments.length - 1]);
+        }
         result = forward(wrapper, call, arguments);
       }
     } catch (Throwable thrown) {

@@ -86,6 +86,14 @@ public final class Monitors {
     }
   }
 
+  /** Does {@link #entered} in code whose calls have no hooks. */
+  public static void enteredUnwatched(Object monitor) {
+    entered(monitor);
+    if (monitor instanceof StandIn standIn) {
+      standIn.strand().expose();
+    }
+  }
+
   /** Follows {@code monitorexit}. Whatever it throws, it has let go of the lock. */
   public static void exited(Object monitor) {
     if (monitor instanceof StandIn standIn) {

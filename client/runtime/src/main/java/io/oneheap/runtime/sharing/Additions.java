@@ -120,6 +120,7 @@ public final class Additions {
 
   /** Precedes a call through an interface, or one that lets the JDK make such a call. */
   public static void calling(@Nullable Object receiver) {
+    BlockExposure.calling(receiver);
     if (DeferredAdditions.mayExist()
         && receiver != null
         && !QuietCode.isAllOf(receiver.getClass())) {

@@ -12,7 +12,16 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadReads {
   private static final @Nullable NotedReads[] BY_THREAD = new NotedReads[1 << 12];
 
+  private static final ThreadLocal<@Nullable NotedReads> OWN = new ThreadLocal<>();
+
   private ThreadReads() {}
+
+  /** Returns null only if the thread has no strand, and makes it none. */
+  static @Nullable NotedReads ifAny() {
+    long threadId = JdkInternals.currentThreadId();
+    NotedReads noted = BY_THREAD[placeOf(threadId)];
+    return noted == null || noted.threadId == threadId ? noted : OWN.get();
+  }
 
   /** Returns null if the thread must ask its strand, and should then call {@link #use}. */
   public static @Nullable NotedReads current() {
@@ -27,6 +36,7 @@ public final class ThreadReads {
     if (current() != noted) {
       strand.reads.early.locks = ThreadLocks.current();
       noted.threadId = JdkInternals.currentThreadId();
+      OWN.set(noted);
       BY_THREAD[placeOf(noted.threadId)] = noted;
     }
   }

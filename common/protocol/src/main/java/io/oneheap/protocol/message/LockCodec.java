@@ -1,5 +1,6 @@
 package io.oneheap.protocol.message;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
@@ -21,6 +22,7 @@ public final class LockCodec {
   private static final int LENT = Tags.LOCK + 11;
   private static final int GUESS = Tags.LOCK + 12;
   private static final int RECALL_IF_IDLE = Tags.LOCK + 13;
+  private static final int TIME = Tags.LOCK + 14;
 
   private LockCodec() {}
 
@@ -58,14 +60,14 @@ public final class LockCodec {
 
     @Override
     default void giveBack(
-        long lock, long token, Mode keep, long afterBatch, long stamp, long exposed) {
-      begin(GIVE_BACK)
-          .writeVar(lock)
-          .writeVar(token)
-          .writeChoice(keep)
-          .writeVar(afterBatch)
-          .writeVar(stamp)
-          .writeVar(exposed);
+        long lock, long token, Mode keep, long afterBatch, long stamp, Exposures exposed) {
+      exposed.write(
+          begin(GIVE_BACK)
+              .writeVar(lock)
+              .writeVar(token)
+              .writeChoice(keep)
+              .writeVar(afterBatch)
+              .writeVar(stamp));
     }
 
     @Override
@@ -89,7 +91,12 @@ public final class LockCodec {
       case LEND -> to.lend(Ids.read(in), Want.readAll(in));
       case GIVE_BACK ->
           to.giveBack(
-              Ids.read(in), in.readVar(), Mode.read(in), in.readVar(), in.readVar(), in.readVar());
+              Ids.read(in),
+              in.readVar(),
+              Mode.read(in),
+              in.readVar(),
+              in.readVar(),
+              Exposures.read(in));
       case PROBE -> to.probe(Ids.read(in), in.readInt(Integer.MAX_VALUE));
       case BUSY -> to.busy(Ids.read(in), in.readVar());
       default -> throw Tags.unknown(tag);
@@ -99,13 +106,13 @@ public final class LockCodec {
   /** Writes what a server sends. */
   public interface ToNodeWriter extends LockMessages.ToNode, MessageSink {
     @Override
-    default void grant(long lock, Mode mode, long token, long stamp, long exposed) {
-      begin(GRANT)
-          .writeVar(lock)
-          .writeChoice(mode)
-          .writeVar(token)
-          .writeVar(stamp)
-          .writeVar(exposed);
+    default void grant(long lock, Mode mode, long token, long stamp, Exposures exposed) {
+      exposed.write(begin(GRANT).writeVar(lock).writeChoice(mode).writeVar(token).writeVar(stamp));
+    }
+
+    @Override
+    default void time(long micros) {
+      begin(TIME).writeVar(micros);
     }
 
     @Override
@@ -136,7 +143,9 @@ public final class LockCodec {
 
   static void readToNode(int tag, Input in, LockMessages.ToNode to) {
     switch (tag) {
-      case GRANT -> to.grant(Ids.read(in), Mode.read(in), in.readVar(), in.readVar(), in.readVar());
+      case GRANT ->
+          to.grant(Ids.read(in), Mode.read(in), in.readVar(), in.readVar(), Exposures.read(in));
+      case TIME -> to.time(in.readVar());
       case RECALL -> to.recall(Ids.read(in), Mode.read(in));
       case RECALL_IF_IDLE -> to.recallIfIdle(Ids.read(in));
       case LENT -> to.lent(Ids.read(in));

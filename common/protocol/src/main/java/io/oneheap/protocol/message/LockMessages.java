@@ -1,5 +1,6 @@
 package io.oneheap.protocol.message;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Want;
 import java.util.List;
@@ -49,9 +50,9 @@ public final class LockMessages {
      *
      * @param afterBatch the lock passes on only once this batch's result is saved; 0 for none
      * @param stamp the highest that the lock's holders have seen or written, apart from that batch
-     * @param exposed as in a grant, or the highest long if that batch has no result yet
+     * @param exposed the node's own such blocks, as in a grant
      */
-    void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp, long exposed);
+    void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp, Exposures exposed);
 
     /**
      * Asks whether a thread is using a lock that this node is queued for. The answer is the grant
@@ -69,9 +70,15 @@ public final class LockMessages {
      * The token rises with every grant, across views too.
      *
      * @param stamp a thread that takes the lock must read nothing older, on any stripe
-     * @param exposed at or above the last batch of each holder that others could know was inside
+     * @param exposed the blocks that others could know were inside, by the active's {@link #time}
      */
-    void grant(long lock, Mode mode, long token, long stamp, long exposed);
+    void grant(long lock, Mode mode, long token, long stamp, Exposures exposed);
+
+    /**
+     * Tells how long this active has served. It comes ahead of each recall, renewal and opened
+     * moment, and was read after the request for that came.
+     */
+    void time(long micros);
 
     /** Asks for a grant back, down to {@code keep}. With WRITE it calls off earlier recalls. */
     void recall(long lock, Mode keep);

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.locks;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Want;
@@ -26,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,7 @@ public final class LockTable {
   private final CopyTracker copies;
   private final Counters counters;
   private final Meters meters;
+  private final long startNanos;
   private final Long2ObjectOpenHashMap<ArrayDeque<LockRequest>> queues =
       new Long2ObjectOpenHashMap<>();
   private final Long2IntOpenHashMap ridingReturns = new Long2IntOpenHashMap();
@@ -89,6 +92,12 @@ public final class LockTable {
     this.copies = copies;
     this.counters = counters;
     this.meters = meters;
+    this.startNanos = meters.nowNanos();
+  }
+
+  /** Reads the clock by which {@link Exposures} pass from node to node during this view. */
+  public long nowMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(meters.nowNanos() - startNanos);
   }
 
   public NodeLocks add(MemberNode member, BatchWindow batches) {
@@ -214,12 +223,19 @@ public final class LockTable {
   }
 
   public void giveBack(
-      NodeLocks node, long lock, long token, Mode keep, long afterBatch, long stamp, long exposed) {
+      NodeLocks node,
+      long lock,
+      long token,
+      Mode keep,
+      long afterBatch,
+      long stamp,
+      Exposures exposed) {
     if (!node.batches.hasLogged(afterBatch)) {
       throw new MalformedException("a return rides behind batch " + afterBatch + ", never sent");
     }
     clock.seen(stamp);
-    stamps.raise(lock, afterBatch == 0 ? stamp : Math.max(stamp, node.lastSavedStamp), exposed);
+    stamps.raise(lock, afterBatch == 0 ? stamp : Math.max(stamp, node.lastSavedStamp));
+    stamps.expose(lock, exposed, clock.highestKnown());
     long grant = node.grants.get(lock);
     if (Grant.token(grant) != token || keep.covers(Grant.mode(grant))) {
       return;
@@ -234,7 +250,7 @@ public final class LockTable {
 
   /** Passes on the locks of a part that is decided. Their later holders read nothing older. */
   public void partDecided(List<Long> locks, long stamp) {
-    locks.forEach(lock -> stamps.raise(lock, stamp, 0));
+    locks.forEach(lock -> stamps.raise(lock, stamp));
     locks.forEach(this::serve);
   }
 
@@ -245,7 +261,8 @@ public final class LockTable {
     while (!returns.isEmpty() && node.batches.hasSaved(returns.getFirst().afterBatch())) {
       RidingReturn due = returns.removeFirst();
       long lock = due.lock();
-      stamps.raise(lock, node.lastSavedStamp, due.exposed());
+      stamps.raise(lock, node.lastSavedStamp);
+      stamps.expose(lock, due.exposed(), node.lastSavedStamp);
       if (ridingReturns.addTo(lock, -1) == 1) {
         ridingReturns.remove(lock);
         serve(lock);
@@ -419,6 +436,7 @@ public final class LockTable {
           && !keep.covers(Grant.keep(grant))) {
         holder.grants.put(lock, Grant.keeping(grant, keep));
         counters.recalls++;
+        holder.sendTime(nowMicros());
         holder.sendRecall(lock, keep);
       }
     }
@@ -426,7 +444,8 @@ public final class LockTable {
 
   /** Its holder has not said what it saw under the lock, so that may be anything. */
   private void takeBack(NodeLocks node, long lock, Mode mode) {
-    stamps.raise(lock, clock.highestKnown(), Long.MAX_VALUE);
+    stamps.raise(lock, clock.highestKnown());
+    stamps.expose(lock, Exposures.NONE.plus(0, Exposures.UNSAVED), clock.highestKnown());
     lower(node, lock, mode);
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.locks;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
 import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.member.MemberNode;
@@ -12,7 +13,7 @@ import java.util.Objects;
 /** One node's grants and requests, and the messages that it is sent about them. */
 public final class NodeLocks {
   /** A return that holds up its lock until a batch has a saved result. */
-  record RidingReturn(long lock, long afterBatch, long exposed) {}
+  record RidingReturn(long lock, long afterBatch, Exposures exposed) {}
 
   final MemberNode member;
   final BatchWindow batches;
@@ -64,9 +65,14 @@ public final class NodeLocks {
     return Objects.requireNonNull(member.stream());
   }
 
-  void sendGrant(long lock, Mode mode, long token, long stamp, long exposed) {
+  void sendGrant(long lock, Mode mode, long token, long stamp, Exposures exposed) {
     NodeStream stream = stream();
     stream.submit(() -> stream.outbox.now().grant(lock, mode, token, stamp, exposed));
+  }
+
+  void sendTime(long micros) {
+    NodeStream stream = stream();
+    stream.submit(() -> stream.outbox.now().time(micros));
   }
 
   void sendRecall(long lock, Mode keep) {

@@ -2,6 +2,7 @@ package io.oneheap.stripe.session;
 
 import static io.oneheap.stripe.session.NodeSession.expect;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
@@ -169,7 +170,7 @@ final class NodeMessages implements ToStripe {
 
   @Override
   public void giveBack(
-      long lock, long token, Mode keep, long afterBatch, long stamp, long exposed) {
+      long lock, long token, Mode keep, long afterBatch, long stamp, Exposures exposed) {
     NodeLocks holder = session.welcomedNode().locks;
     active().locks.giveBack(holder, lock, token, keep, afterBatch, stamp, exposed);
   }

@@ -273,6 +273,7 @@ public final class NodeSession {
         stream.setAside(
             () -> {
               if (openingSnapshots.remove(moment)) {
+                stream.outbox.now().time(active().locks.nowMicros());
                 active().moments.openSnapshot(stream, moment);
               }
             });
@@ -296,6 +297,7 @@ public final class NodeSession {
     if (phase != Phase.WELCOMED) {
       return;
     }
+    stream.outbox.now().time(active().locks.nowMicros());
     stream.afterThrough().renewed(sentAt);
     sinceAnswer.heard();
     renewing = false;

@@ -9,6 +9,9 @@ abstract class QuietNode implements ToNode {
   public void pong() {}
 
   @Override
+  public void time(long micros) {}
+
+  @Override
   public void renewed(long sentAt) {}
 
   @Override

@@ -6,6 +6,7 @@ import static io.oneheap.stripe.warmup.SampleData.PARTS;
 import static io.oneheap.stripe.warmup.SampleData.head;
 
 import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
@@ -220,7 +221,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
 
   private void giveBack(long lock) {
     long afterBatch = lastBatch > confirmed && random.nextBoolean() ? lastBatch : 0;
-    stripe().giveBack(lock, tokens.remove(lock), Mode.NONE, afterBatch, through, 0);
+    stripe().giveBack(lock, tokens.remove(lock), Mode.NONE, afterBatch, through, Exposures.NONE);
   }
 
   private ToStripeCodec stripe() {
@@ -311,10 +312,10 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token, long stamp, long exposed) {
+  public void grant(long lock, Mode mode, long token, long stamp, Exposures exposed) {
     if (mode == Mode.READ) {
       if (random.nextBoolean()) {
-        stripe().giveBack(lock, token, Mode.NONE, 0, stamp, 0);
+        stripe().giveBack(lock, token, Mode.NONE, 0, stamp, Exposures.NONE);
       }
       return;
     }

@@ -8,6 +8,7 @@ import static io.oneheap.stripe.core.Edits.edits;
 import static io.oneheap.stripe.core.Edits.id;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.message.CheckIn;
@@ -44,7 +45,7 @@ class ConnectionsTest {
             s -> s.batch(1, 0, Premises.NONE, edits().create(1).create(1).build())),
         Named.of(
             "changes cut short", s -> s.batch(1, 0, Premises.NONE, new Input(one.array(), 0, 4))),
-        Named.of("a return behind no batch", s -> s.giveBack(id(1), 0, NONE, 1, 0, 0)),
+        Named.of("a return behind no batch", s -> s.giveBack(id(1), 0, NONE, 1, 0, Exposures.NONE)),
         Named.of("a request for no mode", s -> s.acquire(id(1), NONE, List.of())),
         Named.of("a late claim", s -> s.claim(id(1), READ, 5)),
         Named.of("a second end of check-in", ToStripe::checkedIn),

@@ -9,6 +9,7 @@ import static io.oneheap.stripe.core.Edits.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Connection;
@@ -44,7 +45,10 @@ class JavaHeapTest {
     for (int round = 0; round < 4; round++) {
       stripe.pass(250);
       List<Integer> asked = numbersAfter("recall if idle #", node.heard());
-      node.say(s -> asked.forEach(lock -> s.giveBack(id(lock), node.token(lock), NONE, 0, 0, 0)));
+      node.say(
+          s ->
+              asked.forEach(
+                  lock -> s.giveBack(id(lock), node.token(lock), NONE, 0, 0, Exposures.NONE)));
     }
 
     assertThat(stripe.status().contents().grants())

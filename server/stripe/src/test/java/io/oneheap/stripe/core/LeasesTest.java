@@ -8,6 +8,7 @@ import static io.oneheap.stripe.core.Edits.id;
 import static io.oneheap.stripe.core.TestStripe.LEASE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.message.ToStripe;
@@ -62,7 +63,7 @@ class LeasesTest {
     a.publish(edits().create(1));
     a.say(ToStripe::leave);
     a.publish(edits().create(2));
-    a.say(s -> s.giveBack(id(1), a.token(1), NONE, 0, 0, 0));
+    a.say(s -> s.giveBack(id(1), a.token(1), NONE, 0, 0, Exposures.NONE));
     b.hearsNothing();
 
     stripe.releaseDisks();
@@ -133,7 +134,7 @@ class LeasesTest {
     stripe.pass(LEASE_MILLIS + 20);
     b.hearsNothing();
 
-    rejoined.say(s -> s.giveBack(id(1), 0, READ, 0, 0, 0));
+    rejoined.say(s -> s.giveBack(id(1), 0, READ, 0, 0, Exposures.NONE));
     b.hears("grant #1 READ");
   }
 

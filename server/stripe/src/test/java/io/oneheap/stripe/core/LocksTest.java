@@ -8,6 +8,7 @@ import static io.oneheap.stripe.core.Edits.edits;
 import static io.oneheap.stripe.core.Edits.id;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Want;
 import java.util.List;
@@ -101,7 +102,7 @@ class LocksTest {
     a.take(1, READ);
     long readToken = a.token(1);
     a.take(1, WRITE);
-    a.say(s -> s.giveBack(id(1), readToken, NONE, 0, 0, 0));
+    a.say(s -> s.giveBack(id(1), readToken, NONE, 0, 0, Exposures.NONE));
 
     b.acquire(1, WRITE);
     b.hearsNothing();
@@ -171,7 +172,7 @@ class LocksTest {
     b.acquire(1, WRITE);
     a.hears("recall #1 NONE");
 
-    a.say(s -> s.giveBack(id(1), 0, NONE, 0, 0, 0));
+    a.say(s -> s.giveBack(id(1), 0, NONE, 0, 0, Exposures.NONE));
     b.hears("grant #1 WRITE");
   }
 

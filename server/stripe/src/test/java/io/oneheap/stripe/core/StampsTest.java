@@ -7,6 +7,7 @@ import static io.oneheap.stripe.core.Edits.id;
 import static io.oneheap.stripe.core.TestStripe.LEASE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Premises;
 import org.junit.jupiter.api.Test;
 
@@ -73,7 +74,7 @@ class StampsTest {
   @Test
   void aGrantBringsTheStampOfTheLastReturn() {
     a.take(1, WRITE);
-    a.say(s -> s.giveBack(id(1), a.token(1), NONE, 0, FAR, 0));
+    a.say(s -> s.giveBack(id(1), a.token(1), NONE, 0, FAR, Exposures.NONE));
     b.take(1, WRITE);
     assertThat(b.lockStamp).isEqualTo(FAR);
     b.take(2, WRITE);

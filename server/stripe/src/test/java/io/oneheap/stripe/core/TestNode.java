@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
@@ -157,7 +158,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   void giveBack(int lock, Mode keep) {
-    say(s -> s.giveBack(id(lock), token(lock), keep, lastBatch, 0, 0));
+    say(s -> s.giveBack(id(lock), token(lock), keep, lastBatch, 0, Exposures.NONE));
   }
 
   void fetch(long id, long stamp) {
@@ -269,11 +270,14 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token, long stamp, long exposed) {
+  public void grant(long lock, Mode mode, long token, long stamp, Exposures exposed) {
     lockStamp = stamp;
     tokens.put(lock, token);
     heard.add("grant " + name(lock) + " " + mode);
   }
+
+  @Override
+  public void time(long micros) {}
 
   @Override
   public void recall(long lock, Mode keep) {

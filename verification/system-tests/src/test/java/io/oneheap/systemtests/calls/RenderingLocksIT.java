@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.Vector;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -39,7 +38,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A rendering reads the free seats, and waits at a gate while one is sold under a lock. */
@@ -359,9 +357,6 @@ class RenderingLocksIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rendering-passes-running-block: no hook sees a block's output",
-      withExceptions = AssertionError.class)
   void soDoesOneThatItsOutputHasSetOff() {
     assertThat(fromInsideASale(Start.PIPE)).isEqualTo(SOLD_IS_NEW);
   }
@@ -422,9 +417,6 @@ class RenderingLocksIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "later-block-splits-rendering: a lock does not record when its block began",
-      withExceptions = AssertionError.class)
   void aRenderingKeepsItsMomentBesideALaterBlockThatHasATask() {
     Sale withATask =
         show -> {
@@ -452,27 +444,11 @@ class RenderingLocksIT {
     return node.call(
         heap -> {
           Show show = heap.root(UUID.randomUUID().toString(), maker);
-          CountDownLatch isLocked = new CountDownLatch(1);
-          Callable<String> rendering =
-              () -> {
-                isLocked.await();
-                return renderer.render(show);
-              };
-          FutureTask<String> text = new FutureTask<>(rendering);
-          Thread reader = new Thread(text);
-          reader.start();
-          FutureTask<Void> sale =
-              new FutureTask<>(
-                  () -> {
-                    awaitLockWait(reader);
-                    show.whileLocked(() -> block.accept(show));
-                  },
-                  null);
-          new Thread(sale).start();
-          synchronized (show.gate) {
-            isLocked.countDown();
-            sale.get();
-          }
+          // The gate's holder neither sets the rendering off nor hears of the sale.
+          Pause gate = Pause.holding(show.gate);
+          Job<String> text = Job.start(() -> renderer.render(show)).awaitIn(".sleepForLock");
+          show.whileLocked(() -> block.accept(show));
+          gate.isOver = true;
           return text.get();
         });
   }

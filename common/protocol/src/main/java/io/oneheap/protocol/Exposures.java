@@ -1,0 +1,131 @@
+package io.oneheap.protocol;
+
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * The recent blocks under one lock that were <i>exposed</i>: others could know that they were
+ * inside. Each has the time from which they could, and a stamp that covers all that it saw and
+ * wrote. A rendering that began at or after that time must show that stamp under the lock.
+ *
+ * <p>This is immutable. It may err only toward an earlier time or a later stamp.
+ */
+public final class Exposures {
+  public static final Exposures NONE = new Exposures(new long[0]);
+
+  /** The time of a block that is not exposed. Real times are never negative. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** Stands for the stamp of a batch that has no result yet. */
+  public static final long UNSAVED = Long.MAX_VALUE;
+
+  /** Beyond this many blocks, two neighbours count as one. */
+  private static final int MAX_BLOCKS = 8;
+
+  /** Each block's time and then its stamp. Both rise from one block to the next. */
+  private final long[] blocks;
+
+  private Exposures(long[] blocks) {
+    this.blocks = blocks;
+  }
+
+  /** Returns the stamp that a rendering which began at this time must show, or 0. */
+  public long stampAt(long time) {
+    long stamp = 0;
+    for (int i = 0; i < blocks.length && blocks[i] <= time; i += 2) {
+      stamp = blocks[i + 1];
+    }
+    return stamp;
+  }
+
+  /** Adds a block, unless its time is {@link #NEVER}. */
+  public Exposures plus(long time, long stamp) {
+    if (time == NEVER || stamp <= stampAt(time)) {
+      return this;
+    }
+    long[] more = Arrays.copyOf(blocks, blocks.length + 2);
+    int size = 0;
+    while (size < blocks.length && blocks[size] < time) {
+      size += 2;
+    }
+    int uncovered = size;
+    while (uncovered < blocks.length && blocks[uncovered + 1] <= stamp) {
+      uncovered += 2;
+    }
+    more[size++] = time;
+    more[size++] = stamp;
+    System.arraycopy(blocks, uncovered, more, size, blocks.length - uncovered);
+    size += blocks.length - uncovered;
+    if (size > 2 * MAX_BLOCKS) {
+      int first = closestPair(more, size);
+      size -= 2;
+      System.arraycopy(more, first + 3, more, first + 1, size - first - 1);
+    }
+    return new Exposures(Arrays.copyOf(more, size));
+  }
+
+  /** Finds the block that is nearest to the next, for its age. Most renderings began lately. */
+  private static int closestPair(long[] blocks, int size) {
+    int closest = 0;
+    double least = Double.MAX_VALUE;
+    for (int i = 0; i + 2 < size; i += 2) {
+      double share = (double) (blocks[i + 2] - blocks[i]) / (double) (blocks[size - 2] - blocks[i]);
+      if (share < least) {
+        least = share;
+        closest = i;
+      }
+    }
+    return closest;
+  }
+
+  /** Adds the blocks of {@code more}, whose stamps are known to be {@code highest} at most. */
+  public Exposures plus(Exposures more, long highest) {
+    Exposures all = this;
+    for (int i = 0; i < more.blocks.length; i += 2) {
+      all = all.plus(more.blocks[i], Math.min(more.blocks[i + 1], highest));
+    }
+    return all;
+  }
+
+  /** Returns the same blocks by another clock. */
+  public Exposures withTimes(LongUnaryOperator converter) {
+    Exposures converted = NONE;
+    for (int i = 0; i < blocks.length; i += 2) {
+      converted = converted.plus(converter.applyAsLong(blocks[i]), blocks[i + 1]);
+    }
+    return converted;
+  }
+
+  /** Writes each time and stamp as its distance from the last. */
+  public void write(Output out) {
+    out.writeVar(blocks.length / 2);
+    for (int i = 0; i < blocks.length; i++) {
+      out.writeVar(blocks[i] - (i < 2 ? 0 : blocks[i - 2]));
+    }
+  }
+
+  public static Exposures read(Input in) {
+    Exposures all = NONE;
+    long time = 0;
+    long stamp = 0;
+    for (int left = in.readCount(MAX_BLOCKS); left > 0; left--) {
+      time += in.readVar();
+      stamp += in.readVar();
+      if (time < 0 || stamp < 0) {
+        throw new MalformedException("an exposed block's time or stamp is out of range");
+      }
+      all = all.plus(time, stamp);
+    }
+    return all;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Exposures same && Arrays.equals(blocks, same.blocks);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(blocks);
+  }
+}

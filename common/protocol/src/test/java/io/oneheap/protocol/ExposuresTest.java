@@ -1,0 +1,34 @@
+package io.oneheap.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ExposuresTest {
+  @Test
+  void aTimeIsOwedOnlyTheBlocksThatWereExposedByThen() {
+    Exposures blocks = Exposures.NONE.plus(30, 9).plus(10, 5).plus(Exposures.NEVER, 99);
+
+    assertThat(blocks.stampAt(9)).isZero();
+    assertThat(blocks.stampAt(10)).isEqualTo(5);
+    assertThat(blocks.stampAt(29)).isEqualTo(5);
+    assertThat(blocks.stampAt(Long.MAX_VALUE)).isEqualTo(9);
+  }
+
+  @Test
+  void forgettingNeverLowersWhatIsOwed() {
+    Random random = new Random(1);
+    long[] owed = new long[200];
+    Exposures blocks = Exposures.NONE;
+    for (int block = 0; block < owed.length; block++) {
+      int time = random.nextInt(block + 1);
+      long stamp = time + random.nextInt(10);
+      blocks = blocks.plus(time, stamp);
+      for (int later = 0; later < owed.length; later++) {
+        owed[later] = later < time ? owed[later] : Math.max(owed[later], stamp);
+        assertThat(blocks.stampAt(later)).isGreaterThanOrEqualTo(owed[later]);
+      }
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package io.oneheap.systemtests.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.Heap;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.calls.RenderingLocksIT.Plain;
+import io.oneheap.systemtests.calls.RenderingLocksIT.Show;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.unwoven.Announcer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.Vector;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A sealed rendering shows a sale under its lock only if that block may have set it off. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ExposedBlocksIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  private static final String BEFORE_THE_SALE = "100 0";
+  private static final String SOLD_IS_NEW = "100 1";
+
+  private static TestNode node;
+  private static TestNode other;
+
+  static final class Explicit extends Show {
+    final ReentrantLock lock = new ReentrantLock();
+
+    @Override
+    int readSold() {
+      lock.lock();
+      try {
+        return sold.value;
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    @Override
+    void whileLocked(Runnable sale) {
+      lock.lock();
+      try {
+        sale.run();
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  static final class Nested extends Show {
+    final Object inner = new Object();
+    int price;
+
+    @Override
+    synchronized int readSold() {
+      synchronized (inner) {
+        return sold.value;
+      }
+    }
+  }
+
+  enum Channel {
+    COUNTER,
+    METHOD_REFERENCE,
+    VECTOR,
+    UNSHARED_MONITOR,
+    UNSHARED_LOCK;
+
+    Runnable sender() {
+      AtomicInteger counter = new AtomicInteger();
+      List<String> vector = new Vector<>();
+      Lock lock = new ReentrantLock();
+      return switch (this) {
+        case COUNTER -> () -> counter.incrementAndGet();
+        case METHOD_REFERENCE -> counter::incrementAndGet;
+        case VECTOR -> () -> vector.add("inside");
+        case UNSHARED_MONITOR -> new RenderingLocksIT.Mailbox()::isFull;
+        case UNSHARED_LOCK ->
+            () -> {
+              lock.lock();
+              lock.unlock();
+            };
+      };
+    }
+  }
+
+  @BeforeAll
+  static void startNodes() {
+    node = CLUSTER.node();
+    other = CLUSTER.node();
+  }
+
+  @Test
+  void aRunningBlockThatHasToldNobodyIsNotShown() {
+    node.run(
+        heap -> {
+          assertThat(besideABlock(fresh(heap, Plain::new), () -> {}, () -> {}))
+              .isEqualTo(BEFORE_THE_SALE);
+          assertThat(besideABlock(fresh(heap, Explicit::new), () -> {}, () -> {}))
+              .isEqualTo(BEFORE_THE_SALE);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThatMayHaveToldSomebodyIs(Channel channel) {
+    String text =
+        node.call(heap -> besideABlock(fresh(heap, Plain::new), channel.sender(), () -> {}));
+
+    assertThat(text).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @Test
+  void soIsOneThatATryHasFoundInside() {
+    node.run(
+        heap -> {
+          Explicit show = fresh(heap, Explicit::new);
+          assertThat(besideABlock(show, () -> {}, () -> assertThat(show.lock.tryLock()).isFalse()))
+              .isEqualTo(SOLD_IS_NEW);
+        });
+  }
+
+  @Test
+  void soIsALibrarysBlock() {
+    node.run(
+        heap -> {
+          Show plain = fresh(heap, Plain::new);
+          Announcer first = new Announcer();
+          Job.run(() -> first.inMonitor(plain, plain::sell));
+          assertThat(onceAnnounced(plain, first)).isEqualTo(SOLD_IS_NEW);
+
+          Explicit explicit = fresh(heap, Explicit::new);
+          Announcer second = new Announcer();
+          Job.run(() -> second.underLock(explicit.lock, explicit::sell));
+          assertThat(onceAnnounced(explicit, second)).isEqualTo(SOLD_IS_NEW);
+
+          Show atomic = fresh(heap, Plain::new);
+          Announcer third = new Announcer();
+          Job.run(() -> heap.atomically(List.of(atomic), third.before(atomic::sell)));
+          assertThat(onceAnnounced(atomic, third)).isEqualTo(SOLD_IS_NEW);
+        });
+  }
+
+  @Test
+  void soIsOneThatHasMadeAFileOnAnotherNode(@TempDir Path dir) {
+    String inside = dir.resolve("inside").toString();
+    String awaited = dir.resolve("awaited").toString();
+    var sale =
+        other.start(
+            heap -> {
+              Show show = heap.root("file", Plain::new);
+              synchronized (show) {
+                Files.createFile(Path.of(inside));
+                Job.await(() -> Files.exists(Path.of(awaited)));
+                show.sell();
+              }
+            });
+    node.run(
+        heap -> {
+          Job.await(() -> Files.exists(Path.of(inside)));
+          Show show = heap.root("file", Plain::new);
+          Job<String> text = Job.start(show::toString).awaitIn(".readSold");
+          Files.createFile(Path.of(awaited));
+          assertThat(text.get()).isEqualTo(SOLD_IS_NEW);
+        });
+    sale.get();
+  }
+
+  @Test
+  void laterBlocksOnANodeThatHadTheLockAllAlongAreNotShown(@TempDir Path dir) {
+    String begun = dir.resolve("begun").toString();
+    String sold = dir.resolve("sold").toString();
+    other.run(heap -> heap.root("later", Plain::new).whileLocked(Thread::yield));
+    var text =
+        node.submit(
+            heap -> {
+              Show show = heap.root("later", Plain::new);
+              Pause gate = Pause.holding(show.gate);
+              Job<String> rendering = Job.start(show::toString).awaitIn(".sleepForLock");
+              Files.createFile(Path.of(begun));
+              Job.await(() -> Files.exists(Path.of(sold)));
+              gate.isOver = true;
+              return rendering.get();
+            });
+    other.run(
+        heap -> {
+          Show show = heap.root("later", Plain::new);
+          Job.await(() -> Files.exists(Path.of(begun)));
+          Thread.sleep(1000); // Two nodes' clocks can only be compared to within a message's delay.
+          for (int sale = 0; sale < 20; sale++) {
+            synchronized (show) {
+              Thread.yield();
+              show.sell();
+            }
+          }
+          Files.createFile(Path.of(sold));
+        });
+
+    assertThat(text.get()).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @Test
+  void aBlockThatHasSetItOffPassesOnASaleThatItHasWaitedFor() {
+    node.run(
+        heap -> {
+          Show show = fresh(heap, Plain::new);
+          Job<String> text;
+          synchronized (show.gate) {
+            text = Job.start(show::toString).awaitIn(".sleepForLock");
+            Job.run(() -> show.whileLocked(show::sell)).get();
+          }
+          assertThat(text.get()).isEqualTo(SOLD_IS_NEW);
+        });
+  }
+
+  @Test
+  void anInnerLockShowsItsBlock() {
+    node.run(
+        heap ->
+            assertThat(besideAnInnerBlock(fresh(heap, Nested::new), false)).isEqualTo(SOLD_IS_NEW));
+  }
+
+  @Test
+  void itThrowsIfThatWouldChangeWhatTheOuterLockGuards() {
+    node.run(
+        heap -> {
+          Nested show = fresh(heap, Nested::new);
+          assertThatThrownBy(() -> besideAnInnerBlock(show, true))
+              .cause()
+              .isInstanceOf(HeapUnavailableException.class)
+              .hasMessageContaining("one lock inside another");
+          assertThat(show.toString()).isEqualTo("99 1");
+        });
+  }
+
+  private static <T extends Show> T fresh(Heap heap, Supplier<T> maker) {
+    return heap.root(UUID.randomUUID().toString(), maker);
+  }
+
+  /** Starts a rendering while a block is inside, which sells once that waits for its lock. */
+  private static String besideABlock(Show show, Runnable inBlock, Runnable beforeRendering)
+      throws Exception {
+    Pause pause = new Pause();
+    Runnable sale =
+        () -> {
+          inBlock.run();
+          pause.pass();
+          show.sell();
+        };
+    Job.run(() -> show.whileLocked(sale)).awaitIn("Pause.pass");
+    beforeRendering.run();
+    Job<String> text = Job.start(show::toString).awaitIn(".readSold");
+    pause.isOver = true;
+    return text.get();
+  }
+
+  private static String onceAnnounced(Show show, Announcer announcer) throws Exception {
+    Job.await(() -> announcer.isInside);
+    Job<String> text = Job.start(show::toString).awaitIn(".readSold");
+    announcer.mayGoOn = true;
+    return text.get();
+  }
+
+  private static String besideAnInnerBlock(Nested show, boolean changesOuter) throws Exception {
+    Announcer announcer = new Announcer();
+    Job<Boolean> sale = Job.run(() -> announcer.inMonitor(show.inner, show::sell));
+    Job.await(() -> announcer.isInside);
+    Pause gate = Pause.holding(show.gate);
+    Job<String> text = Job.start(show::toString).awaitIn(".sleepForLock");
+    if (changesOuter) {
+      show.whileLocked(() -> show.price++);
+    }
+    announcer.mayGoOn = true;
+    sale.get();
+    gate.isOver = true;
+    return text.get();
+  }
+}
