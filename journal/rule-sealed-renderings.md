@@ -65,7 +65,7 @@ was exposed, and a stamp that covers it. A rendering owes a lock only the blocks
 | The stamp that its node had heard | On an idle heap, a later block has the rendering's own stamp, as in the test |
 | The time at which it took the lock | A clock read in every acquisition, and earlier than need be |
 | A counter of renderings | Exact on one node, but a node with a cached grant hears of no other's |
-| The node's clock at its first exposure, converted to the active's at a return | Chosen. The active sends its time with each recall, renewal and opened moment, and every conversion errs toward showing the block |
+| The node's clock at its first exposure, converted to the active's at a return | Chosen. The active sends its time with each recall and opened moment, and with the grants of such locks, and every conversion errs toward showing the block |
 
 | What exposes it | Result |
 |---|---|
@@ -77,6 +77,7 @@ An acquisition gains one store to a flag of the thread's own. Each hooked call, 
 
 **Wrong guesses.**
 
+- Sending the time with each renewal too raised an idle node's upkeep by 35% in `UpkeepScenariosTest`.
 - Merging the two oldest of a lock's eight blocks joined one from before the rendering to a burst of 20 after it, and the test saw all 20. Now the pair that is closest for its age is merged.
 - A block that writes nothing seemed to need no mark. But it can set a rendering off, wait for a sale, and leave: one JVM then shows the sale. The tests' own gate was such a block, and
   they demanded the old value. Their gate is now held by a thread that tells and hears nothing, and `aBlockThatHasSetItOffPassesOnASaleThatItHasWaitedFor` has the old shape.

@@ -14,10 +14,16 @@ public final class ThreadReads {
 
   private static final ThreadLocal<@Nullable NotedReads> OWN = new ThreadLocal<>();
 
+  /** Woven code may run before the agent is ready. A thread needs to see only its own write. */
+  private static boolean isUsed;
+
   private ThreadReads() {}
 
   /** Returns null only if the thread has no strand, and makes it none. */
   static @Nullable NotedReads ifAny() {
+    if (!isUsed) {
+      return null;
+    }
     long threadId = JdkInternals.currentThreadId();
     NotedReads noted = BY_THREAD[placeOf(threadId)];
     return noted == null || noted.threadId == threadId ? noted : OWN.get();
@@ -36,6 +42,9 @@ public final class ThreadReads {
     if (current() != noted) {
       strand.reads.early.locks = ThreadLocks.current();
       noted.threadId = JdkInternals.currentThreadId();
+      if (!isUsed) {
+        isUsed = true;
+      }
       OWN.set(noted);
       BY_THREAD[placeOf(noted.threadId)] = noted;
     }

@@ -75,8 +75,8 @@ public final class LockMessages {
     void grant(long lock, Mode mode, long token, long stamp, Exposures exposed);
 
     /**
-     * Tells how long this active has served. It comes ahead of each recall, renewal and opened
-     * moment, and was read after the request for that came.
+     * Tells how long this active has served. It comes ahead of a recall, of a grant whose lock has
+     * had exposed blocks, and of an opened moment. For that, it was read after the request came.
      */
     void time(long micros);
 

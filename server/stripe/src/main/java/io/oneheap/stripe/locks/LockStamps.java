@@ -23,6 +23,10 @@ final class LockStamps {
     return Math.max(lowest, highest[slotOf(lock)]);
   }
 
+  boolean hasBeenExposed(long lock) {
+    return exposed[slotOf(lock)] != null;
+  }
+
   Exposures exposed(long lock) {
     Exposures own = exposed[slotOf(lock)];
     return own == null ? exposedEverywhere : own.plus(0, lowest);

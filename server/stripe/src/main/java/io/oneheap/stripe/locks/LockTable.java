@@ -422,6 +422,9 @@ public final class LockTable {
     holders.grant(node, lock, mode, token);
     counters.grants++;
     copies.fetchUnlessFollowed(node.stream(), wants);
+    if (stamps.hasBeenExposed(lock)) {
+      node.sendTime(nowMicros()); // The node may return the lock with no recall.
+    }
     node.sendGrant(lock, mode, token, stamps.get(lock), stamps.exposed(lock));
   }
 

@@ -297,7 +297,6 @@ public final class NodeSession {
     if (phase != Phase.WELCOMED) {
       return;
     }
-    stream.outbox.now().time(active().locks.nowMicros());
     stream.afterThrough().renewed(sentAt);
     sinceAnswer.heard();
     renewing = false;
