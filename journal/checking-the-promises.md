@@ -49,7 +49,7 @@ Test: `RenderingLocksIT.aRenderingKeepsItsMomentBesideALaterBlockThatHasATask`.
 
 **`snapshot-fork-claims-save`.** A lock around a snapshot still throws `PartlySavedException` with nothing written. `Tasks.fork` leaves a snapshot's fork uncounted. But a fork from a thread outside the pool
 also passes the pool's own hook, and `Tasks.handOver` counts it. The test of that fix forks from the pool's thread.
-Test: `RethrownRefusalsIT.norDoesASnapshotsForkFromAPlainThread`.
+Test: `RethrownRefusalsIT.norDoesASnapshotsForkFromAPlainThread`. It is [now fixed](bug-snapshot-fork-claims-save.md).
 
 **`final-field-waits-for-lease`.** Twice, a read of a final field began as its node went deaf, and returned the right value after 2.05 and 2.07 s. The check allows 2 s.
 No connection closes in that fault, so `FinalReads` [waits until the lease lapses](bug-final-field-throws-in-outage.md). No read waited out an outage or threw. No test is expected to fail for this.

@@ -144,3 +144,12 @@ depend() {
   exec {turn}>&-
   cp+=":$jars/*"
 }
+# Compiles the case's Kotlin files, and puts Kotlin's library and its coroutines on the class path.
+compile_kotlin() {
+  local release=2.4.21 jars library
+  depend org.jetbrains.kotlin:kotlin-{compiler-embeddable,stdlib}:$release
+  jars=${cp#*:}; jars=${jars%/*}
+  library=$(echo "$jars"/kotlin-stdlib-"$release".jar "$jars"/kotlinx-coroutines-core-jvm-*.jar | tr " " :); cp=$tmp/classes:$library
+  "${bin}java" -Xmx1g -XX:TieredStopAtLevel=1 -cp "$jars/*" org.jetbrains.kotlin.cli.jvm.K2JVMCompiler -no-stdlib -nowarn -jvm-target 17 \
+    -cp "$agent:$library" -d "$tmp/classes" "$here"/*.kt || broken "kotlinc failed"
+}

@@ -27,7 +27,7 @@ fun refusedAfter(first: () -> Unit): Throwable? {
   }.exceptionOrNull()
 }
 
-fun main(args: Array<String>) {
+fun main() {
   val scope = CoroutineScope(SupervisorJob() + Dispatchers.Default)
   val debits = Heap.connect().root("debits") { Till() }
   val gate = CompletableDeferred<Unit>()
@@ -40,7 +40,6 @@ fun main(args: Array<String>) {
   val suspended = refusedAfter { late += debitLater() }
   expect("one with a suspended coroutine says to look first: $suspended", suspended is LaterBatchRefusedException)
 
-  if ("resume" !in args) Runtime.getRuntime().halt(0)
   runCatching { Heap.connect().atomically(listOf(debits), Runnable { late += debitLater(); error("declined") }) }
   gate.complete(Unit)
   val (ofBlock, ofBody) = late.map { runCatching { runBlocking { it.await() } }.exceptionOrNull() }

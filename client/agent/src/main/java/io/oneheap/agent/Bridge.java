@@ -63,6 +63,8 @@ enum Bridge {
   AWAITING(Function.class),
   COMPLETING(Consumer.class),
   START_COROUTINE(Consumer.class),
+  BEGIN_STEP(BiFunction.class),
+  SERVE_OTHERS(Runnable.class),
   END_COROUTINE(Consumer.class),
   LOOKED_AT(Consumer.class),
   FORK(Consumer.class),

@@ -6,7 +6,9 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
 
@@ -22,10 +24,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
@@ -59,13 +63,20 @@ final class TaskWeaver {
   /**
    * The part of a Kotlin coroutine that runs from one suspension to the next, on any dispatcher.
    */
-  private static final String COROUTINE = "kotlinx/coroutines/DispatchedTask";
+  private static final String STEP = "kotlinx/coroutines/DispatchedTask";
+
+  /** A step that can be resumed directly, and then runs in place if it needs no dispatcher. */
+  private static final String DIRECT_STEP = "kotlinx/coroutines/internal/DispatchedContinuation";
+
+  /** Its one thread ends every coroutine's delays, and is started by the first that has one. */
+  private static final String DELAYS = "kotlinx/coroutines/DefaultExecutor";
 
   /** A whole coroutine. */
   private static final String JOB = "kotlinx/coroutines/AbstractCoroutine";
 
   /** The libraries' classes, which are woven as they load. */
-  static final Set<String> LIBRARY_CLASSES = Set.of(TOMCATS_POOL, COROUTINE, COROUTINE + "Kt", JOB);
+  static final Set<String> LIBRARY_CLASSES =
+      Set.of(TOMCATS_POOL, STEP, STEP + "Kt", DIRECT_STEP, DELAYS, JOB);
 
   /** How the names of {@code CompletableFuture}'s inner classes begin. */
   private static final String STAGE = FUTURE + "$";
@@ -109,6 +120,8 @@ final class TaskWeaver {
     Bridge.COMPLETING.set((Consumer<Object>) TaskHooks::completing);
     Bridge.LOOKED_AT.set((Consumer<Object>) TaskHooks::hear);
     Bridge.START_COROUTINE.set((Consumer<Object>) TaskHooks::startCoroutine);
+    Bridge.BEGIN_STEP.set((BiFunction<Object, @Nullable Object, Runnable>) TaskHooks::beginStep);
+    Bridge.SERVE_OTHERS.set((Runnable) TaskHooks::serveOthers);
     Bridge.END_COROUTINE.set((Consumer<Object>) TaskHooks::endCoroutine);
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
     Bridge.INVOKED.set((Runnable) TaskHooks::invoked);
@@ -150,8 +163,10 @@ final class TaskWeaver {
       weaveOutcomes(node.name, method);
       if ((method.access & ACC_STATIC) == 0 && method.instructions.size() > 0) {
         weave(node.name, method);
-      } else if (node.name.equals(COROUTINE + "Kt") && method.name.equals("dispatch")) {
+      } else if (node.name.equals(STEP + "Kt") && method.name.equals("dispatch")) {
         method.instructions.insert(handOver(0)); // By the thread that resumes the coroutine.
+      } else if (node.name.equals(STEP + "Kt") && method.name.equals("resume")) {
+        bracketStep(method); // It may run in place, on that thread.
       }
     }
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
@@ -166,6 +181,14 @@ final class TaskWeaver {
       case JOB + ".<init>" -> beforeReturns(method, () -> passThis(Bridge.START_COROUTINE));
       case JOB + ".onCompletionInternal" ->
           method.instructions.insert(passThis(Bridge.END_COROUTINE));
+      case STEP + ".run" -> {
+        bracketStep(method);
+        bracket(method, Bridge.BEGIN_TASK);
+      }
+      case DIRECT_STEP + ".resumeWith" -> bracketStep(method);
+      case DELAYS + ".run" ->
+          method.instructions.insert(
+              Code.listOf(Bridge.SERVE_OTHERS.load(), Bridge.SERVE_OTHERS.call()));
       case FORK_JOIN_TASK + ".invoke" ->
           Bracket.weave(
               method,
@@ -176,13 +199,12 @@ final class TaskWeaver {
       case POOL + ".execute", TOMCATS_POOL + ".execute", TIMER + ".sched" ->
           method.instructions.insert(handOver(1));
       // A future may go to any executor, or be run by whichever thread completes its source.
-      case FUTURE_TASK + ".<init>", COROUTINE + ".<init>", STAGE + "Completion.<init>" ->
+      case FUTURE_TASK + ".<init>", STEP + ".<init>", STAGE + "Completion.<init>" ->
           handOverOnceMade(method, 0);
       case STAGE + "AsyncSupply.<init>", STAGE + "AsyncRun.<init>" -> handOverOnceMade(method, 1);
       case STAGE + "UniCompletion.<init>" -> handOverOnceMade(method, 2);
       case FUTURE_TASK + ".run",
           FUTURE_TASK + ".runAndReset",
-          COROUTINE + ".run",
           FORK_JOIN_TASK + ".doExec",
           STAGE + "AsyncSupply.run",
           STAGE + "AsyncRun.run" ->
@@ -316,6 +338,32 @@ final class TaskWeaver {
             hook.load(),
             new VarInsnNode(ALOAD, 0),
             call(Function.class, "apply", "(Ljava/lang/Object;)Ljava/lang/Object;"));
+    Bracket.weave(method, Code.OBJECT, begin, TaskWeaver::run, TaskWeaver::run);
+  }
+
+  /** Does the same with the step that is the first variable, and with its coroutine. */
+  private static void bracketStep(MethodNode method) {
+    String continuation = "kotlin/coroutines/Continuation";
+    String context = "kotlin/coroutines/CoroutineContext";
+    String job = "kotlinx/coroutines/Job";
+    InsnList begin =
+        Code.listOf(
+            Bridge.BEGIN_STEP.load(),
+            new VarInsnNode(ALOAD, 0),
+            new InsnNode(DUP), // From here: step.delegate.context[Job]
+            new MethodInsnNode(
+                INVOKEVIRTUAL,
+                STEP,
+                "getDelegate$kotlinx_coroutines_core",
+                "()L" + continuation + ";"),
+            new MethodInsnNode(INVOKEINTERFACE, continuation, "getContext", "()L" + context + ";"),
+            new FieldInsnNode(GETSTATIC, job, "Key", "L" + job + "$Key;"),
+            new MethodInsnNode(
+                INVOKEINTERFACE,
+                context,
+                "get",
+                "(L" + context + "$Key;)L" + context + "$Element;"),
+            Bridge.BEGIN_STEP.call());
     Bracket.weave(method, Code.OBJECT, begin, TaskWeaver::run, TaskWeaver::run);
   }
 

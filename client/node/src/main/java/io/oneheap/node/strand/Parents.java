@@ -21,30 +21,53 @@ public final class Parents {
   /** Stands for a read of volatile state, which a parent drafts only while it holds the guard. */
   public static final int NO_SLOT = -2;
 
-  /** Joins a task to a parent. Its subtasks have the same link, since results pass between them. */
-  public static final class Link {
-    private final Parent parent;
-
-    /** The latest drafts that the task has read, unless it has read some that were lost. */
+  /** What a task has in common with its subtasks, since results pass between them. */
+  private static final class Family {
+    /** The latest drafts that one of them has read, unless one has read some that were lost. */
     private Parent.@Nullable WriteSet read;
 
+    /** Whether one of them has been refused, because those were lost. */
+    private volatile boolean hasBeenRefused;
+  }
+
+  /** Joins a task to a parent. */
+  public static final class Link {
+    private final Parent parent;
+    private final Family family;
+
     /**
-     * Whether the task comes from an atomic body, whose fate it shares even after that ends. The
-     * first refusal clears this, or a dispatcher that the body had started would pass it on for
-     * good.
+     * Whether the task comes from an atomic body, whose fate it shares even after that ends. Only
+     * its own refusal clears this.
      */
     private volatile boolean isOfAtomicBody;
 
     public Link(Parent parent) {
+      this(parent, new Family(), false);
+    }
+
+    private Link(Parent parent, Family family, boolean isOfAtomicBody) {
       this.parent = parent;
+      this.family = family;
+      this.isOfAtomicBody = isOfAtomicBody;
     }
 
     /** Makes one for a task that saves nothing unless the parent's present drafts are saved. */
     public static Link ofAtomicBody(Parent parent) {
-      Link link = new Link(parent);
-      link.read = parent.drafts();
-      link.isOfAtomicBody = true;
-      return link;
+      Family family = new Family();
+      family.read = parent.drafts();
+      return new Link(parent, family, true);
+    }
+
+    /**
+     * Returns the link for what this link's task hands over. After a refusal in the family, only a
+     * fork still comes from the atomic body. Anything else may be the repeat of the refused work,
+     * or come from a dispatcher that the body had started, which would pass its fate on for good.
+     */
+    public Link forSubtask(boolean isFork) {
+      if (!isOfAtomicBody) {
+        return this;
+      }
+      return family.hasBeenRefused && !isFork ? new Link(parent) : new Link(parent, family, true);
     }
 
     public boolean isOfAtomicBody() {
@@ -56,9 +79,13 @@ public final class Parents {
       return parent.strand() != null;
     }
 
-    private boolean matters() {
-      Parent.WriteSet drafts = read;
-      return isOpen() || (isOfAtomicBody && drafts != null && drafts.isLost());
+    public boolean matters() {
+      return isOpen() || isOfFailedBody();
+    }
+
+    private boolean isOfFailedBody() {
+      Parent.WriteSet drafts = family.read;
+      return isOfAtomicBody && drafts != null && drafts.isLost();
     }
 
     public UnfinishedTasks unfinished() {
@@ -98,7 +125,7 @@ public final class Parents {
     int index = indexOf(list, link.parent);
     if (index < 0) {
       list.add(link);
-    } else if (link.isOfAtomicBody) {
+    } else if (list.get(index).isOfFailedBody() ? link.isOfFailedBody() : link.isOfAtomicBody) {
       list.set(index, link);
     }
     return index < 0;
@@ -225,9 +252,9 @@ public final class Parents {
         task.reads.add(link.parent.drafts());
         Slots beneath = version;
         version = draft.over(beneath);
-        Parent.WriteSet read = link.read;
+        Parent.WriteSet read = link.family.read;
         if (differ(draft, beneath, version, slot) && (read == null || !read.isLost())) {
-          link.read = link.parent.drafts();
+          link.family.read = link.parent.drafts();
         }
       }
     }
@@ -250,13 +277,14 @@ public final class Parents {
   public Parent.@Nullable WriteSet followWhatWasRead() {
     for (int i = 0; i < links.size(); i++) {
       Link link = links.get(i);
-      Parent.WriteSet read = link.read;
+      Parent.WriteSet read = link.family.read;
       if (read == null || read.isEmpty || (read.isOpen() && link.parent.strand() == task)) {
         continue;
       }
       Batch batch = read.batch();
       if (read.isLost()) {
         link.isOfAtomicBody = false;
+        link.family.hasBeenRefused = true;
         List<Link> rest = new ArrayList<>(links);
         rest.set(i, new Link(link.parent));
         links = rest;

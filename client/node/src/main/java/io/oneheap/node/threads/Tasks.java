@@ -10,12 +10,12 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.TaskTable;
 import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.strand.Viewpoint;
+import io.oneheap.node.threads.BodyFates.Way;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +28,11 @@ public final class Tasks {
   /** A part of a call. It has no moment if the thread that forked it was in none. */
   private record Fork(Viewpoint caller, @Nullable Moment moment, boolean isOfSnapshot) {}
 
-  /** The links to atomic bodies for one run of a task, which may be due to run more than once. */
-  private record DueRun(List<Link> bodies, @Nullable DueRun other) {}
-
   public final Signals signals;
   public final Loans loans;
 
   private final TaskTable<List<Link>> handedOver = new TaskTable<>();
-
-  /** Kept until the task begins, which may be after the body has thrown. */
-  private final TaskTable<DueRun> ofAtomicBodies = new TaskTable<>();
-
+  private final BodyFates fates = new BodyFates();
   private final TaskTable<Fork> forked = new TaskTable<>();
   private final AtomicInteger openParents = new AtomicInteger();
   private final CoreRunner runner;
@@ -53,25 +47,48 @@ public final class Tasks {
 
   /** Lets a task, or a thread that is about to start, inherit from the current thread. */
   public void handOver(Object taker, Object task) {
-    passOn(current.get(), task, taker instanceof Executor && !(task instanceof Future));
+    fates.handedOver(taker, task, passOn(current.get(), task, () -> Way.of(taker, task)));
     loans.handOver(taker, task);
     countAsUnfinished(taker, task);
   }
 
+  /** A fork comes here twice if its pool queues it. */
   private void countAsUnfinished(Object taker, Object task) {
-    if (task instanceof Runnable || task instanceof ForkJoinTask) {
-      linksOf(task).forEach(link -> link.unfinished().handedOver(taker, task));
+    List<Link> links =
+        task instanceof Runnable || task instanceof ForkJoinTask ? linksOf(task) : List.of();
+    if (!links.isEmpty() && maySave(task)) {
+      links.forEach(link -> link.unfinished().handedOver(taker, task));
     }
+  }
+
+  private boolean maySave(Object task) {
+    Fork fork = forked.get(task);
+    return fork == null || !fork.isOfSnapshot;
   }
 
   /** Counts a new coroutine as an unfinished task. Its steps are handed over one by one. */
   public void startCoroutine(Object coroutine) {
-    passOn(current.get(), coroutine, false);
+    fates.giveToCoroutine(
+        coroutine, passOn(current.get(), coroutine, () -> Way.ofCoroutine(coroutine)));
     linksOf(coroutine).forEach(link -> link.unfinished().started(coroutine));
+  }
+
+  /**
+   * Gives the current thread a coroutine's parents for one step, however that was resumed. Returns
+   * what to run when the step ends, if anything.
+   */
+  public @Nullable Runnable beginStep(Object step, Object coroutine) {
+    List<Link> links = linksWith(coroutine, fates.takeForStep(step, coroutine));
+    if (links.isEmpty()) {
+      return null;
+    }
+    StackRoom.forLock();
+    return begin(current.get(), links, null);
   }
 
   /** Precedes giving a coroutine its outcome, on whichever thread. */
   public void endCoroutine(Object coroutine) {
+    fates.forgetCoroutine(coroutine);
     finished(linksOf(coroutine), coroutine);
   }
 
@@ -118,12 +135,9 @@ public final class Tasks {
   /** Does {@link #handOver} for a part of the thread's own work, which also reads its moment. */
   public void fork(Object task) {
     Strand strand = current.get();
-    passOn(strand, task, false);
+    fates.handedOver(task, task, passOn(strand, task, () -> Way.FORK));
     loans.handOver(task, task);
     boolean isOfSnapshot = strand.worksForSnapshot();
-    if (!isOfSnapshot) {
-      countAsUnfinished(task, task);
-    }
     Viewpoint view = strand.viewpoint();
     if (view.isInMoment() || view.forks.caller != null || isOfSnapshot) {
       Moment moment =
@@ -131,6 +145,7 @@ public final class Tasks {
       Fork fork = new Fork(view.forks.whole(), moment, isOfSnapshot);
       forked.merge(task, fork, (earlier, later) -> later);
     }
+    countAsUnfinished(task, task);
   }
 
   private void passOnHeard(Strand strand, Object place) {
@@ -145,24 +160,18 @@ public final class Tasks {
     }
   }
 
-  /** One run may come here several times: as it is made, as it is submitted and as it is queued. */
-  private void passOn(Strand strand, Object task, boolean isAnotherRun) {
+  /** Returns the links that the task has got from the strand. */
+  private List<Link> passOn(Strand strand, Object task, Supplier<Way> way) {
     passOnHeard(strand, task);
     List<Link> inherited = strand.parents.links();
     if ((strand.holds.count() == 0 && inherited.isEmpty()) || strand.shipped != null) {
-      return;
+      return List.of();
     }
-    List<Link> links = Parents.union(inherited, ownLink(strand));
+    List<Link> links = Parents.union(BodyFates.passedOn(inherited, way.get()), ownLink(strand));
     if (!links.isEmpty()) {
       handedOver.merge(task, links, (earlier, later) -> Parents.union(ifOpen(earlier), later));
     }
-    List<Link> bodies = links.stream().filter(Link::isOfAtomicBody).toList();
-    if (!bodies.isEmpty()) {
-      ofAtomicBodies.merge(
-          task,
-          new DueRun(bodies, null),
-          (earlier, later) -> new DueRun(bodies, isAnotherRun ? earlier : earlier.other));
-    }
+    return links;
   }
 
   private List<Link> ownLink(Strand strand) {
@@ -230,6 +239,15 @@ public final class Tasks {
     return strand;
   }
 
+  /** Has the current thread, which is a library's timer, keep nothing from whoever started it. */
+  public void serveOthers() {
+    Strand strand = current.get();
+    finished(strand.parents.links(), Thread.currentThread());
+    resume(strand, List.of());
+    strand.signals.clear();
+    UnsharedLocks.current().giveBack();
+  }
+
   /** Runs a task on a pool's thread, which keeps nothing from whoever happened to start it. */
   public void runInPool(Runnable task, boolean isOnlyThread) {
     UnsharedLocks locks = UnsharedLocks.current();
@@ -251,9 +269,9 @@ public final class Tasks {
       current.get().signals.clear();
       hearAt(task);
     }
-    ofAtomicBodies.remove(Thread.currentThread());
+    boolean isOfBody = fates.forget(Thread.currentThread());
     List<Link> links = linksAtStart(task);
-    if (openParents.get() == 0 && links.isEmpty()) {
+    if (openParents.get() == 0 && links.isEmpty() && !isOfBody) {
       task.run();
       return;
     }
@@ -377,8 +395,11 @@ public final class Tasks {
   }
 
   private List<Link> linksAtStart(Object task) {
-    DueRun run = ofAtomicBodies.getAndUpdate(task, DueRun::other);
-    return run == null ? linksOf(task) : Parents.union(linksOf(task), run.bodies);
+    return linksWith(task, fates.takeForRun(task));
+  }
+
+  private List<Link> linksWith(Object task, List<Link> bodies) {
+    return bodies.isEmpty() ? linksOf(task) : Parents.union(linksOf(task), bodies);
   }
 
   /** Returns whether the current thread runs a task for a thread that holds a shared write lock. */

@@ -85,7 +85,22 @@ public final class TaskHooks {
     }
   }
 
-  /** Precedes giving it its outcome. */
+  /** Called as it goes on from a suspension. Returns what to run at the next. */
+  public static Runnable beginStep(Object step, @Nullable Object coroutine) {
+    Tasks tasks = joined;
+    Runnable end = tasks == null || coroutine == null ? null : tasks.beginStep(step, coroutine);
+    return end == null ? TaskHooks::nothing : end;
+  }
+
+  /** Called as the thread begins which ends the delays of all coroutines. */
+  public static void serveOthers() {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      tasks.serveOthers();
+    }
+  }
+
+  /** Precedes giving a coroutine its outcome. */
   public static void endCoroutine(Object coroutine) {
     Tasks tasks = joined;
     if (tasks != null) {
@@ -202,10 +217,14 @@ public final class TaskHooks {
         && pool.getFactory().getClass().getName().startsWith("java.lang.VirtualThread");
   }
 
-  /** These threads, and the JDK's pollers, do no work for the one that starts or asks them. */
+  /**
+   * These threads, and the JDK's pollers and timer, do no work for the one that starts or asks
+   * them.
+   */
   private static boolean servesOthers(Object task) {
     return task instanceof ForkJoinWorkerThread
         || task.getClass().getName().startsWith("sun.nio.ch.Poller")
+        || task.getClass().getName().equals("java.util.concurrent.DelayScheduler")
         || task.getClass()
             .getName()
             .equals("kotlinx.coroutines.scheduling.CoroutineScheduler$Worker")

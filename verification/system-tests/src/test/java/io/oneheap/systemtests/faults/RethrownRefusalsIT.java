@@ -37,7 +37,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task's refusal that leaves the block around it tells whether that block has saved anything. */
 class RethrownRefusalsIT {
@@ -223,9 +222,6 @@ class RethrownRefusalsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "snapshot-fork-claims-save: the pool counts a fork from a thread that is not its own",
-      withExceptions = AssertionError.class)
   void norDoesASnapshotsForkFromAPlainThread() {
     Class<?> thrown =
         node.call(
@@ -246,6 +242,30 @@ class RethrownRefusalsIT {
             });
 
     assertThat(thrown).isEqualTo(BatchRefusedException.class);
+  }
+
+  @Test
+  void butATaskThatASnapshotHasSubmittedCounts() {
+    node.run(
+        heap -> {
+          Order order = heap.root("snapshot that submits", Order::new);
+          Tallies tallies = heap.root("tallies of a submitted task", Tallies::new);
+          var blockHasEnded = new CompletableFuture<String>();
+          ForkJoinTask<?> late = ForkJoinTask.adapt(() -> tallies.add(blockHasEnded.join()));
+          Throwable refusal =
+              catchThrowable(
+                  () -> {
+                    synchronized (order) {
+                      heap.snapshot(() -> ForkJoinPool.commonPool().submit(late).isDone());
+                      debitAndReserve(order, false);
+                    }
+                  });
+          blockHasEnded.complete("field");
+          late.get();
+
+          assertThat(refusal).isInstanceOf(LaterBatchRefusedException.class);
+          assertThat(tallies.total()).isOne();
+        });
   }
 
   static final class Tallies {
