@@ -48,7 +48,7 @@ Four holes were left: a view, a value that was read before its class ran, Kotlin
 |---|---|
 | A library's `==` | It is woven as the program's is |
 | An identity hash | A constant and its copies get theirs from the name. Names are now given at once, which deleted the queue of unnamed constants |
-| `IdentityHashMap`, an unshared `AtomicReference` | `JdkComparisonWeaver`. The atomic asks only after a failure |
+| `IdentityHashMap`, serialization, a compare-and-set on an unshared object | `JdkComparisonWeaver`. The last asks only after a failure |
 | A monitor | A value's copies use that of the first |
 | Kotlin's `setOf` and `mapOf` | They are twins while they are equal |
 | A library's constants | They are noted as the program's are. So one that can change is refused, and reading `new Object()` or an empty array runs that library class's initializer |

@@ -38,8 +38,6 @@ final class JdkHooks {
     requireOfReflection();
     requireOfCalls();
     requireOfArrays();
-    require("java.util.IdentityHashMap", Bridge.IS_SAME_KEY, "get", "put", "remove", "containsKey");
-    require(CONCURRENT + "atomic.AtomicReference", Bridge.IS_SAME, "compareAndSet");
   }
 
   /** Returns the woven class file, or throws if it lacks a hook. */

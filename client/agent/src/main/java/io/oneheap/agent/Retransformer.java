@@ -153,14 +153,14 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     }
   }
 
-  /** They are redefined, so that an atomic's own change comes on top of this one. */
+  /** They are redefined, so that any other change to one comes on top of this one. */
   private void watchComparisons() throws Throwable {
     if (changed.add(IdentityHashMap.class)) {
       JdkComparisonWeaver.connect();
       List<ClassDefinition> definitions = new ArrayList<>();
-      for (Class<?> type : JdkComparisonWeaver.CLASSES) {
+      for (Class<?> type : JdkComparisonWeaver.classes()) {
         byte[] woven = rewrite(classFileOf(type), JdkComparisonWeaver::weave);
-        definitions.add(new ClassDefinition(type, JdkHooks.checked(type, woven)));
+        definitions.add(new ClassDefinition(type, woven));
       }
       instrumentation.redefineClasses(definitions.toArray(new ClassDefinition[0]));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
+import io.oneheap.unwoven.IdentityQuestions;
 import io.oneheap.unwoven.Rates;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -128,15 +129,8 @@ class StaticValuesIT extends TwoNodes {
               for (int i = 0; i < stored.size(); i++) {
                 Object copy = stored.get(i);
                 Object own = Unread.all().get(i);
-                assertThat(copy).isSameAs(own);
                 assertThat(places.get(own)).isEqualTo(i);
-                assertThat(new AtomicReference<>(copy).compareAndSet(own, null)).isTrue();
-                AtomicReference<Object> cell = new AtomicReference<>(own);
-                assertThat(cell.compareAndExchange(copy, "next")).isSameAs(own);
-                assertThat(cell.get()).isEqualTo("next");
-                synchronized (own) {
-                  assertThat(Thread.holdsLock(copy)).isTrue();
-                }
+                assertThat(IdentityQuestions.thatTellApart(copy, own)).isEmpty();
               }
             });
   }
