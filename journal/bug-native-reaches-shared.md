@@ -17,7 +17,7 @@ A loaded class can get no new methods, so one that an earlier agent had loaded k
 | Option | Verdict |
 |---|---|
 | Redefine the unlisted method as one that throws | The earlier agent may have called it already, and left a native thread running. Not built |
-| Refuse every early class with a native method | Stops profilers and other agents that have their own, and programs that have listed theirs |
-| Refuse a class of the named packages that has an unlisted one: the start ends, or the hidden class fails to load | Chosen. One line or the agents' order ends it |
+| Refuse only an unlisted method of the named packages | Built first, in 68ed142d. A listed or library's method then had only its callers' checks, which miss a call through an interface |
+| Refuse every class that would have got a wrapper: the start ends, or the hidden class fails to load | Chosen. It is one rule. Classes in another agent's own loaders get no wrappers, so tracing agents still start. Listing OneHeap's agent first ends it |
 
-`EarlyClassesIT` shows both refusals, and that a listed method still runs. A listed or library's method of such a class has only its callers' checks, as [agent.md](../docs/agent.md#what-the-agent-cannot-see) says.
+`EarlyClassesIT` shows the refusals.

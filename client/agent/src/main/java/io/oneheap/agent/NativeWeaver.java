@@ -31,7 +31,6 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
@@ -70,6 +69,11 @@ final class NativeWeaver extends ClassVisitor {
     boolean knowsNamed = !hierarchy.isForLibrary();
     if (!Survey.hasNative(original, descriptor -> knowsNamed || hidesArrays(descriptor))) {
       return classFile;
+    } else if (hierarchy.keepsMembers()) {
+      // Refusing only the calls would not do: an earlier one may have left a thread running.
+      throw new UnweavableException(
+          "it cannot guard the native methods of %s, since that class is hidden or already loaded"
+              .formatted(original.getClassName().replace('/', '.')));
     }
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
@@ -79,31 +83,8 @@ final class NativeWeaver extends ClassVisitor {
     return writer.toByteArray();
   }
 
-  /**
-   * Refuses a class of the named packages that can get no wrappers, if a native method of it is not
-   * listed. Refusing only the calls would not do: an earlier one may have left a thread running.
-   */
-  static void requireListed(byte[] classFile, Hierarchy hierarchy) {
-    ClassNode node = new ClassNode();
-    new ClassReader(classFile).accept(node, ClassReader.SKIP_CODE);
-    for (MethodNode method : node.methods) {
-      if ((method.access & ACC_NATIVE) != 0
-          && !usesJna(classFile)
-          && !hierarchy.isListedAsLocal(node.name, method.name)) {
-        throw new UnweavableException("it cannot allow " + unlisted(node.name, method.name));
-      }
-    }
-  }
-
   private static boolean usesJna(byte[] classFile) {
     return new String(classFile, StandardCharsets.ISO_8859_1).contains("com/sun/jna/");
-  }
-
-  private static String unlisted(String className, String method) {
-    return ("the native method %1$s.%2$s: OneHeap cannot see whether it uses a shared"
-            + " object's fields, which would be stale. If it uses none, list it in %3$s:"
-            + " %1$s#%2$s() = local")
-        .formatted(className.replace('/', '.'), method, Woven.FIELDS_FILE);
   }
 
   @Override
@@ -155,7 +136,11 @@ final class NativeWeaver extends ClassVisitor {
 
   private void writeRefusal(GeneratorAdapter code) {
     code.throwException(
-        Type.getType(UnshareableException.class), "Cannot call " + unlisted(owner, code.getName()));
+        Type.getType(UnshareableException.class),
+        ("Cannot call the native method %1$s.%2$s: OneHeap cannot see whether it uses a shared"
+                + " object's fields, which would be stale. If it uses none, list it in %3$s:"
+                + " %1$s#%2$s() = local")
+            .formatted(owner.replace('/', '.'), code.getName(), Woven.FIELDS_FILE));
     code.visitMaxs(0, 0);
   }
 

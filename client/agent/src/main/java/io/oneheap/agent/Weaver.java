@@ -111,9 +111,6 @@ final class Weaver {
 
   /** Weaves only the code of a class that is loaded, and so can get no new members. */
   byte @Nullable [] weaveEarly(@Nullable ClassLoader loader, String name, byte[] classFile) {
-    if (packages.contain(name)) {
-      NativeWeaver.requireListed(classFile, hierarchy(loader, Reach.CODE, true));
-    }
     if (isAnotherAgents(loader, name, classFile)) {
       return weaveOnlyLoader(classFile);
     }
@@ -196,9 +193,7 @@ final class Weaver {
                 LibraryWeaver.weave(classFile, reader, hierarchy), classFile)
             : new ClassWeaver(hierarchy, hierarchy.outlineOfLoading(reader.getClassName(), given))
                 .weave(classFile);
-    if (!hierarchy.keepsMembers()) {
-      woven = NativeWeaver.weave(woven, reader, hierarchy);
-    }
+    woven = NativeWeaver.weave(woven, reader, hierarchy);
     woven = RenderingWeaver.weave(reader, woven);
     if (loader == null && woven != classFile) {
       woven = BootHooks.redirect(woven);

@@ -62,10 +62,17 @@ public final class Library {
   /** Has no code behind it, so a call that gets past OneHeap throws UnsatisfiedLinkError. */
   public static native void compress(byte[] bytes);
 
-  private static native void inspect(Object anything);
-
   public static void inspectNatively(Object anything) {
-    inspect(anything);
+    Inspector.inspectNatively(anything);
+  }
+
+  /** Apart, since an earlier agent may load no class that has such a method. */
+  private static final class Inspector {
+    private static native void inspect(Object anything);
+
+    static void inspectNatively(Object anything) {
+      inspect(anything);
+    }
   }
 
   /** Its caller cannot tell from the call that it is native. */

@@ -8,6 +8,7 @@ import io.oneheap.cluster.NodeSpec;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.Program.Outcome;
 import io.oneheap.unwoven.BootLibrary;
+import io.oneheap.unwoven.EarlyNative;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Classes that the agent does not meet in the usual way, and calls from before a rewriting. */
 class EarlyClassesIT extends TwoNodes {
@@ -70,28 +73,22 @@ class EarlyClassesIT extends TwoNodes {
     static native int poll();
   }
 
-  @Test
-  void anUnlistedNativeMethodThatAnEarlierAgentLoadedStopsTheStart() throws IOException {
+  @ParameterizedTest
+  @ValueSource(classes = {Unlisted.class, Listed.class, EarlyNative.class})
+  void aNativeMethodThatAnEarlierAgentLoadedStopsTheStart(Class<?> earlier) throws IOException {
     try (Program program =
         Program.java(
             directory,
             "-cp",
             System.getProperty("java.class.path"),
-            agent(Unlisted.class),
+            agent(earlier),
             "-javaagent:" + NodeSpec.agentJar() + "=packages=" + Box.class.getPackageName(),
             "-version")) {
       Outcome outcome = program.finish();
       assertThat(outcome.exitCode()).isOne();
       assertThat(outcome.err())
-          .contains("oneheap-fields.properties", "Unlisted#poll() = local", "before the others");
+          .contains("native methods of " + earlier.getName(), "before the others");
     }
-  }
-
-  @Test
-  void aListedOneRuns() throws IOException {
-    CLUSTER
-        .node(agent(Listed.class))
-        .run(heap -> assertThatThrownBy(Listed::poll).isInstanceOf(UnsatisfiedLinkError.class));
   }
 
   @Test
@@ -103,7 +100,7 @@ class EarlyClassesIT extends TwoNodes {
             byte[] classFile = in.readAllBytes();
             assertThatThrownBy(() -> MethodHandles.lookup().defineHiddenClass(classFile, true))
                 .isInstanceOf(ClassFormatError.class)
-                .hasMessageContaining("Unlisted#poll() = local");
+                .hasMessageContaining("native methods of " + Unlisted.class.getName());
           }
         });
   }

@@ -133,7 +133,7 @@ class UnwovenCodeIT extends TwoNodes {
             box -> {
               assertThatThrownBy(() -> Library.inspectNatively(box.value))
                   .isInstanceOf(UnshareableException.class)
-                  .hasMessageContainingAll("int[]", "Library.inspect", "clone()");
+                  .hasMessageContainingAll("int[]", "Inspector.inspect", "clone()");
               assertThatThrownBy(() -> Library.inspectNatively(box))
                   .hasMessageContainingAll("Box", "native method", "copy");
             });
