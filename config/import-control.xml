@@ -216,49 +216,54 @@
   </subpackage>
   <!-- state < link < strand < cache < conflicts, locks, moments, garbage < commit, tasks
        < sections < delegation < core < threads -->
+  <!-- object < engine.link < section < the rest of engine < host < api -->
   <subpackage name="node">
     <disallow pkg="io.oneheap.node"/>
-    <subpackage name="state">
-      <allow pkg="io\.oneheap\.node\.(state)" regex="true"/>
+    <subpackage name="object">
+      <allow pkg="io\.oneheap\.node\.(object)" regex="true"/>
     </subpackage>
-    <subpackage name="link">
-      <allow pkg="io\.oneheap\.node\.(state|link)" regex="true"/>
+    <subpackage name="section">
+      <allow pkg="io\.oneheap\.node\.(object|section|engine\.link)" regex="true"/>
     </subpackage>
-    <subpackage name="strand">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand)" regex="true"/>
+    <subpackage name="engine">
+      <subpackage name="link">
+        <allow pkg="io\.oneheap\.node\.(object|engine\.(link))" regex="true"/>
+      </subpackage>
+      <subpackage name="cache">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache))" regex="true"/>
+      </subpackage>
+      <subpackage name="conflicts">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|conflicts))" regex="true"/>
+      </subpackage>
+      <subpackage name="locks">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|locks))" regex="true"/>
+      </subpackage>
+      <subpackage name="moments">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|moments))" regex="true"/>
+      </subpackage>
+      <subpackage name="garbage">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|garbage))" regex="true"/>
+      </subpackage>
+      <subpackage name="commit">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|conflicts|locks|commit))" regex="true"/>
+      </subpackage>
+      <subpackage name="tasks">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|moments|tasks))" regex="true"/>
+      </subpackage>
+      <subpackage name="sections">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|conflicts|locks|moments|commit|tasks|sections))" regex="true"/>
+      </subpackage>
+      <subpackage name="delegation">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\.(link|cache|conflicts|locks|commit|tasks|sections|delegation))" regex="true"/>
+      </subpackage>
+      <subpackage name="core">
+        <allow pkg="io\.oneheap\.node\.(object|section|engine\..*)" regex="true"/>
+      </subpackage>
     </subpackage>
-    <subpackage name="cache">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache)" regex="true"/>
+    <subpackage name="host">
+      <allow pkg="io\.oneheap\.node\.(object|section|engine\..*|host)" regex="true"/>
     </subpackage>
-    <subpackage name="conflicts">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts)" regex="true"/>
-    </subpackage>
-    <subpackage name="locks">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|locks)" regex="true"/>
-    </subpackage>
-    <subpackage name="moments">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|moments)" regex="true"/>
-    </subpackage>
-    <subpackage name="garbage">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|garbage)" regex="true"/>
-    </subpackage>
-    <subpackage name="commit">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|locks|commit)" regex="true"/>
-    </subpackage>
-    <subpackage name="tasks">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|moments|tasks)" regex="true"/>
-    </subpackage>
-    <subpackage name="sections">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|locks|moments|commit|tasks|sections)" regex="true"/>
-    </subpackage>
-    <subpackage name="delegation">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|locks|commit|tasks|sections|delegation)" regex="true"/>
-    </subpackage>
-    <subpackage name="core">
-      <disallow pkg="io.oneheap.node.threads"/>
-      <allow pkg="io.oneheap.node"/>
-    </subpackage>
-    <subpackage name="threads">
+    <subpackage name="api">
       <allow pkg="io.oneheap.node"/>
     </subpackage>
   </subpackage>
@@ -289,7 +294,7 @@
       <disallow pkg="io.oneheap.simulator"/>
     </subpackage>
   </subpackage>
-  <!-- classfile < shipping < agent -->
+  <!-- classfile < shipping < jdk < application < library < agent -->
   <subpackage name="agent">
     <subpackage name="classfile">
       <allow pkg="io.oneheap.agent.classfile"/>
@@ -297,6 +302,19 @@
     </subpackage>
     <subpackage name="shipping">
       <allow pkg="io\.oneheap\.agent\.(classfile|shipping)" regex="true"/>
+      <disallow pkg="io.oneheap.agent"/>
+    </subpackage>
+    <subpackage name="jdk">
+      <allow class="io.oneheap.agent.application.UnwindingWeaver"/>
+      <allow pkg="io\.oneheap\.agent\.(classfile|shipping|jdk)" regex="true"/>
+      <disallow pkg="io.oneheap.agent"/>
+    </subpackage>
+    <subpackage name="application">
+      <allow pkg="io\.oneheap\.agent\.(classfile|shipping|jdk|application)" regex="true"/>
+      <disallow pkg="io.oneheap.agent"/>
+    </subpackage>
+    <subpackage name="library">
+      <allow pkg="io\.oneheap\.agent\.(classfile|shipping|jdk|application|library)" regex="true"/>
       <disallow pkg="io.oneheap.agent"/>
     </subpackage>
   </subpackage>

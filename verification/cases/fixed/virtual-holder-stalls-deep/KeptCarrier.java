@@ -1,4 +1,4 @@
-package io.oneheap.node.threads;
+package io.oneheap.node.host;
 
 import java.util.concurrent.FutureTask;
 

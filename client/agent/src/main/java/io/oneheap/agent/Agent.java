@@ -1,6 +1,13 @@
 package io.oneheap.agent;
 
 import io.oneheap.HeapSetupException;
+import io.oneheap.agent.classfile.UnweavableException;
+import io.oneheap.agent.jdk.Bridge;
+import io.oneheap.agent.jdk.Definitions;
+import io.oneheap.agent.jdk.JdkHooks;
+import io.oneheap.agent.jdk.SeenClasses;
+import io.oneheap.agent.library.CacheFile;
+import io.oneheap.agent.library.WovenLibraries;
 import io.oneheap.runtime.boot.Boot;
 import io.oneheap.runtime.collections.SubstituteNames;
 import io.oneheap.runtime.fields.JdkMembers;

@@ -4,6 +4,8 @@ import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.agent.jdk.Bridge;
+import io.oneheap.agent.jdk.Definitions;
 import java.util.function.Function;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;

@@ -15,6 +15,7 @@ import static org.objectweb.asm.Opcodes.POP;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.agent.classfile.UnweavableException;
 import io.oneheap.runtime.jvm.Packages;
 import java.io.File;
 import java.io.UncheckedIOException;

@@ -1,6 +1,14 @@
 package io.oneheap.agent;
 
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.agent.classfile.UnweavableException;
+import io.oneheap.agent.jdk.Definitions;
+import io.oneheap.agent.jdk.JdkHooks;
+import io.oneheap.agent.jdk.LoaderWeaver;
+import io.oneheap.agent.jdk.SeenClasses;
+import io.oneheap.agent.jdk.TaskWeaver;
+import io.oneheap.agent.library.BeansWeaver;
+import io.oneheap.agent.library.ProxyWeaver;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import java.lang.instrument.ClassFileTransformer;

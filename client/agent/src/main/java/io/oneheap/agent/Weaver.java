@@ -1,9 +1,19 @@
 package io.oneheap.agent;
 
+import io.oneheap.agent.application.ChangeWeaver;
+import io.oneheap.agent.application.ClassWeaver;
+import io.oneheap.agent.application.NativeWeaver;
+import io.oneheap.agent.application.Survey;
 import io.oneheap.agent.classfile.Checksum;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.agent.classfile.UnweavableException;
+import io.oneheap.agent.jdk.LoaderWeaver;
+import io.oneheap.agent.library.BootHooks;
+import io.oneheap.agent.library.LibraryWeaver;
+import io.oneheap.agent.library.RenderingWeaver;
+import io.oneheap.agent.library.WovenLibraries;
 import io.oneheap.agent.shipping.AdditionWeaver;
 import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.jvm.Packages;

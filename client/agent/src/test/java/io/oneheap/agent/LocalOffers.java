@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.shipping.Locals;
 import io.oneheap.runtime.shipping.Offers;
 import java.lang.invoke.MethodHandle;

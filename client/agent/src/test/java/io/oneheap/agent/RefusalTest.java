@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.example.Samples;
 import io.oneheap.UnshareableException;
+import io.oneheap.agent.library.WovenLibraries;
 import io.oneheap.runtime.boot.Boot;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;

@@ -1,5 +1,6 @@
 package io.oneheap.agent;
 
+import io.oneheap.agent.library.WovenLibraries;
 import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
 import java.io.InputStream;

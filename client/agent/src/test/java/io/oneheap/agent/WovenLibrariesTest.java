@@ -2,6 +2,7 @@ package io.oneheap.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.agent.library.WovenLibraries;
 import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
 import java.io.InputStream;

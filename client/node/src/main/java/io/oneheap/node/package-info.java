@@ -1,24 +1,19 @@
 /**
  * A node's side of the protocol, with no knowledge of Java classes.
  *
- * <p>{@link io.oneheap.node.core.NodeCore} is a state machine with no threads or I/O, which the
- * simulator drives directly. {@link io.oneheap.node.threads.Node} puts a mutex, sockets and
+ * <p>{@link io.oneheap.node.engine.core.NodeCore} is a state machine with no threads or I/O, which
+ * the simulator drives directly. {@link io.oneheap.node.api.Node} puts a mutex, sockets and
  * blocking around it. Everything mutable here is guarded by that mutex unless it says otherwise.
  *
- * <p>Each package uses only those on the lines above it:
+ * <p>The packages go by who owns the state:
  *
- * <ol>
- *   <li>{@code state}
- *   <li>{@code link}
- *   <li>{@code strand}
- *   <li>{@code cache}
- *   <li>{@code conflicts}, {@code locks}, {@code moments}, {@code garbage}
- *   <li>{@code commit}, {@code tasks}
- *   <li>{@code sections}
- *   <li>{@code delegation}
- *   <li>{@code core}
- *   <li>{@code threads}
- * </ol>
+ * <ul>
+ *   <li>{@code object}: each shared object's handle, versions and lock, which any thread may read
+ *   <li>{@code section}: one thread's holds, drafts and reads
+ *   <li>{@code engine}: grants, the cache, batches, moments and shipping, under the mutex
+ *   <li>{@code host}: the mutex, sockets and parking
+ *   <li>{@code api}: the calls that the runtime makes
+ * </ul>
  *
  * <p>What a thread reads is built in three layers: the <i>copy</i>, which is always exactly a
  * version that the stripe saved; the <i>overlays</i> of this node's unsaved batches that the thread

@@ -20,7 +20,7 @@ class DelegationSabotageTest {
   void withoutTheSaveBeforeACallItsBodyMissesWhatTheCallerWrote() throws Exception {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD,
-        new Sabotage.Cut("node.delegation.Calls", "call", "saveAll", true));
+        new Sabotage.Cut("node.engine.delegation.Calls", "call", "saveAll", true));
   }
 
   private static void assertBreaks(Promise promise, Sabotage.Cut cut) throws Exception {

@@ -4,9 +4,9 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.delegation.Run;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.delegation.Run;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.workload.TillWorker;

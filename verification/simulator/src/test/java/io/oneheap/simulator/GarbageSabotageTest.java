@@ -26,7 +26,8 @@ class GarbageSabotageTest {
 
   @Test
   void withoutTidyingACachePinsGarbage() throws Exception {
-    assertBreaks(Promise.FREES_GARBAGE, "node.garbage.GcReporter", "tidy", "pinsGarbage", false);
+    assertBreaks(
+        Promise.FREES_GARBAGE, "node.engine.garbage.GcReporter", "tidy", "pinsGarbage", false);
   }
 
   private static void assertBreaks(

@@ -3,7 +3,7 @@ package io.oneheap.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -44,11 +44,11 @@ class HandedOverScenariosTest extends StripesStory {
     next.lock(handover).unlock(handover).lock(own).finish();
 
     if (use == Use.READ_IN_A_CALL) {
-      next.run(() -> next.strand.viewpoint().enterCall());
+      next.run(() -> next.strand.readView().enterCall());
       next.read(next.strand, (stripe == 0 ? two : one).lock(), version -> {});
     }
     if (use != Use.BLIND_WRITE) {
-      next.readCounter().run(() -> next.strand.viewpoint().leave(false));
+      next.readCounter().run(() -> next.strand.readView().leave(false));
     }
     next.set(2).unlock(own);
     aWhile();

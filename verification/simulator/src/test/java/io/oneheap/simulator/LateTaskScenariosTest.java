@@ -4,8 +4,8 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.model.LockedCell;
@@ -35,7 +35,7 @@ class LateTaskScenariosTest extends StripesStory {
     sim.await("the save", () -> section.strand.dependencies.newestUnsettled() == null);
 
     Strand task = handOver(a, section.strand, section.steps::wake);
-    boolean[] inCall = Objects.requireNonNull(task.viewpoint().enterCall());
+    boolean[] inCall = Objects.requireNonNull(task.readView().enterCall());
     section.readAs(task, one.detail());
     succeeds(b.thread().increment(one.detail())); // So the task's moment cannot move on.
     aWhile();

@@ -20,14 +20,15 @@ class LostUpdateSabotageTest {
   void withoutRememberingOutdatedCopiesARefreshHidesAChange() throws Exception {
     assertBreaks(
         Promise.NO_LOST_UPDATE,
-        new Sabotage.Cut("node.commit.Batches", "onRefreshed", "refreshed", Sabotage.NOTHING));
+        new Sabotage.Cut(
+            "node.engine.commit.Batches", "onRefreshed", "refreshed", Sabotage.NOTHING));
   }
 
   @Test
   void withoutCheckingUnsavedBatchesOneThreadOverwritesAnother() throws Exception {
     assertBreaks(
         Promise.NO_LOST_UPDATE,
-        new Sabotage.Cut("node.state.Overlays", "unseen", "changes", false));
+        new Sabotage.Cut("node.object.Overlays", "unseen", "changes", false));
   }
 
   @Test

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -34,7 +34,7 @@ class MaskedChangeScenariosTest extends Story {
     first.unlock(OWN);
     aWhile();
     Adder second = new Adder(a).lock(OWN);
-    second.run(() -> second.strand.viewpoint().enterCall());
+    second.run(() -> second.strand.readView().enterCall());
     second.read(second.strand, one.detail().object, version -> {});
     second.finish();
     if (failsOver) {
@@ -47,7 +47,7 @@ class MaskedChangeScenariosTest extends Story {
     Adder rival = new Adder(b).increment(WRONG);
     aWhile();
 
-    second.readCounter().run(() -> second.strand.viewpoint().leave(false));
+    second.readCounter().run(() -> second.strand.readView().leave(false));
     second.addOne().unlock(OWN).finish();
 
     assertThat(first.failures).isEmpty();
@@ -104,7 +104,7 @@ class MaskedChangeScenariosTest extends Story {
     @Override
     public void failed(HeapException failure, long sinceNanos) {
       failures.add(failure);
-      strand.viewpoint().leave(false);
+      strand.readView().leave(false);
     }
   }
 }

@@ -12,7 +12,11 @@ class MomentSabotageTest {
   @Test
   void withoutPinningACallShowsPartOfABatch() throws Exception {
     assertBreaks(
-        Promise.MOMENT_IS_ONE_STATE, "node.moments.Moments", "moveOn", "isUnchangedSince", true);
+        Promise.MOMENT_IS_ONE_STATE,
+        "node.engine.moments.Moments",
+        "moveOn",
+        "isUnchangedSince",
+        true);
   }
 
   @Test
@@ -24,7 +28,7 @@ class MomentSabotageTest {
   void withoutANewMomentAnAcquirerMissesAnEarlierRelease() throws Exception {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
-        "node.sections.Sections",
+        "node.engine.sections.Sections",
         "enter",
         "restartMoment",
         Sabotage.NOTHING);

@@ -5,7 +5,7 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapUnavailableException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.Faults;
 import java.util.function.Function;
@@ -141,7 +141,7 @@ class MomentScenariosTest extends Story {
     stopped.heal();
     // An application's thread may run before the node's timer does.
     Handle cached = a.handle(one.field().object);
-    var view = a.core.newStrand(() -> {}).viewpoint();
+    var view = a.core.newStrand(() -> {}).readView();
     assertThat(cached.clean()).as("the copy from before").isNotNull();
     assertThat(view.clean(cached)).as("a lone read").isNull();
     view.enterCall();

@@ -4,7 +4,7 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -39,7 +39,7 @@ class RenderingScenariosTest extends StripesStory {
   void soDoesThatOfARenderingWhichWasNotExpectedToLock() {
     Getter getter = new Getter(a).readCounter();
     for (int i = 0; i < 1000; i++) {
-      getter.render().run(() -> getter.strand.viewpoint().leave(false));
+      getter.render().run(() -> getter.strand.readView().leave(false));
       getter.finish();
     }
     Faults.Fault late = holdMessagesTo(a, 0);
@@ -92,7 +92,7 @@ class RenderingScenariosTest extends StripesStory {
     save.run();
 
     assertThat(getter.finish().failures).isEmpty();
-    assertThat(getter.strand.viewpoint().seal.isIntact()).isTrue();
+    assertThat(getter.strand.readView().seal.isIntact()).isTrue();
   }
 
   @Test
@@ -126,7 +126,7 @@ class RenderingScenariosTest extends StripesStory {
     sim.poll("the lease to lapse", () -> !a.core.hasLease(0));
     sim.world.runFor(SECOND / 10);
 
-    assertThat(getter.strand.viewpoint().sounding.unheard).isNotZero();
+    assertThat(getter.strand.readView().sounding.unheard).isNotZero();
     cut.heal();
     assertThat(getter.finish().failures).isEmpty();
   }
@@ -145,7 +145,7 @@ class RenderingScenariosTest extends StripesStory {
     }
 
     Getter render() {
-      run(() -> strand.viewpoint().enterRendering());
+      run(() -> strand.readView().enterRendering());
       read(strand, two.detail().object, version -> {});
       return this;
     }

@@ -26,14 +26,14 @@ class SabotageTest {
   void withoutFencingAnExpiredSectionOverwritesTheNextHolder() throws Exception {
     assertBreaks(
         Promise.ONE_WRITER,
-        new Sabotage.Cut("node.strand.SectionChecks", "throwIfFailed", "hasExpiredSince", false));
+        new Sabotage.Cut("node.section.SectionChecks", "throwIfFailed", "hasExpiredSince", false));
   }
 
   @Test
   void withoutTheLeaseCheckACutOffNodeServesStaleData() throws Exception {
     assertBreaks(
         Promise.NO_STALE_SERVICE,
-        new Sabotage.Cut("node.strand.SectionChecks", "mayGoOn", "hasLeases", true));
+        new Sabotage.Cut("node.section.SectionChecks", "mayGoOn", "hasLeases", true));
   }
 
   @Test
@@ -55,7 +55,7 @@ class SabotageTest {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
         new Sabotage.Cut(
-            "node.core.StripeReceiver", "invalidate", "onInvalidate", Sabotage.NOTHING));
+            "node.engine.core.StripeReceiver", "invalidate", "onInvalidate", Sabotage.NOTHING));
   }
 
   @Test
@@ -63,7 +63,7 @@ class SabotageTest {
     Sabotage sabotage =
         new Sabotage(
             new Sabotage.Cut(
-                "node.cache.Copies", "onPatch", "skipThrough", new Sabotage.Argument(1)));
+                "node.engine.cache.Copies", "onPatch", "skipThrough", new Sabotage.Argument(1)));
     assertThatThrownBy(
             () ->
                 sabotage.play(
@@ -75,7 +75,7 @@ class SabotageTest {
   @Test
   void withoutTheLeaseCheckALockFreeReadIsStale() throws Exception {
     Sabotage sabotage =
-        new Sabotage(new Sabotage.Cut("node.strand.Viewpoint", "hasLease", "isValid", true));
+        new Sabotage(new Sabotage.Cut("node.section.ReadView", "hasLease", "isValid", true));
     assertThatThrownBy(
             () ->
                 sabotage.play(
@@ -101,7 +101,7 @@ class SabotageTest {
   void aNodeThatBreaksTheProtocolIsNotHiddenByItsReconnecting() throws Exception {
     assertBreaks(
         Promise.NO_FAILURE_WITHOUT_CAUSE,
-        new Sabotage.Cut("node.commit.Window", "resendAll", "forEach", Sabotage.NOTHING));
+        new Sabotage.Cut("node.engine.commit.Window", "resendAll", "forEach", Sabotage.NOTHING));
   }
 
   @Test

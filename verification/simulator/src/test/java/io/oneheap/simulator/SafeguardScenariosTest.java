@@ -3,8 +3,8 @@ package io.oneheap.simulator;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.LockedCell;

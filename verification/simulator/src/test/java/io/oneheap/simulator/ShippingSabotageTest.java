@@ -14,14 +14,14 @@ class ShippingSabotageTest {
   void withoutTheCarriedDraftsABatchIsNotWhole() throws Exception {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD,
-        new Sabotage.Cut("node.delegation.RunBatches", "prepare", "lay", Sabotage.NOTHING));
+        new Sabotage.Cut("node.engine.delegation.RunBatches", "prepare", "lay", Sabotage.NOTHING));
   }
 
   @Test
   void withoutCheckingACarriedDraftsBaseAnUpdateIsLost() throws Exception {
     assertBreaks(
         Promise.NO_LOST_UPDATE,
-        new Sabotage.Cut("node.delegation.CarriedDrafts", "lay", "isAsBased", true));
+        new Sabotage.Cut("node.engine.delegation.CarriedDrafts", "lay", "isAsBased", true));
   }
 
   @Test
@@ -29,7 +29,7 @@ class ShippingSabotageTest {
     assertStoryBreaks(
         "aCallerThatGivesUpKeepsItsLocksClosedUntilTheAnswer",
         Promise.ONE_WRITER.name(),
-        new Sabotage.Cut("node.delegation.Calls", "await", "pin", Sabotage.NOTHING));
+        new Sabotage.Cut("node.engine.delegation.Calls", "await", "pin", Sabotage.NOTHING));
   }
 
   @Test
@@ -45,7 +45,7 @@ class ShippingSabotageTest {
     assertStoryBreaks(
         "aCallerMayOverwriteWhatItsSectionWrote",
         "never saw",
-        new Sabotage.Cut("node.conflicts.ObjectCheck", "isAllowed", "cover", false));
+        new Sabotage.Cut("node.engine.conflicts.ObjectCheck", "isAllowed", "cover", false));
   }
 
   private static void assertBreaks(Promise promise, Sabotage.Cut cut) throws Exception {

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
-import io.oneheap.node.delegation.Run;
-import io.oneheap.node.state.Creation;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.delegation.Run;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;

@@ -4,9 +4,9 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.strand.Parent;
-import io.oneheap.node.strand.Parents;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.section.Parent;
+import io.oneheap.node.section.Parents;
+import io.oneheap.node.section.Strand;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedStripe;

@@ -235,7 +235,7 @@ class StripeMomentScenariosTest extends StripesStory {
     var reader =
         new TillWorker(sim, b, sim.tills) {
           void call() {
-            run(() -> strand.viewpoint().enterCall());
+            run(() -> strand.readView().enterCall());
             read(strand, one.detail().object, version -> {});
             read(strand, two.detail().object, version -> {});
           }

@@ -42,7 +42,7 @@ class StripesSabotageTest {
   void ifAReturnRidesBehindABatchThatIsTurnedAwayTheLockPassesOn() throws Exception {
     assertBreaks(
         DID_NOT_WAIT,
-        new Cut("node.locks.Grants", "mayLeave", "isStriped", false),
+        new Cut("node.engine.locks.Grants", "mayLeave", "isStriped", false),
         TurnedAwayScenariosTest.class,
         "itsLockStaysOnItsNodeThroughAFailover");
   }
@@ -51,7 +51,11 @@ class StripesSabotageTest {
   void byStampsAloneABatchThatIsSentAgainLosesAnUpdate() throws Exception {
     assertBreaks(
         "size",
-        new Cut("node.commit.TurnedAwayBatches", "premisesAgain", "replaceAll", Sabotage.NOTHING),
+        new Cut(
+            "node.engine.commit.TurnedAwayBatches",
+            "premisesAgain",
+            "replaceAll",
+            Sabotage.NOTHING),
         TurnedAwayScenariosTest.class,
         "aBatchThatPassesItHidesNoLostUpdate");
   }
@@ -60,7 +64,7 @@ class StripesSabotageTest {
   void ifItsNodeDoesNotVouchForItsCopyABatchThatIsSentAgainIsRefused() throws Exception {
     assertBreaks(
         Promise.NO_FAILURE_WITHOUT_CAUSE,
-        new Cut("node.commit.TurnedAwayBatches", "premisesAgain", "resizesSaved", false),
+        new Cut("node.engine.commit.TurnedAwayBatches", "premisesAgain", "resizesSaved", false),
         TurnedAwayScenariosTest.class,
         "theBatchesBehindItFollowItWithoutAConflict");
   }
@@ -69,7 +73,7 @@ class StripesSabotageTest {
   void withoutTheWaitForItsVoteANodeReadsPastIt() throws Exception {
     assertBreaks(
         DID_NOT_WAIT,
-        new Cut("node.sections.ObjectAccess", "readBeneathDraft", "mayRead", true),
+        new Cut("node.engine.sections.ObjectAccess", "readBeneathDraft", "mayRead", true),
         PartScenariosTest.class,
         "aNodesOtherThreadsDoNotReadPastItsVote");
   }
@@ -78,7 +82,7 @@ class StripesSabotageTest {
   void withoutTheWaitForAnotherStripeABatchLeavesTooSoon() throws Exception {
     assertBreaks(
         Promise.NO_FAILURE_WITHOUT_CAUSE,
-        new Cut("node.commit.Batches", "encode", "mayLeave", true),
+        new Cut("node.engine.commit.Batches", "encode", "mayLeave", true),
         PartScenariosTest.class,
         "aBatchDoesNotLeaveBehindOneThatAnotherStripeMayRefuse");
   }
@@ -114,7 +118,7 @@ class StripesSabotageTest {
   void aCommitThatIsForgottenEarlyTearsItsBatch() throws Exception {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
-        new Cut("node.commit.Attempt", "endIfOver", "isOver", true),
+        new Cut("node.engine.commit.Attempt", "endIfOver", "isOver", true),
         ResolverScenariosTest.class,
         "anExpiryOnOneStripeDoesNotMakeTheOthersForgetACommit");
   }
@@ -141,7 +145,7 @@ class StripesSabotageTest {
   void withoutShowingStampsALockComesBackTooLow() throws Exception {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
-        new Cut("node.link.StripeLink", "send", "afterStamp", new Sabotage.Argument(0)),
+        new Cut("node.engine.link.StripeLink", "send", "afterStamp", new Sabotage.Argument(0)),
         FloorScenariosTest.class,
         "aLockThatACheckInTakesBackTakesTheClock");
   }
@@ -150,7 +154,7 @@ class StripesSabotageTest {
   void withoutAVersionsStampAThreadSeesNewThenOld() throws Exception {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD,
-        new Cut("node.strand.Viewpoint", "admits", "raiseFloor", Sabotage.NOTHING),
+        new Cut("node.section.ReadView", "admits", "raiseFloor", Sabotage.NOTHING),
         FloorScenariosTest.class,
         "aVersionBringsWhatItsWriterHadWritten");
   }
@@ -159,7 +163,7 @@ class StripesSabotageTest {
   void withoutItsHoldersFloorALockOrdersNothing() throws Exception {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
-        new Cut("node.locks.Locks", "exit", "raiseStamp", Sabotage.NOTHING),
+        new Cut("node.engine.locks.Locks", "exit", "raiseStamp", Sabotage.NOTHING),
         FloorScenariosTest.class,
         "aLockBringsWhatItsLastHolderHadSeenThoughItWroteNothing");
   }
@@ -177,7 +181,7 @@ class StripesSabotageTest {
   void withoutCountingAVoteAsAChangeAMomentIsTorn() throws Exception {
     assertBreaks(
         Promise.MOMENT_IS_ONE_STATE,
-        new Cut("node.commit.SpanningBatch", "onVote", "mayChange", Sabotage.NOTHING),
+        new Cut("node.engine.commit.SpanningBatch", "onVote", "mayChange", Sabotage.NOTHING),
         StripeMomentScenariosTest.class,
         "aMomentDoesNotMoveOnPastItsOwnNodesVote");
   }
@@ -203,8 +207,8 @@ class StripesSabotageTest {
   @Test
   void withoutItsAnswersStampACallerMissesItsOwnCall() throws Exception {
     // The stamp is used twice, and either use is enough here.
-    Cut floor = new Cut("node.delegation.Calls", "await", "raiseFloor", Sabotage.NOTHING);
-    Cut wait = new Cut("node.delegation.Calls", "await", "hearsWrittenStripes", true);
+    Cut floor = new Cut("node.engine.delegation.Calls", "await", "raiseFloor", Sabotage.NOTHING);
+    Cut wait = new Cut("node.engine.delegation.Calls", "await", "hearsWrittenStripes", true);
     String story = "theAnswerWaitsForEveryStripesVote";
 
     new Sabotage(wait).play(StripeCallScenariosTest.class, story);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -32,7 +32,7 @@ class TwoChangesScenariosTest extends StripesStory {
     Adder rival = new Adder(b);
     Faults.Fault late = holdMessagesTo(a, 0);
     rival.increment(COMMON);
-    slow.lock(COMMON).run(() -> slow.strand.viewpoint().enterCall());
+    slow.lock(COMMON).run(() -> slow.strand.readView().enterCall());
     slow.read(slow.strand, two.detail().object, version -> {});
     slow.finish();
     succeeds(b.thread().increment(two.detail())); // So the call's moment cannot move on.
@@ -40,7 +40,7 @@ class TwoChangesScenariosTest extends StripesStory {
     rival.increment(WRONG);
     late.heal();
 
-    slow.readCounter().run(() -> slow.strand.viewpoint().leave(false));
+    slow.readCounter().run(() -> slow.strand.readView().leave(false));
     slow.addOne().unlock(COMMON).finish();
 
     assertThat(rival.failures).isEmpty();
@@ -109,7 +109,7 @@ class TwoChangesScenariosTest extends StripesStory {
     @Override
     public void failed(HeapException failure, long sinceNanos) {
       failures.add(failure);
-      strand.viewpoint().leave(false);
+      strand.readView().leave(false);
       if (strand.holds(home.handle(OWN))) {
         unlock(OWN);
       }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.delegation.Run;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.delegation.Run;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.Sabotage.Cut;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -82,7 +82,7 @@ class UncutSafeguardScenariosTest extends StripesStory {
   @Test
   void theCallersFloorIsMissedWhenItIsCut() throws ClassNotFoundException {
     isMissed(
-        new Cut("node.delegation.Run", "begin", "serve", Sabotage.NOTHING),
+        new Cut("node.engine.delegation.Run", "begin", "serve", Sabotage.NOTHING),
         "aBodySeesWhatItsCallerSavedOnAnotherStripe");
   }
 

@@ -3,15 +3,15 @@ package io.oneheap.node;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
-import io.oneheap.node.link.Lease;
-import io.oneheap.node.link.Membership;
-import io.oneheap.node.link.Memberships;
-import io.oneheap.node.link.Stamps;
-import io.oneheap.node.link.StripeLink;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.NotedUses;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.link.Lease;
+import io.oneheap.node.engine.link.Membership;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.link.Stamps;
+import io.oneheap.node.engine.link.StripeLink;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.NotedUses;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.net.Network;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -50,7 +50,7 @@ public final class FloorStress {
               () -> {},
               new Memberships(List.of(), stamps, (index, seeds) -> member),
               new NotedUses());
-      strand.viewpoint().raiseFloor(floor);
+      strand.readView().raiseFloor(floor);
       change(1);
     }
 
@@ -66,7 +66,7 @@ public final class FloorStress {
     long read() {
       Object[] values = handle.cleanValues();
       if (values.length == 0 || !strand.reads.noted.tryToAdd(handle)) {
-        values = strand.viewpoint().cleanValues(handle);
+        values = strand.readView().cleanValues(handle);
       }
       return values.length == 0 ? SLOW : (Long) values[0];
     }
@@ -110,11 +110,11 @@ public final class FloorStress {
 
     @Actor
     public void reader(JJ_Result result) {
-      node.strand.viewpoint().enterCall();
+      node.strand.readView().enterCall();
       long first = node.read();
       long second = node.read();
       result.r1 = first == second ? first : first == SLOW || second == SLOW ? SLOW : 0;
-      result.r2 = Math.max(1, node.strand.viewpoint().floor());
+      result.r2 = Math.max(1, node.strand.readView().floor());
     }
   }
 }

@@ -3,10 +3,10 @@ package io.oneheap.node;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.RecentVersions;
-import io.oneheap.node.state.SlotSource;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.RecentVersions;
+import io.oneheap.node.object.SlotSource;
+import io.oneheap.node.object.Slots;
 import java.util.Objects;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.JCStressTest;

@@ -7,7 +7,7 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.IFNULL;
 
 import io.oneheap.agent.classfile.Code;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Site;
 import org.objectweb.asm.Type;

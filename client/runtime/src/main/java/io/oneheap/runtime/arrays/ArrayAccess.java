@@ -1,9 +1,9 @@
 package io.oneheap.runtime.arrays;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.ArrayFilter;
 import io.oneheap.runtime.sharing.ArrayMirror;

@@ -1,8 +1,8 @@
 package io.oneheap.runtime.arrays;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;

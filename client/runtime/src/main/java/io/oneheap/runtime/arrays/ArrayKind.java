@@ -4,7 +4,7 @@ import static io.oneheap.protocol.TypeTableFormat.WITH_HASH;
 import static io.oneheap.protocol.TypeTableFormat.hashSlots;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Limits;
 import io.oneheap.runtime.jvm.Installation;

@@ -2,13 +2,13 @@ package io.oneheap.runtime.atomics;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.conflicts.LocalLockCheck;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.SeenValues.Seen;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
-import io.oneheap.node.threads.StackRoom;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.conflicts.LocalLockCheck;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.SeenValues.Seen;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.fields.Guard;

@@ -3,8 +3,8 @@ package io.oneheap.runtime.atomics;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.threads.Carriers;
+import io.oneheap.node.host.Carriers;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.sharing.Additions;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.atomics;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Kind;
 import java.util.concurrent.atomic.AtomicReference;

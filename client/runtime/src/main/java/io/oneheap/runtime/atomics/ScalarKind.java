@@ -2,8 +2,8 @@ package io.oneheap.runtime.atomics;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.fields.Guard;
 import io.oneheap.runtime.monitors.Unwinding;

@@ -1,9 +1,9 @@
 package io.oneheap.runtime.boot;
 
 import io.oneheap.Heap;
-import io.oneheap.node.core.NodeSettings;
-import io.oneheap.node.state.ThreadIds;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.core.NodeSettings;
+import io.oneheap.node.object.ThreadIds;
 import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.atomics.AtomicCatalog;
 import io.oneheap.runtime.calls.CallMoments;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.boot;
 
-import io.oneheap.node.conflicts.Names;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.engine.conflicts.Names;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.fields.FieldAccess;
 import io.oneheap.runtime.fields.Layout;

@@ -1,10 +1,10 @@
 package io.oneheap.runtime.calls;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.NotedReads;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.strand.Viewpoint;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.NotedReads;
+import io.oneheap.node.section.ReadView;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Seals;
@@ -64,7 +64,7 @@ public final class CallMoments {
   /** Begins a call on something that is known to be shared. */
   public static boolean @Nullable [] enterSharedCall() {
     Node joined = node;
-    return joined == null ? null : joined.strand().viewpoint().enterCall();
+    return joined == null ? null : joined.strand().readView().enterCall();
   }
 
   /** Begins to write any object out, since an unshared one may hold shared ones. */
@@ -73,7 +73,7 @@ public final class CallMoments {
     if (joined == null) {
       return null;
     }
-    Viewpoint view = joined.strand().viewpoint();
+    ReadView view = joined.strand().readView();
     boolean[] cell = view.enterRendering();
     if (cell != null) {
       cell[0] = false; // Nobody would end the rendering if the next call overflowed the stack.
@@ -136,7 +136,7 @@ public final class CallMoments {
       if (noted == null || noted.isInCall()) {
         Strand strand = joined.strand();
         ThreadReads.use(strand);
-        strand.viewpoint().renew();
+        strand.readView().renew();
         noted = strand.reads.noted;
       }
       noted.hasPaused = true;

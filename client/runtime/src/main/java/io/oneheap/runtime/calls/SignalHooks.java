@@ -1,7 +1,7 @@
 package io.oneheap.runtime.calls;
 
-import io.oneheap.node.strand.NotedReads;
-import io.oneheap.node.threads.Signals;
+import io.oneheap.node.api.Signals;
+import io.oneheap.node.section.NotedReads;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.calls;
 
-import io.oneheap.node.state.NodeThread;
-import io.oneheap.node.threads.Tasks;
+import io.oneheap.node.api.Tasks;
+import io.oneheap.node.object.NodeThread;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.concurrent.ForkJoinPool;
@@ -29,7 +29,7 @@ public final class TaskHooks {
     Tasks tasks = joined;
     if (tasks != null && task != null && !schedulesVirtualThreads(taker) && !servesOthers(task)) {
       tasks.handOver(taker, task);
-      Errands.handOver(task);
+      RequestContext.handOver(task);
     }
   }
 
@@ -42,7 +42,7 @@ public final class TaskHooks {
     if (tasks == null || item == null || servesOthers(item)) {
       return;
     }
-    Errands.put(item);
+    RequestContext.put(item);
     boolean isGivenBack = tasks.signals.mayTell() && tasks.borrowings().hasTaken(queue, item);
     if (Tasks.isWork(item) && !isGivenBack) {
       handOver(queue, item);
@@ -51,7 +51,7 @@ public final class TaskHooks {
       if (tasks.signals.mayTell()) {
         tasks.signals.tell(System.identityHashCode(item), !isGivenBack);
       }
-      Errands.handOver(item);
+      RequestContext.handOver(item);
     }
     tasks.queued(item);
   }
@@ -162,7 +162,7 @@ public final class TaskHooks {
     if (tasks != null && item != null && !servesOthers(item)) {
       tasks.borrowings().took(queue, item);
       tasks.take(item);
-      Errands.take(item);
+      RequestContext.take(item);
     }
   }
 
@@ -190,7 +190,7 @@ public final class TaskHooks {
     Tasks tasks = joined;
     if (tasks != null) {
       tasks.fork(task);
-      Errands.handOver(task);
+      RequestContext.handOver(task);
     }
   }
 
@@ -235,7 +235,7 @@ public final class TaskHooks {
   public static Runnable begin(Object task) {
     Tasks tasks = joined;
     Runnable end = tasks == null ? null : tasks.begin(task);
-    return Errands.begin(task, end == null ? TaskHooks::nothing : end);
+    return RequestContext.begin(task, end == null ? TaskHooks::nothing : end);
   }
 
   private static void nothing() {}
@@ -249,11 +249,12 @@ public final class TaskHooks {
     } else if (tasks == null) {
       task.run();
     } else {
-      Errands.swap(Errands.of(task)); // The thread keeps nothing from whoever started it.
+      RequestContext.swap(
+          RequestContext.of(task)); // The thread keeps nothing from whoever started it.
       try {
         tasks.runInPool(task, isOnlyThread);
       } finally {
-        Errands.swap(null);
+        RequestContext.swap(null);
       }
     }
   }

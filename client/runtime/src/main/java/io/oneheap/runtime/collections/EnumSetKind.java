@@ -1,7 +1,7 @@
 package io.oneheap.runtime.collections;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.early.Early;
 import io.oneheap.runtime.collections.maps.EnumSlotMap;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.early.Early;
 import io.oneheap.runtime.jvm.Installation;

@@ -2,7 +2,7 @@ package io.oneheap.runtime.collections;
 
 import static io.oneheap.runtime.collections.contents.Contents.cast;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Kind;

@@ -2,8 +2,8 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.Kind;

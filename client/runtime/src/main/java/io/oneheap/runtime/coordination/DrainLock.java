@@ -5,9 +5,9 @@ import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.OWNER;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.Unwinding;
@@ -45,7 +45,7 @@ final class DrainLock {
     if (strand.holds(gauge) || strand.isInSnapshot()) {
       return false;
     } else if (!strand.holds(lock)) {
-      return mode == Mode.READ ? !strand.viewpoint().isFixed() : !onlyAdds || strand.isAtomic();
+      return mode == Mode.READ ? !strand.readView().isFixed() : !onlyAdds || strand.isAtomic();
     } else if (mode == Mode.WRITE && !onlyAdds) {
       throw new IllegalStateException(
           "The target of a drainTo cannot remove from that queue. Drain into a plain list.");

@@ -3,9 +3,9 @@ package io.oneheap.runtime.coordination;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Passes;
@@ -103,7 +103,7 @@ final class Handover implements Passes.Issuer {
 
   private void release(Strand strand) {
     try {
-      strand.viewpoint().afterWait(); // The next holder must see what was written under a pass.
+      strand.readView().afterWait(); // The next holder must see what was written under a pass.
       if (strand.holds(handle)) {
         node.release(strand, handle);
       }

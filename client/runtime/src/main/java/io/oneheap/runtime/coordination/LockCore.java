@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.UnsharedLocks;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.UnsharedLocks;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.monitors.ExplicitHolds;

@@ -2,9 +2,9 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.monitors.HeapLock;

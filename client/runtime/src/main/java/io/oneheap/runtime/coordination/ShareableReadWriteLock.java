@@ -1,6 +1,6 @@
 package io.oneheap.runtime.coordination;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.spi.ExclusiveLock;
 import java.util.concurrent.TimeUnit;

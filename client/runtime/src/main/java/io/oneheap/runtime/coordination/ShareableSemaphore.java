@@ -1,6 +1,6 @@
 package io.oneheap.runtime.coordination;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.concurrent.Semaphore;

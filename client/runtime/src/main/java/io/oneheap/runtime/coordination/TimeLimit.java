@@ -1,9 +1,9 @@
 package io.oneheap.runtime.coordination;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Patience;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.TimedCalls;
+import io.oneheap.node.host.TimedCalls;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Patience;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.coordination;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.threads.TimedCalls;
+import io.oneheap.node.host.TimedCalls;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.FairLine;
 import io.oneheap.runtime.monitors.Waiters;

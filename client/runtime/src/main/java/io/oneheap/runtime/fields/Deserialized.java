@@ -1,7 +1,7 @@
 package io.oneheap.runtime.fields;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.monitors.Unwinding;

@@ -1,12 +1,12 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Boxes;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.MutableCopy;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.NotedReads;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.object.Boxes;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.MutableCopy;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.NotedReads;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.Places;
@@ -148,7 +148,7 @@ public final class FieldAccess {
     }
     Strand strand = Shared.node().strand();
     ThreadReads.use(strand);
-    @Nullable Object[] values = strand.viewpoint().cleanValues(handle);
+    @Nullable Object[] values = strand.readView().cleanValues(handle);
     return slot < values.length ? values[slot] : SlowRead.of(handle, number);
   }
 
@@ -180,7 +180,7 @@ public final class FieldAccess {
 
   static long bitsInPlace(Handle handle, int number, Object copy) {
     long bits = ((MutableCopy) copy).bits(handle.fieldSlots()[number]);
-    boolean inTime = Shared.node().strand().viewpoint().stillShows(handle);
+    boolean inTime = Shared.node().strand().readView().stillShows(handle);
     return inTime ? bits : Boxes.bitsOf(slotValue(handle, number));
   }
 

@@ -2,8 +2,8 @@ package io.oneheap.runtime.fields;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.DroppedFrames;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.fields;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Places;

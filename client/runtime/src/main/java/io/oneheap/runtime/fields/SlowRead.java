@@ -1,6 +1,6 @@
 package io.oneheap.runtime.fields;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.WovenFields;

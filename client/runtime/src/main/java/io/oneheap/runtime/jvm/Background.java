@@ -1,6 +1,6 @@
 package io.oneheap.runtime.jvm;
 
-import io.oneheap.node.state.NodeThread;
+import io.oneheap.node.object.NodeThread;
 
 /** The short-lived threads that see to a lock which was shared while it was held. */
 public final class Background {

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;

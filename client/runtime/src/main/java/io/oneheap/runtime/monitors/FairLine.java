@@ -7,12 +7,12 @@ import static io.oneheap.protocol.BucketLayout.VALUE;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Patience;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
-import io.oneheap.node.threads.TimedCalls;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.host.TimedCalls;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Patience;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;

@@ -1,9 +1,9 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.Delegated;
-import io.oneheap.node.locks.HotLocks;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.locks.HotLocks;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import java.lang.StackWalker.StackFrame;

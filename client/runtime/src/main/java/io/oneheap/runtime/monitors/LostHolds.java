@@ -1,6 +1,6 @@
 package io.oneheap.runtime.monitors;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.Collections;

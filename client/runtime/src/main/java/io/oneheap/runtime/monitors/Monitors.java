@@ -1,11 +1,11 @@
 package io.oneheap.runtime.monitors;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.MonitorBlock;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Carriers;
-import io.oneheap.node.threads.Node;
-import io.oneheap.node.threads.StackRoom;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.host.Carriers;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.MonitorBlock;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.sharing.Additions;

@@ -1,12 +1,12 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Failures;
-import io.oneheap.node.strand.Patience;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Carriers;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.host.Carriers;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Failures;
+import io.oneheap.node.section.Patience;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;

@@ -5,10 +5,10 @@ import static io.oneheap.protocol.BucketLayout.KEY;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.Shared;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.Heap;
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.CollectionHooks;
 import io.oneheap.runtime.jvm.Background;

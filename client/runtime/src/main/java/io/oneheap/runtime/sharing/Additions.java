@@ -2,12 +2,12 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.DeferredAdditions;
-import io.oneheap.node.strand.DeferredAdditions.Addition;
-import io.oneheap.node.strand.MonitorBlock;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.StackRoom;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.DeferredAdditions;
+import io.oneheap.node.section.DeferredAdditions.Addition;
+import io.oneheap.node.section.MonitorBlock;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.spi.Woven;
 import java.lang.reflect.Array;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.NodeThread;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.NodeThread;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.lang.reflect.Field;

@@ -2,7 +2,7 @@ package io.oneheap.runtime.sharing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Boxes;
+import io.oneheap.node.object.Boxes;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.WeakIdentityMap;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;

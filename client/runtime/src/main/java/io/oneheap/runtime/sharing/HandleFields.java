@@ -1,6 +1,6 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.spi.HandleHolder;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.Woven;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.state.Boxes;
+import io.oneheap.node.object.Boxes;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;

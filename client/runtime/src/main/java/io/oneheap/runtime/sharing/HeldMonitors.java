@@ -1,8 +1,8 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.UnsharedLocks;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.UnsharedLocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Carriers;
+import io.oneheap.node.host.Carriers;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Graph.Member;
@@ -187,7 +187,7 @@ public final class InheritedMonitor {
   private void release() {
     if (isProxy()) {
       Carriers.takeOver(holder); // In an outage the release sleeps.
-      holder.viewpoint().afterWait(); // The next holder must see what was written under a pass.
+      holder.readView().afterWait(); // The next holder must see what was written under a pass.
       Shared.node().releaseSpent(holder, handle); // Each thread's pass has told it the outcome.
     } else {
       Shared.node().release(holder, handle);

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.types.JoinedHeap;

@@ -1,8 +1,8 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Graph.Member;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.conflicts.LocalLockCheck;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.SeenValues;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.conflicts.LocalLockCheck;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.SeenValues;
+import io.oneheap.node.section.Strand;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -53,7 +53,7 @@ public final class Places {
   public static void sawKey(long id, @Nullable Object key, Slots version, int slot) {
     Strand strand = Shared.node().strand();
     if (strand.reads.early.isOn()) {
-      strand.reads.saw(strand.viewpoint(), id, SeenValues.digest(key), digest(version, slot));
+      strand.reads.saw(strand.readView(), id, SeenValues.digest(key), digest(version, slot));
     }
   }
 
@@ -61,7 +61,7 @@ public final class Places {
   public static void sawMember(long id, @Nullable Object element, boolean isIn) {
     Strand strand = Shared.node().strand();
     if (strand.reads.early.isOn()) {
-      strand.reads.saw(strand.viewpoint(), id, SeenValues.digest(element), isIn ? 1 : 0);
+      strand.reads.saw(strand.readView(), id, SeenValues.digest(element), isIn ? 1 : 0);
     }
   }
 
@@ -138,7 +138,7 @@ public final class Places {
       Strand strand = Shared.node().strand();
       SeenValues.Seen before = values().getOwn(id, SeenValues.LENGTH);
       values().counted = new SeenValues.Count(id, whenEmpty, perElement, before);
-      strand.reads.saw(strand.viewpoint(), id, SeenValues.LENGTH, length);
+      strand.reads.saw(strand.readView(), id, SeenValues.LENGTH, length);
     }
   }
 
@@ -198,7 +198,7 @@ public final class Places {
     if (found) {
       clear(id, SeenValues.LACKS);
     } else {
-      strand.reads.saw(strand.viewpoint(), id, SeenValues.LACKS, 0);
+      strand.reads.saw(strand.readView(), id, SeenValues.LACKS, 0);
     }
   }
 

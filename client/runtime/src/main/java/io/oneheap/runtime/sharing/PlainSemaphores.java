@@ -1,6 +1,6 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.strand.UnsharedLocks;
+import io.oneheap.node.section.UnsharedLocks;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import java.util.Objects;

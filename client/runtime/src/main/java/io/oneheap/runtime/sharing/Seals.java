@@ -1,7 +1,7 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.strand.NotedReads;
-import io.oneheap.node.strand.Seal;
+import io.oneheap.node.section.NotedReads;
+import io.oneheap.node.section.Seal;
 import io.oneheap.runtime.types.UnguardedCode;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;

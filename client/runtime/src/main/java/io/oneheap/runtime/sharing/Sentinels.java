@@ -2,7 +2,7 @@ package io.oneheap.runtime.sharing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Boxes;
+import io.oneheap.node.object.Boxes;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.ValueKind;

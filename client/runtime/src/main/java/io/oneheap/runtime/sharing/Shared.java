@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.SlotSource;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.SlotSource;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.jvm.HashHeaders;

@@ -1,10 +1,10 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.threads.Node;
-import io.oneheap.node.threads.StackRoom;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.sharing.Graph.Member;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.KindWithFields;

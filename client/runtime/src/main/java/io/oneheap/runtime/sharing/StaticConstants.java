@@ -3,7 +3,7 @@ package io.oneheap.runtime.sharing;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Composite;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Renames;

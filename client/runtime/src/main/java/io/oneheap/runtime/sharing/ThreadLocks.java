@@ -1,6 +1,6 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.strand.UnsharedLocks;
+import io.oneheap.node.section.UnsharedLocks;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.strand.NotedReads;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.section.NotedReads;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.JdkInternals;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.SeenValues;
-import io.oneheap.node.strand.SeenValues.Count;
-import io.oneheap.node.strand.SeenValues.Seen;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.SeenValues;
+import io.oneheap.node.section.SeenValues.Count;
+import io.oneheap.node.section.SeenValues.Seen;
 import io.oneheap.runtime.spi.Shareable;
 import java.lang.reflect.Proxy;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.shipping;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.types.UnguardedCode;
 import java.util.List;

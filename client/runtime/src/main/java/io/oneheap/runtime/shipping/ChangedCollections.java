@@ -2,8 +2,8 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Creation;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Iterated;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.node.state.NodeThread;
+import io.oneheap.node.object.NodeThread;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.types.StableHash;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.Delegated;
 import io.oneheap.HeapException;
-import io.oneheap.node.delegation.Run;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.LooseHolders;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.delegation.Run;
+import io.oneheap.node.host.LooseHolders;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.HeldMonitors;

@@ -3,7 +3,7 @@ package io.oneheap.runtime.shipping;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;

@@ -2,12 +2,12 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.delegation.Outcome;
-import io.oneheap.node.locks.PartlySaved;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
-import io.oneheap.node.threads.StackRoom;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.delegation.Outcome;
+import io.oneheap.node.engine.locks.PartlySaved;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.monitors.HotLockAdvice;
 import io.oneheap.runtime.sharing.Additions;

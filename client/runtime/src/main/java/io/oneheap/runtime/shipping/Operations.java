@@ -2,7 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.types.Kinds;

@@ -3,8 +3,8 @@ package io.oneheap.runtime.shipping;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Limits;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.node.strand.Seal;
+import io.oneheap.node.section.Seal;
 import io.oneheap.runtime.fields.ReflectiveAccess;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.LambdaKind;

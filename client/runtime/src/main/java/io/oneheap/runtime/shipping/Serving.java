@@ -2,7 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.delegation.Run;
+import io.oneheap.node.engine.delegation.Run;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.node.strand.CallSite;
-import io.oneheap.node.threads.StackRoom;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.section.CallSite;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.monitors.HotLockAdvice;
 import java.lang.invoke.MethodHandle;

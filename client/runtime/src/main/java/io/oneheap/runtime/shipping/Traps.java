@@ -1,7 +1,7 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.InitializerEffects;
 import io.oneheap.runtime.sharing.Seals;

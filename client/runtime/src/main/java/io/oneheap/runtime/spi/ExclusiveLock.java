@@ -1,6 +1,6 @@
 package io.oneheap.runtime.spi;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import org.jspecify.annotations.Nullable;
 
 /** An explicit lock whose sections can be shipped. Not for programs. */

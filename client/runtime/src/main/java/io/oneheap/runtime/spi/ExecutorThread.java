@@ -1,7 +1,7 @@
 package io.oneheap.runtime.spi;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.NodeThread;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.NodeThread;
 import org.jspecify.annotations.Nullable;
 
 /**

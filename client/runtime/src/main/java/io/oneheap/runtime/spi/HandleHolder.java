@@ -1,6 +1,6 @@
 package io.oneheap.runtime.spi;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 
 /** What a shared collection keeps in a field in place of its handle. Not for programs. */
 public interface HandleHolder {

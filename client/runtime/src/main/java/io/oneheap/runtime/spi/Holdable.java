@@ -1,6 +1,6 @@
 package io.oneheap.runtime.spi;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 
 /** An explicit lock, which threads may be holding as it is shared. */
 public interface Holdable {

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.spi;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.spi;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import org.jspecify.annotations.Nullable;
 
 /** An instance that holds its own {@link Handle}, in a transient field. Not for programs. */

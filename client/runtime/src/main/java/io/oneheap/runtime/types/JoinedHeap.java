@@ -1,7 +1,7 @@
 package io.oneheap.runtime.types;
 
 import io.oneheap.HeapSetupException;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
 import org.jspecify.annotations.Nullable;
 
 /** The node that the runtime has been handed, and its heap's type table. */

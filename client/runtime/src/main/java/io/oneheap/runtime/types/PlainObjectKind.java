@@ -1,6 +1,6 @@
 package io.oneheap.runtime.types;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.spi.Kind;
 import org.jspecify.annotations.Nullable;
 

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.core.NodeSettings;
-import io.oneheap.node.strand.Patience;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.core.NodeSettings;
+import io.oneheap.node.section.Patience;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.collections.CollectionHooks;
@@ -136,8 +136,8 @@ class RuntimeTest {
     long stamp = Shared.handleOf(heap.root("floor", RuntimeTest::newMap)).since;
 
     assertThat(stamp).isPositive();
-    assertThat(node.strand().viewpoint().floor()).isGreaterThanOrEqualTo(stamp);
-    assertThat(node.newStrand().viewpoint().floor()).isGreaterThanOrEqualTo(stamp);
+    assertThat(node.strand().readView().floor()).isGreaterThanOrEqualTo(stamp);
+    assertThat(node.newStrand().readView().floor()).isGreaterThanOrEqualTo(stamp);
   }
 
   @Test

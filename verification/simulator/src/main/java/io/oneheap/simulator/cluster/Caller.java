@@ -6,13 +6,13 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.moments.MomentLostException;
-import io.oneheap.node.moments.Page;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.SlotSource;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Parents;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.moments.MomentLostException;
+import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.SlotSource;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Parents;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
 import io.oneheap.simulator.model.HeapLayout;
@@ -52,7 +52,7 @@ public final class Caller {
     NONE
   }
 
-  final ThreadView viewpoint;
+  final ThreadView readView;
   final Strand strand;
 
   private final SimulatedCluster cluster;
@@ -84,7 +84,7 @@ public final class Caller {
     this.node = node;
     this.name = name;
     this.uses = cluster.lockUses.newThread();
-    this.viewpoint = new ThreadView(cluster.history, name);
+    this.readView = new ThreadView(cluster.history, name);
     this.strand =
         node.core.newStrand(
             () -> {
@@ -172,10 +172,10 @@ public final class Caller {
     }
     Claims.Hold hold =
         new Claims.Hold(name, node, stripe.index, node.incarnation(stripe.index), lock, mode);
-    held.add(new Held(hold, viewpoint.writes()));
+    held.add(new Held(hold, readView.writes()));
     cluster.claims.enter(hold);
-    viewpoint.acquired(lock, node.behindLocks.getOrDefault(lock, List.of()));
-    cluster.releases.order(hold, viewpoint);
+    readView.acquired(lock, node.behindLocks.getOrDefault(lock, List.of()));
+    cluster.releases.order(hold, readView);
     if (mode == Mode.WRITE) {
       cluster.claims.token(hold, node.core.fencingToken(strand, node.handle(lock)));
     }
@@ -204,7 +204,7 @@ public final class Caller {
     }
     if ((Objects.requireNonNull(leaving).mode() == Mode.WRITE && !unchanged) || held.isEmpty()) {
       vouch("thread's release returns");
-      cluster.releases.note(leaving, viewpoint);
+      cluster.releases.note(leaving, readView);
       endSectionIfLast();
     }
     return true;
@@ -214,7 +214,7 @@ public final class Caller {
     Promise.HONEST_FAILURES.check(!sectionFailed, "%s failed, yet its save returned", name);
     cluster.trace.note(name, event);
     Promise.ONE_WRITER.check(!readUnderLostLock, "%s read under a lock that it had lost", name);
-    viewpoint.vouched();
+    readView.vouched();
   }
 
   /** Unlike a release, it must not start a new moment. */
@@ -233,8 +233,8 @@ public final class Caller {
       if (!isUnsent) {
         Stream.of(snapshot, call == null ? null : call.reads())
             .filter(Objects::nonNull)
-            .forEach(moment -> moment.overlay(viewpoint.draft()));
-        viewpoint.published(writeLocks());
+            .forEach(moment -> moment.overlay(readView.draft()));
+        readView.published(writeLocks());
       }
     }
     vouch(snapshot == null ? "thread saves in place" : "thread saves in a snapshot");
@@ -264,7 +264,7 @@ public final class Caller {
   }
 
   void beginCall() {
-    call = new OpenCall(cluster, node, strand.viewpoint());
+    call = new OpenCall(cluster, node, strand.readView());
   }
 
   void endCall() {
@@ -326,9 +326,9 @@ public final class Caller {
 
   private @Nullable Slots readClean(Handle handle, int slot) {
     if (slot == Parents.ANY_SLOT || !handle.isMutable()) {
-      return strand.viewpoint().clean(handle);
+      return strand.readView().clean(handle);
     }
-    SlotSource source = strand.viewpoint().cleanSource(handle);
+    SlotSource source = strand.readView().cleanSource(handle);
     return source == null ? null : Slots.values(slot + 1, source::get);
   }
 
@@ -362,16 +362,16 @@ public final class Caller {
     MomentReads moment = snapshot != null || call == null ? snapshot : call.afterRead();
     LockedCell.Version version;
     if (cell.tally == null || !content.isEmpty()) {
-      version = viewpoint.identify(cell, content);
+      version = readView.identify(cell, content);
     } else if (locked || (moment != null && moment.has(cell.tally))) {
-      version = Objects.requireNonNull(viewpoint.versionBy(lastSeen(cell.tally).batch, cell));
+      version = Objects.requireNonNull(readView.versionBy(lastSeen(cell.tally).batch, cell));
     } else {
-      viewpoint.sawEmpty(cell);
+      readView.sawEmpty(cell);
       lastSeen.putIfAbsent(cell, cell.first());
       return true;
     }
     cluster.trace.note(name, clean == null ? "thread reads" : "thread reads lock-free", version);
-    viewpoint.saw(version, content, locked);
+    readView.saw(version, content, locked);
     lastSeen.put(cell, version);
     if (moment != null) {
       moment.read(version);
@@ -400,16 +400,16 @@ public final class Caller {
 
   /** Returns what undoes the writes from now on. */
   Runnable markDraft() {
-    Runnable undo = viewpoint.markDraft();
+    Runnable undo = readView.markDraft();
     return () -> {
       undo.run();
-      held.forEach(each -> each.writesBefore = Math.min(each.writesBefore, viewpoint.writes()));
+      held.forEach(each -> each.writesBefore = Math.min(each.writesBefore, readView.writes()));
     };
   }
 
   void wrote(LockedCell.Version base, List<@Nullable Object> content) {
-    viewpoint.wrote(base, content);
-    cluster.trace.note(name, "thread writes", viewpoint.draft().versionOf(base.cell));
+    readView.wrote(base, content);
+    cluster.trace.note(name, "thread writes", readView.draft().versionOf(base.cell));
   }
 
   private boolean tryScan(long afterBucket, int limit) {
@@ -423,7 +423,7 @@ public final class Caller {
       // A scan leaves out the unsaved changes that reads under a lock show.
       moment.scanned(afterBucket, limit, page);
     }
-    new PageCheck(cluster.layout, viewpoint, name).check(page, afterBucket, limit, moment != null);
+    new PageCheck(cluster.layout, readView, name).check(page, afterBucket, limit, moment != null);
     return true;
   }
 
@@ -450,7 +450,7 @@ public final class Caller {
     }
     node.core.closeMoment(strand);
     snapshot = null;
-    viewpoint.failed(failure instanceof OutcomeUnknownException);
+    readView.failed(failure instanceof OutcomeUnknownException);
     sectionFailed = true;
     endSectionIfLast();
     return news;
@@ -477,14 +477,14 @@ public final class Caller {
     leaving = mine.hold;
     cluster.trace.note(name, "thread lets go", mine.hold.lock());
     List<Long> writeLocks = writeLocks();
-    boolean innerAndUnwritten = writeLocks.size() > 1 && viewpoint.writes() == mine.writesBefore;
+    boolean innerAndUnwritten = writeLocks.size() > 1 && readView.writes() == mine.writesBefore;
     if (mine.hold.mode() == Mode.WRITE && (unchanged || innerAndUnwritten)) {
       cluster.trace.note(name, "thread leaves a lock unchanged");
-      node.behindLocks.put(mine.hold.lock(), viewpoint.unsavedAhead());
+      node.behindLocks.put(mine.hold.lock(), readView.unsavedAhead());
     } else if (mine.hold.mode() == Mode.WRITE) {
-      node.behindLocks.put(mine.hold.lock(), viewpoint.published(writeLocks));
+      node.behindLocks.put(mine.hold.lock(), readView.published(writeLocks));
     }
-    cluster.releases.note(mine.hold, viewpoint);
+    cluster.releases.note(mine.hold, readView);
     held.remove(mine);
     cluster.claims.exit(mine.hold);
     uses.left(mine.hold.lock());
@@ -494,7 +494,7 @@ public final class Caller {
     if (held.isEmpty()) {
       sectionFailed = false;
       readUnderLostLock = false;
-      viewpoint.sectionEnded();
+      readView.sectionEnded();
     }
   }
 

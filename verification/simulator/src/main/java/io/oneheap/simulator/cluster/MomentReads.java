@@ -1,7 +1,7 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.node.moments.Page;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.object.Handle;
 import io.oneheap.simulator.model.KnownBatch;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.trace.Promise;

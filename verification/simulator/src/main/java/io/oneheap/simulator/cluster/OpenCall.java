@@ -1,7 +1,7 @@
 package io.oneheap.simulator.cluster;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.strand.Viewpoint;
+import io.oneheap.node.section.ReadView;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.world.World;
 import java.util.Objects;
@@ -22,7 +22,7 @@ final class OpenCall {
   private boolean hasRead;
   private boolean atNewObject;
 
-  OpenCall(SimulatedCluster cluster, SimulatedNode node, Viewpoint view) {
+  OpenCall(SimulatedCluster cluster, SimulatedNode node, ReadView view) {
     this.cluster = cluster;
     this.node = node;
     this.flag = Objects.requireNonNull(view.enterCall());

@@ -1,13 +1,13 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.node.moments.Page;
+import io.oneheap.node.engine.moments.Page;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.model.ThreadView;
 import io.oneheap.simulator.trace.Promise;
 
 /** Checks a page of a scan against what its thread has seen. */
-record PageCheck(HeapLayout layout, ThreadView viewpoint, String name) {
+record PageCheck(HeapLayout layout, ThreadView readView, String name) {
   /** In a moment, a page may list too many buckets, since its reader looks into each. */
   void check(Page page, long afterBucket, int limit, boolean inMoment) {
     int listed = 0;
@@ -16,7 +16,7 @@ record PageCheck(HeapLayout layout, ThreadView viewpoint, String name) {
         boolean next =
             listed < page.buckets().size() && page.buckets().get(listed).id() == bucket.object;
         if (!inMoment || (!next && limit > 0)) {
-          viewpoint.scanned(bucket, next);
+          readView.scanned(bucket, next);
         }
         listed += next ? 1 : 0;
       }

@@ -1,9 +1,9 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.node.core.NodeCore;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.trace.Promise;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.node.cache.LocalCollector;
-import io.oneheap.node.cache.WeakHandle;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.engine.cache.LocalCollector;
+import io.oneheap.node.engine.cache.WeakHandle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import java.lang.ref.ReferenceQueue;

@@ -1,10 +1,10 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.node.core.Environment;
-import io.oneheap.node.core.NodeCore;
-import io.oneheap.node.core.NodeSettings;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.engine.core.Environment;
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.engine.core.NodeSettings;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.message.CheckIn;

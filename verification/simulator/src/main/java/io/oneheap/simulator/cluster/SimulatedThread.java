@@ -1,10 +1,10 @@
 package io.oneheap.simulator.cluster;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.SignalledWrites;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.SignalledWrites;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.model.LockedCell;
@@ -197,7 +197,7 @@ public final class SimulatedThread {
           int index = Math.min(1 + item, draft.content.size());
           draft.splice(index, removed, inserted);
           for (int i = 0; i < inserted; i++) {
-            draft.set(index + i, (long) caller.viewpoint.draft().number << 8 | i);
+            draft.set(index + i, (long) caller.readView.draft().number << 8 | i);
           }
         });
   }
@@ -314,7 +314,7 @@ public final class SimulatedThread {
   }
 
   private String marker() {
-    return caller.viewpoint.draft().marker;
+    return caller.readView.draft().marker;
   }
 
   private SimulatedThread edit(LockedCell cell, Consumer<Draft> change) {

@@ -1,6 +1,6 @@
 package io.oneheap.simulator.model;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.oneheap.simulator.workload;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.delegation.Run;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.engine.delegation.Run;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.oneheap.simulator.workload;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Ref;
 import io.oneheap.simulator.cluster.SimulatedCluster;

@@ -2,11 +2,11 @@ package io.oneheap.simulator.workload;
 
 import io.oneheap.CollectedException;
 import io.oneheap.HeapException;
-import io.oneheap.node.core.NodeCore;
-import io.oneheap.node.moments.MomentLostException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.engine.moments.MomentLostException;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -142,7 +142,7 @@ final class Gardener {
    * from an earlier tenure shows a copy from back then.
    */
   private boolean needsNoStripe(Handle plant) {
-    boolean inOldMoment = strand.viewpoint().isInMoment() && jobTenure != tenure.number();
+    boolean inOldMoment = strand.readView().isInMoment() && jobTenure != tenure.number();
     return grown.contains(plant.id()) || (inOldMoment && !tenure.hasReceived(plant.id()));
   }
 
@@ -184,7 +184,7 @@ final class Gardener {
     if (world.oneIn(2)) {
       steps.add(() -> core.openMoment(strand));
     } else { // The stripe keeps nothing for a call. One that has forked cannot move on, either.
-      run(() -> strand.viewpoint().enterCall());
+      run(() -> strand.readView().enterCall());
       steps.add(() -> core.taskMoments().share(strand) != null);
     }
     rest();
@@ -195,7 +195,7 @@ final class Gardener {
 
   private void endMoment() {
     core.closeMoment(strand);
-    strand.viewpoint().leave(false);
+    strand.readView().leave(false);
   }
 
   private void descend(Holding found, int depth) {

@@ -2,7 +2,7 @@ package io.oneheap.simulator.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import java.util.function.Consumer;

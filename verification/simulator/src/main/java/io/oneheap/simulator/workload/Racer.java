@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Dependencies;
-import io.oneheap.node.strand.Parent;
-import io.oneheap.node.strand.Parents;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.strand.UnsharedLocks;
+import io.oneheap.node.object.Dependencies;
+import io.oneheap.node.section.Parent;
+import io.oneheap.node.section.Parents;
+import io.oneheap.node.section.Strand;
+import io.oneheap.node.section.UnsharedLocks;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedCluster;
@@ -121,12 +121,12 @@ final class Racer extends Worker {
 
   /** Another object opens the moment, so it may be old by the time of the read. */
   private void readInMoment(boolean renders, Consumer<@Nullable Object> then) {
-    run(renders ? strand.viewpoint()::enterRendering : strand.viewpoint()::enterCall);
+    run(renders ? strand.readView()::enterRendering : strand.readView()::enterCall);
     read(strand, world.pick(cluster.layout.groups).lock(), ignored -> {});
     sleep(5 * World.MILLISECOND);
     Consumer<@Nullable Object> leaving =
         value -> {
-          strand.viewpoint().leave(false);
+          strand.readView().leave(false);
           then.accept(value);
         };
     if (world.oneIn(3)) {
@@ -269,7 +269,7 @@ final class Racer extends Worker {
       races.refused(open);
     }
     open = null;
-    strand.viewpoint().leave(false);
+    strand.readView().leave(false);
     endTask();
     if (unshared.any()) {
       unshared.exited();

@@ -3,7 +3,7 @@ package io.oneheap.simulator.workload;
 import io.oneheap.CollectedException;
 import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;

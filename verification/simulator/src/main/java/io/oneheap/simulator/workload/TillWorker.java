@@ -1,6 +1,6 @@
 package io.oneheap.simulator.workload;
 
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.section.Strand;
 import io.oneheap.simulator.cluster.Cues;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;

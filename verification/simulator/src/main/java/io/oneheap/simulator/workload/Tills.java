@@ -1,6 +1,6 @@
 package io.oneheap.simulator.workload;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Ids;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;

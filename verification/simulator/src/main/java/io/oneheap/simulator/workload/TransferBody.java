@@ -3,8 +3,8 @@ package io.oneheap.simulator.workload;
 import static io.oneheap.simulator.workload.Transfers.MARKER_SLOT;
 import static io.oneheap.simulator.workload.Transfers.TRANSFER_SLOT;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Cues;
 import io.oneheap.simulator.workload.Transfers.Body;

@@ -2,7 +2,7 @@ package io.oneheap.simulator.workload;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Ids;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;

@@ -1,10 +1,10 @@
 package io.oneheap.simulator.workload;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.core.NodeCore;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.Steps;
@@ -44,7 +44,7 @@ public abstract class Worker {
     boolean[] first = {true};
     await(
         () -> {
-          Slots clean = first[0] ? reader.viewpoint().clean(node.handle(id)) : null;
+          Slots clean = first[0] ? reader.readView().clean(node.handle(id)) : null;
           first[0] = false;
           return clean != null ? clean : core.read(reader, node.handle(id));
         },

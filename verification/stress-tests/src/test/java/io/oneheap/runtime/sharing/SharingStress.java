@@ -3,7 +3,7 @@ package io.oneheap.runtime.sharing;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.spi.Shareable;
 import java.lang.invoke.VarHandle;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.boot.Boot;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.spi.Rewriter;

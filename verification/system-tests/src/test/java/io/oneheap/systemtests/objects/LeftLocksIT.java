@@ -48,7 +48,7 @@ class LeftLocksIT extends TwoNodes {
     careless.run(
         heap -> {
           BlockingQueue<Object> named = new LinkedBlockingQueue<>();
-          Logger log = Logger.getLogger("io.oneheap.node.threads.LeftLocks");
+          Logger log = Logger.getLogger("io.oneheap.node.api.LeftLocks");
           log.setFilter(warning -> named.add(warning.getParameters()[0]));
           Account account = account(heap, "ended");
           Runnable halfAPayment =

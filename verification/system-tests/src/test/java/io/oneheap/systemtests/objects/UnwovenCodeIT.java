@@ -116,7 +116,7 @@ class UnwovenCodeIT extends TwoNodes {
                   .isInstanceOf(UnshareableException.class)
                   .hasMessageContainingAll(
                       "byte[]", "Box.value.value", "Library.compress", "clone");
-              assertThatThrownBy(() -> box.set(ints)).hasMessageContaining("Library.inspect");
+              assertThatThrownBy(() -> box.set(ints)).hasMessageContaining("Inspector.inspect");
               assertThatThrownBy(() -> box.set(parameters))
                   .hasMessageContaining("LogRecord.setParameters");
               assertThatThrownBy(() -> box.set(new DataBufferInt(1).getData()))

@@ -1,9 +1,9 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.node.moments.Page;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.collections.contents.ReadAhead;
@@ -63,7 +63,7 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
 
   private void turnPage() {
     Page scanned = map.table.scan(node.strand(), afterBucket, pageBuckets);
-    if (node.strand().viewpoint().isPinned) {
+    if (node.strand().readView().isPinned) {
       node.prefetch(scanned.buckets()); // The page has brought only their latest versions.
     }
     List<Place> places = new ArrayList<>();

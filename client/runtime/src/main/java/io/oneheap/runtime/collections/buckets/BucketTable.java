@@ -5,11 +5,11 @@ import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.OWNER;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 
-import io.oneheap.node.moments.Page;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;

@@ -5,11 +5,11 @@ import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.moments.Page;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.ThreadIds;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.ThreadIds;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.buckets.Removals.Removal;
 import io.oneheap.runtime.collections.contents.Contents;

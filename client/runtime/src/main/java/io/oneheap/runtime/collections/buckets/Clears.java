@@ -8,11 +8,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Section.LastCheck;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Section.LastCheck;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.ThreadLocks;

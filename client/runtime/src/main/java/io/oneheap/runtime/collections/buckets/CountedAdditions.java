@@ -1,11 +1,11 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.node.conflicts.LocalLockCheck;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Section;
-import io.oneheap.node.strand.SeenValues.Seen;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.conflicts.LocalLockCheck;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Section;
+import io.oneheap.node.section.SeenValues.Seen;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.monitors.Unwinding;

@@ -2,8 +2,8 @@ package io.oneheap.runtime.collections.buckets;
 
 import static io.oneheap.runtime.collections.buckets.IndexLog.PAGE_ENTRIES;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;

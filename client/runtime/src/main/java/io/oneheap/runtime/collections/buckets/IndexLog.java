@@ -4,7 +4,7 @@ import static io.oneheap.runtime.collections.buckets.MapHeader.FIRST_LOG_PAGE;
 import static io.oneheap.runtime.collections.buckets.MapHeader.LAST_LOG_PAGE;
 import static io.oneheap.runtime.collections.buckets.MapHeader.LOG_LENGTH;
 
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.section.Strand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

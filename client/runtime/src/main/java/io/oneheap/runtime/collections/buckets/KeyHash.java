@@ -5,7 +5,7 @@ import static io.oneheap.runtime.types.StableHash.ofBits;
 import static io.oneheap.runtime.types.StableHash.ofText;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.collections.maps.SharedMap;
 import io.oneheap.runtime.collections.values.Immutable;
 import io.oneheap.runtime.fields.Hashes;

@@ -1,8 +1,8 @@
 package io.oneheap.runtime.collections.buckets;
 
 import io.oneheap.BatchRefusedException;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.jvm.Installation;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import java.util.ArrayList;
 import java.util.List;

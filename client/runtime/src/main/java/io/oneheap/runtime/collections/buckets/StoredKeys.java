@@ -1,11 +1,11 @@
 package io.oneheap.runtime.collections.buckets;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Patience;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
-import io.oneheap.node.threads.TimedCalls;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.host.TimedCalls;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Patience;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.sharing.Shared;

@@ -1,12 +1,12 @@
 package io.oneheap.runtime.collections.contents;
 
 import io.oneheap.BatchRefusedException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
-import io.oneheap.node.threads.Rewrites;
-import io.oneheap.node.threads.StackRoom;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.api.Rewrites;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises.Scope;

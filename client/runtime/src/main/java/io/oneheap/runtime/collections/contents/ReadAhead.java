@@ -1,9 +1,9 @@
 package io.oneheap.runtime.collections.contents;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Viewpoint;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.ReadView;
 import io.oneheap.protocol.Ref;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class ReadAhead {
   private final int stride;
   private int window = FIRST_WINDOW;
   private int askedTo;
-  private @Nullable Viewpoint viewpoint;
+  private @Nullable ReadView readView;
 
   public ReadAhead(Contents contents, int stride) {
     this.contents = contents;
@@ -69,9 +69,9 @@ public final class ReadAhead {
   }
 
   private boolean isTooNew(Handle handle) {
-    if (viewpoint == null) {
-      viewpoint = contents.node().strand().viewpoint();
+    if (readView == null) {
+      readView = contents.node().strand().readView();
     }
-    return viewpoint.isPinned && handle.since > viewpoint.stamp;
+    return readView.isPinned && handle.since > readView.stamp;
   }
 }

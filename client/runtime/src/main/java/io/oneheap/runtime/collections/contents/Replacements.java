@@ -1,7 +1,7 @@
 package io.oneheap.runtime.collections.contents;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

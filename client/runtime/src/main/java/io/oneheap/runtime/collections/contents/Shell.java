@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.contents;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.spi.Iterated;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.Iterator;

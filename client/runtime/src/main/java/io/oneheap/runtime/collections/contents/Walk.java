@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.contents;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import java.util.ConcurrentModificationException;
 import java.util.Objects;
 

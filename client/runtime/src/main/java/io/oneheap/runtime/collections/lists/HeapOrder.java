@@ -1,7 +1,7 @@
 package io.oneheap.runtime.collections.lists;
 
-import io.oneheap.node.state.RememberedVersion;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.RememberedVersion;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import java.util.BitSet;
 import java.util.function.BiPredicate;

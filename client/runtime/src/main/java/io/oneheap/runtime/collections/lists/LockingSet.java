@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.lists;
 
-import io.oneheap.node.strand.SeenValues;
+import io.oneheap.node.section.SeenValues;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;

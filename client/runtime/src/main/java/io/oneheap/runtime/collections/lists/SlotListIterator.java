@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.lists;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Walk;
 import io.oneheap.runtime.sharing.Places;

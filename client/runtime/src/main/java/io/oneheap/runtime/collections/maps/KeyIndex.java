@@ -1,7 +1,7 @@
 package io.oneheap.runtime.collections.maps;
 
-import io.oneheap.node.state.RememberedVersion;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.RememberedVersion;
+import io.oneheap.node.object.Slots;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;

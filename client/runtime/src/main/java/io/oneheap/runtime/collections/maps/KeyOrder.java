@@ -4,8 +4,8 @@ import static io.oneheap.runtime.collections.maps.SortedSlotMap.ENTRY_SLOTS;
 import static io.oneheap.runtime.collections.maps.SortedSlotMap.HEADER_SLOTS;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.state.RememberedVersion;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.RememberedVersion;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.Shared;

@@ -1,8 +1,8 @@
 package io.oneheap.runtime.collections.maps;
 
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Hold;
-import io.oneheap.node.strand.Strand;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Hold;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.Undoing;
 import java.io.Serializable;

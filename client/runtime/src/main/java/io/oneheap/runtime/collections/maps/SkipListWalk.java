@@ -2,7 +2,7 @@ package io.oneheap.runtime.collections.maps;
 
 import static io.oneheap.runtime.collections.maps.SlotMap.ABSENT;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Orders;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;

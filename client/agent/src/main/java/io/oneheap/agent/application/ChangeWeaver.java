@@ -1,0 +1,139 @@
+package io.oneheap.agent.application;
+
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.runtime.arrays.ArrayAccess;
+import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.sharing.WatchedWrites;
+import io.oneheap.runtime.spi.Woven;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Has an application with web sessions tell {@link WatchedWrites} of each write to a field or an
+ * array, and of each call that changes an object of the JDK or a library. Such a call is known by
+ * its name.
+ */
+public final class ChangeWeaver {
+  /** An application that lacks this class has no copies, and gets no hooks. */
+  private static final String SESSIONS = "io/oneheap/spring/session/SessionBusyException";
+
+  private static final Pattern CHANGES =
+      Pattern.compile(
+          "(add|append|clear|compute|delete|erase|insert|offer|poll|put|remove|replace|retain|set)"
+              + "([A-Z].*)?|merge|pop|push|repeat|reverse|sort");
+
+  private static final Pattern COPIED_JDK_TYPES =
+      Pattern.compile(
+          "java/lang/(StringBuilder|Appendable)|java/util/(concurrent/)?"
+              + "\\w*(Collection|List|Set|SetView|Map|Queue|Deque|Iterator|Date)(\\$\\w+)?");
+
+  private static final Pattern STATIC_CHANGES =
+      Pattern.compile(
+          "java/util/(Collections|Arrays)\\.(addAll|copy|fill|replaceAll|reverse|rotate|shuffle"
+              + "|sort|swap|parallel(Prefix|SetAll|Sort))");
+
+  /** The hooks that {@link ArrayWeaver} has put in, and which operand each writes to. */
+  private static final Map<String, Integer> ARRAY_HOOKS =
+      Map.of(
+          Type.getInternalName(ArrayAccess.class) + ".store", 1,
+          Type.getInternalName(ArrayCalls.class) + ".setAll", 1,
+          Type.getInternalName(ArrayCalls.class) + ".arraycopy", 3);
+
+  private ChangeWeaver() {}
+
+  /** Comes after the passes that replace writes. Returns whether it changed the method. */
+  public static boolean weave(MethodNode method, Hierarchy hierarchy) {
+    if (hierarchy.lineage(SESSIONS).isEmpty()) {
+      return false;
+    }
+    int size = method.instructions.size();
+    int locals = method.maxLocals;
+    int mostLocals = locals;
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      method.maxLocals = locals; // The variables of one hook serve the next.
+      if (instruction instanceof MethodInsnNode call) {
+        weaveCall(method, call, hierarchy);
+      } else if (instruction instanceof FieldInsnNode write
+          && write.getOpcode() == PUTFIELD
+          && !method.name.equals("<init>")
+          && mayBeCopied(write, hierarchy)) {
+        hookBefore(method, write, List.of(Type.getType(write.desc)), "writing");
+      }
+      mostLocals = Math.max(mostLocals, method.maxLocals);
+    }
+    method.maxLocals = mostLocals;
+    return method.instructions.size() != size;
+  }
+
+  /** The receiver is operand 0, whether or not there is one. */
+  private static void weaveCall(MethodNode method, MethodInsnNode call, Hierarchy hierarchy) {
+    String name = call.owner + "." + call.name;
+    if (call.getOpcode() != INVOKESTATIC) {
+      if (CHANGES.matcher(call.name).matches() && mayRunUnwoven(call, hierarchy)) {
+        hookBefore(method, call, operandsAfter(call, 0), "changing");
+      }
+    } else if (call.name.startsWith(Woven.SETTER_PREFIX) || ARRAY_HOOKS.containsKey(name)) {
+      int operand = ARRAY_HOOKS.getOrDefault(name, 1);
+      hookBefore(method, call, operandsAfter(call, operand), "writing");
+    } else if (STATIC_CHANGES.matcher(name).matches()) {
+      hookBefore(method, call, operandsAfter(call, 1), "changing");
+    }
+  }
+
+  private static List<Type> operandsAfter(MethodInsnNode call, int operand) {
+    List<Type> arguments = List.of(Type.getArgumentTypes(call.desc));
+    return arguments.subList(operand, arguments.size());
+  }
+
+  /** Gives a hook the operand below the {@code later} ones, and the last, which may be stored. */
+  private static void hookBefore(
+      MethodNode method, AbstractInsnNode change, List<Type> later, String hook) {
+    List<Temporary> kept = later.stream().map(type -> Temporary.in(method, type)).toList();
+    int last = later.size() - 1;
+    InsnList before = new InsnList();
+    kept.forEach(operand -> before.insert(operand.store()));
+    before.add(new InsnNode(DUP));
+    before.add(
+        last >= 0 && Code.isReference(later.get(last))
+            ? kept.get(last).load()
+            : new InsnNode(ACONST_NULL));
+    before.add(Code.hook(WatchedWrites.class, hook, Type.VOID_TYPE, Code.OBJECT, Code.OBJECT));
+    kept.forEach(operand -> before.add(operand.take()));
+    method.instructions.insertBefore(change, before);
+  }
+
+  private static boolean mayRunUnwoven(MethodInsnNode call, Hierarchy hierarchy) {
+    if (call.owner.startsWith("java/")) {
+      return COPIED_JDK_TYPES.matcher(call.owner).matches();
+    }
+    return !hierarchy.isNamed(call.owner)
+        || hierarchy
+            .findSupertype(call.owner, each -> each.methods().containsKey(call.name + call.desc))
+            .filter(declarer -> !hierarchy.isNamed(declarer.name()))
+            .isPresent();
+  }
+
+  /** A field that has no accessor is still copied, unless it is transient. */
+  private static boolean mayBeCopied(FieldInsnNode write, Hierarchy hierarchy) {
+    return hierarchy.lineage(write.owner).stream()
+        .map(each -> each.field(write.name, write.desc))
+        .anyMatch(field -> field != null && (field.access & (ACC_TRANSIENT | ACC_SYNTHETIC)) == 0);
+  }
+}

@@ -1,0 +1,67 @@
+package io.oneheap.agent.application;
+
+import static org.objectweb.asm.Opcodes.IADD;
+import static org.objectweb.asm.Opcodes.ISUB;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+
+/**
+ * Knows which elements a JDK method sets in an array that it is lent. Comparing the array before
+ * and after misses those that are set to what they held.
+ */
+final class FilledRange {
+  /** These take an array alone, or with an offset and a length. */
+  private static final Set<String> FILLERS =
+      Set.of(
+          "deflate", "get", "inflate", "nextBytes", "read", "readFully", "readNBytes", "toArray");
+
+  /** These take an array alone, or with a start and an end. */
+  private static final Set<String> ARRAYS_FILLERS =
+      Set.of("fill", "parallelPrefix", "parallelSetAll", "parallelSort", "sort");
+
+  private FilledRange() {}
+
+  /** Tells whether a method that fills a range works from what is there. */
+  static boolean readsToo(String method) {
+    return Set.of("parallelPrefix", "parallelSort", "sort").contains(method);
+  }
+
+  /** Pushes the range's start and end. Returns null if the method does not fill that argument. */
+  static @Nullable InsnList push(String owner, String method, List<Temporary> arguments, int at) {
+    List<Temporary> ints =
+        arguments.stream().skip(at + 1L).takeWhile(a -> a.type().equals(Type.INT_TYPE)).toList();
+    if (owner.equals("java/util/Arrays")) {
+      if (!ARRAYS_FILLERS.contains(method) || at != 0) {
+        return null;
+      }
+      return ints.size() < 2 ? whole() : Code.listOf(ints.get(0).load(), ints.get(1).load());
+    } else if (method.equals("getChars") && at == 2) {
+      Temporary start = ints.get(0);
+      return Code.listOf(
+          start.load(),
+          start.load(),
+          arguments.get(1).load(),
+          new InsnNode(IADD),
+          arguments.get(0).load(),
+          new InsnNode(ISUB));
+    } else if (!FILLERS.contains(method) || owner.equals("java/nio/file/Paths")) {
+      return null;
+    }
+    return ints.size() < 2
+        ? whole()
+        : Code.listOf(
+            ints.get(0).load(), ints.get(0).load(), ints.get(1).load(), new InsnNode(IADD));
+  }
+
+  private static InsnList whole() {
+    return Code.listOf(new LdcInsnNode(0), new LdcInsnNode(Integer.MAX_VALUE));
+  }
+}

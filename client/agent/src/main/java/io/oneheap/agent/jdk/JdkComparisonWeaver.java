@@ -1,0 +1,155 @@
+package io.oneheap.agent.jdk;
+
+import static io.oneheap.agent.classfile.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP_X2;
+import static org.objectweb.asm.Opcodes.GOTO;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFNE;
+import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
+import static org.objectweb.asm.Opcodes.IF_ACMPNE;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.POP;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.UnweavableException;
+import io.oneheap.runtime.fields.Comparisons;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Has {@link Comparisons} decide for the JDK's classes whose job is to compare by identity. */
+public final class JdkComparisonWeaver {
+  /** They keep objects by their identity hashes. */
+  private static final List<String> TABLES =
+      List.of("java/util/IdentityHashMap", "java/io/ObjectOutputStream$HandleTable");
+
+  /** They compare first, and then replace a pair of their own. */
+  private static final List<String> PAIRS =
+      List.of(
+          "java/util/concurrent/atomic/AtomicStampedReference",
+          "java/util/concurrent/atomic/AtomicMarkableReference");
+
+  /** Every other compare-and-set of a program's references goes through one of these. */
+  private static final List<String> SWAPPERS =
+      List.of(
+          "java/lang/invoke/VarHandleReferences$FieldInstanceReadWrite",
+          "java/lang/invoke/VarHandleReferences$FieldStaticReadWrite",
+          "java/lang/invoke/VarHandleReferences$Array",
+          "java/util/concurrent/atomic/AtomicReferenceFieldUpdater$AtomicReferenceFieldUpdaterImpl");
+
+  private static final String UNSAFE = "jdk/internal/misc/Unsafe";
+  private static final Pattern SWAP_OF_REFERENCE = Pattern.compile(".*ompareAnd.*Reference.*");
+
+  private JdkComparisonWeaver() {}
+
+  public static List<Class<?>> classes() throws ClassNotFoundException {
+    List<Class<?>> classes = new ArrayList<>();
+    for (List<String> names : List.of(TABLES, PAIRS, SWAPPERS)) {
+      for (String name : names) {
+        classes.add(Class.forName(name.replace('/', '.')));
+      }
+    }
+    ModuleLayer.boot()
+        .findModule("jdk.unsupported")
+        .ifPresent(module -> classes.add(Class.forName(module, "sun.misc.Unsafe")));
+    return classes;
+  }
+
+  public static void connect() throws ReflectiveOperationException {
+    Bridge.IS_SAME.set((BiPredicate<@Nullable Object, @Nullable Object>) Comparisons::isSame);
+    Bridge.IS_SAME_KEY.set(
+        (BiPredicate<@Nullable Object, @Nullable Object>) Comparisons::isSameKey);
+  }
+
+  public static void weave(ClassNode node) {
+    int sizeBefore = sizeOf(node);
+    for (MethodNode method : node.methods) {
+      for (AbstractInsnNode step : method.instructions.toArray()) {
+        if (step instanceof JumpInsnNode jump
+            && (jump.getOpcode() == IF_ACMPEQ || jump.getOpcode() == IF_ACMPNE)) {
+          if (TABLES.contains(node.name)) {
+            ask(Bridge.IS_SAME_KEY, method, jump);
+          } else if (PAIRS.contains(node.name)) {
+            ask(Bridge.IS_SAME, method, jump);
+          }
+        } else if (step instanceof MethodInsnNode call
+            && call.owner.equals(UNSAFE)
+            && SWAP_OF_REFERENCE.matcher(call.name).matches()) {
+          retryWithCopy(method, call);
+        }
+      }
+    }
+    if (sizeOf(node) == sizeBefore) {
+      throw new UnweavableException(node.name + " has no comparison that OneHeap knows");
+    }
+  }
+
+  private static int sizeOf(ClassNode node) {
+    return node.methods.stream().mapToInt(method -> method.instructions.size()).sum();
+  }
+
+  private static void ask(Bridge hook, MethodNode method, JumpInsnNode jump) {
+    method.instructions.insertBefore(
+        jump, Code.listOf(hook.load(), new InsnNode(DUP_X2), new InsnNode(POP), hook.call()));
+    jump.setOpcode(jump.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ);
+  }
+
+  /** After a failure, tries again if the place holds a copy of what was expected. */
+  private static void retryWithCopy(MethodNode method, MethodInsnNode swap) {
+    Temporary unsafe = Temporary.in(method, Type.getObjectType(UNSAFE));
+    Temporary holder = Temporary.in(method, OBJECT);
+    Temporary offset = Temporary.in(method, Type.LONG_TYPE);
+    Temporary expected = Temporary.in(method, OBJECT);
+    Temporary next = Temporary.in(method, OBJECT);
+    Temporary found = Temporary.in(method, OBJECT);
+    LabelNode again = new LabelNode();
+    LabelNode done = new LabelNode();
+    InsnList before = new InsnList();
+    before.add(again);
+    for (Temporary argument : List.of(unsafe, holder, offset, expected, next)) {
+      before.insert(argument.store());
+      before.add(argument.load());
+    }
+    InsnList after = Code.listOf(new InsnNode(DUP));
+    if (Type.getReturnType(swap.desc).equals(Type.BOOLEAN_TYPE)) {
+      String read = Type.getMethodDescriptor(OBJECT, OBJECT, Type.LONG_TYPE);
+      after.add(
+          Code.listOf(
+              new JumpInsnNode(IFNE, done),
+              unsafe.load(),
+              holder.load(),
+              offset.load(),
+              new MethodInsnNode(INVOKEVIRTUAL, UNSAFE, "getReferenceVolatile", read)));
+    } else {
+      after.add(Code.listOf(expected.load(), new JumpInsnNode(IF_ACMPEQ, done), new InsnNode(DUP)));
+    }
+    after.add(
+        Code.listOf(
+            found.store(),
+            Bridge.IS_SAME.load(),
+            found.load(),
+            expected.load(),
+            Bridge.IS_SAME.call(),
+            new JumpInsnNode(IFEQ, done),
+            new InsnNode(POP),
+            found.load(),
+            expected.store(),
+            new JumpInsnNode(GOTO, again),
+            done));
+    method.instructions.insertBefore(swap, before);
+    method.instructions.insert(swap, after);
+  }
+}

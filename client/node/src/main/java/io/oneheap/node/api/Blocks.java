@@ -1,0 +1,153 @@
+package io.oneheap.node.api;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.host.CoreRunner;
+import io.oneheap.node.host.LooseHolders;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Failures;
+import io.oneheap.node.section.Hold;
+import io.oneheap.node.section.Section.LastCheck;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a block of the program's code as one batch, or on one saved state of the heap. */
+public final class Blocks {
+  private static final int SNAPSHOT_ATTEMPTS = 5;
+
+  private final Node node;
+  private final CoreRunner runner;
+  private final NodeCore core;
+
+  Blocks(Node node, CoreRunner runner) {
+    this.node = node;
+    this.runner = runner;
+    core = runner.core();
+  }
+
+  /**
+   * Runs {@code body} under all the locks, and publishes its writes as one batch or, if it throws,
+   * drops them. The locks are taken in one order on every node.
+   */
+  public <T extends @Nullable Object> T atomically(
+      Strand strand, List<Handle> locks, Supplier<T> body) {
+    StackRoom.forOperation();
+    List<Handle> sorted = locks.stream().sorted(Comparator.comparingLong(Handle::id)).toList();
+    int held = 0;
+    boolean isOutermost = !strand.isAtomic();
+    List<LastCheck> checks = strand.section.lastChecks;
+    int outerChecks = checks.size();
+    boolean begun = false;
+    boolean completed = false;
+    try {
+      for (; held < sorted.size(); held++) {
+        node.acquire(strand, sorted.get(held), Mode.WRITE);
+      }
+      runner.run(() -> core.beginAtomic(strand));
+      begun = true;
+      T result = LooseHolders.run(sorted, body::get);
+      if (isOutermost) {
+        checks.sort(Comparator.comparingLong(each -> each.lock().id()));
+        List.copyOf(checks).forEach(each -> each.check().run());
+      }
+      completed = true;
+      return result;
+    } catch (HeapException e) {
+      throw begun
+          ? Failures.in(strand.section, e)
+          : e; // A worker may save what the body has queued.
+    } finally {
+      while (checks.size() > outerChecks && (isOutermost || !completed)) {
+        checks.remove(checks.size() - 1);
+      }
+      endAtomically(strand, sorted, held, begun, completed);
+    }
+  }
+
+  private void endAtomically(
+      Strand strand, List<Handle> locks, int held, boolean begun, boolean keep) {
+    try {
+      List<Handle> all = new ArrayList<>(locks.subList(0, held));
+      if (begun) {
+        all.addAll(runner.call(() -> core.endAtomic(strand, keep)));
+      }
+      node.releaseAll(strand, all);
+      downgradeLeftWriteLocks(strand);
+    } catch (Error e) {
+      throw node.breakDown(e);
+    }
+  }
+
+  public boolean hasDraftOf(Strand strand, Handle object) {
+    return runner.call(() -> strand.drafts.get(object) != null);
+  }
+
+  /** A body keeps a write lock that it leaves. If the thread still reads, only that part stays. */
+  private void downgradeLeftWriteLocks(Strand strand) {
+    for (Hold hold : List.copyOf(strand.holds.all())) {
+      if (hold.writersGate != null && hold.mode == Mode.WRITE && !strand.holds(hold.writersGate)) {
+        hold.depth++; // The downgrade gives up one hold, which the body already has.
+        node.downgrade(strand, hold.lock.handle);
+      }
+    }
+  }
+
+  /** Returns a test, for any thread, of whether the strand rests on writes that are not saved. */
+  public BooleanSupplier unsavedWrites(Strand strand) {
+    return () ->
+        runner.call(
+            () ->
+                strand.hasDrafts()
+                    || strand.section.failure != null
+                    || strand.dependencies.newestUnsettled() != null
+                    || strand.dependencies.failure() != null);
+  }
+
+  /** Runs {@code body} on one saved state of the heap. If that state is lost, it runs again. */
+  public <T extends @Nullable Object> T snapshot(Strand strand, Supplier<T> body) {
+    if (strand.isInSnapshot()) {
+      return body.get();
+    }
+    StackRoom.forLock();
+    // Each block that has signalled the thread may make it start again once.
+    for (int left = SNAPSHOT_ATTEMPTS + strand.signals.all().size(); left > 0; left--) {
+      runner.blockUntil(() -> core.openMoment(strand));
+      T result;
+      try {
+        result = body.get();
+      } catch (Throwable e) {
+        // The body may have wrapped the signal to start again, or failed because of it.
+        if (endSnapshot(strand)) {
+          throw e;
+        }
+        continue;
+      }
+      if (endSnapshot(strand)) {
+        return result;
+      }
+    }
+    throw Failures.in(
+        strand.section,
+        new HeapUnavailableException(
+            "A snapshot had to start again "
+                + SNAPSHOT_ATTEMPTS
+                + " times, because more changed meanwhile than the servers keep."
+                + " Read less in one snapshot."));
+  }
+
+  private boolean endSnapshot(Strand strand) {
+    try {
+      return runner.call(() -> core.closeMoment(strand));
+    } catch (Error e) {
+      throw node.breakDown(e);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.oneheap.node.api;
+
+import io.oneheap.HeapException;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.host.CoreRunner;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a lock for a task of an atomic body. The body keeps each write lock that it leaves, so if
+ * it then waits for the task, neither would ever go on.
+ */
+final class BodyLocks {
+  private static final int PATIENCE_SECONDS = 5;
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  private BodyLocks() {}
+
+  static boolean mayBlock(Strand strand) {
+    return strand.parents.any(Strand::isAtomic);
+  }
+
+  static void acquire(CoreRunner runner, Strand strand, Handle lock, Mode mode) {
+    NodeCore core = runner.core();
+    Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, mode) ? true : null;
+    int seconds = 0;
+    while (runner.blockFor(attempt, strand, SECOND_NANOS) == null) {
+      seconds = countSecond(runner, strand, lock, seconds);
+    }
+  }
+
+  /** Waits, as an explicit lock does, only while a body has the lock. Returns whether it got it. */
+  static boolean acquireWhileKept(
+      Node node, CoreRunner runner, Strand strand, Handle lock, Mode mode)
+      throws InterruptedException {
+    int seconds = 0;
+    while (mayBlock(strand) && runner.call(() -> strand.parents.any(body -> body.holds(lock)))) {
+      if (node.acquire(strand, lock, mode, SECOND_NANOS)) {
+        return true;
+      }
+      seconds = countSecond(runner, strand, lock, seconds);
+    }
+    return false;
+  }
+
+  /** Returns for how long the body has now slept with the lock, or throws if that is too long. */
+  private static int countSecond(CoreRunner runner, Strand strand, Handle lock, int seconds) {
+    Memberships stripes = runner.core().memberships();
+    // In an outage, the body may be waiting for the servers.
+    if (!runner.call(
+        () ->
+            stripes.areServing(stripes.everyStripe())
+                && strand.parents.any(body -> sleepsWith(body, lock)))) {
+      return 0;
+    } else if (seconds + 1 == PATIENCE_SECONDS) {
+      throw runner.call(() -> giveUp(runner.core(), strand, lock));
+    }
+    return seconds + 1;
+  }
+
+  /** A wait that has a time limit ends by itself. */
+  private static boolean sleepsWith(Strand body, Handle lock) {
+    Thread thread = body.thread;
+    return body.holds.kept.contains(lock)
+        && body.waiter.queuedFor == Mode.NONE
+        && !body.stall.isWaiting()
+        && thread != null
+        && thread.getState() == Thread.State.WAITING;
+  }
+
+  private static HeapException giveUp(NodeCore core, Strand strand, Handle lock) {
+    core.cancel(strand, lock);
+    return core.fail(
+        strand,
+        new UnshareableException(
+            "This task needs a shared lock that the body of heap.atomically which handed it over"
+                + " has used, and keeps until it ends. That body has been waiting for "
+                + PATIENCE_SECONDS
+                + " s, perhaps for the task. Do this work on the body's own thread, or wait for"
+                + " the task after the body. The task's unpublished changes are dropped."));
+  }
+}

@@ -1,0 +1,219 @@
+package io.oneheap.node.api;
+
+import io.oneheap.node.engine.core.FinalReads;
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.locks.KeptGrants;
+import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.host.CoreRunner;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Parents;
+import io.oneheap.node.section.Seal;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The reads of concurrent maps and of volatile state, which need no lock of the caller's. */
+public final class LookUps {
+  private static final long PATIENCE_NANOS = 1_000_000_000;
+
+  private final Node node;
+  private final CoreRunner runner;
+  private final NodeCore core;
+
+  LookUps(Node node, CoreRunner runner) {
+    this.node = node;
+    this.runner = runner;
+    core = runner.core();
+  }
+
+  /**
+   * Returns the latest version of a map's bucket, as read under its read lock. A snapshot or a
+   * sealed rendering takes no lock, and reads its moment.
+   */
+  public Slots lookUp(Strand strand, Handle map, long id) {
+    if (strand.readView().isFixed()) {
+      return readInMoment(strand, () -> core.bucketToRead(map, id), node.handle(id));
+    }
+    Slots quiet = core.quietReads.readIfQuiet(strand, id, null);
+    return quiet != null
+        ? quiet
+        : readLocked(strand, () -> core.bucketToRead(map, id), lock -> lock);
+  }
+
+  /** Makes the look-up with which an update begins. In the JDK that waits for the key's writer. */
+  public <T extends @Nullable Object> T toUpdate(Strand strand, Supplier<T> lookUp) {
+    boolean before = strand.section.readsToUpdate;
+    strand.section.readsToUpdate = true;
+    try {
+      return lookUp.get();
+    } finally {
+      strand.section.readsToUpdate = before;
+    }
+  }
+
+  /** Reads as {@link #lookUp} does, under an object's guard. */
+  public Slots readGuarded(Strand strand, Handle object) {
+    if (strand.readView().isFixed()) {
+      return readInMoment(strand, () -> core.guardOf(object), object);
+    }
+    Slots quiet = core.quietReads.readIfQuiet(strand, Ids.guard(object.id()), object);
+    return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
+  }
+
+  private Slots readInMoment(Strand strand, Supplier<Handle> lock, Handle object) {
+    Seal seal = strand.readView().seal;
+    seal.noteLock();
+    return strand.isInSnapshot() || seal.check()
+        ? node.read(strand, object)
+        : lockAndRead(strand, runner.call(lock), object);
+  }
+
+  /** Tells whether the strand is a task of an atomic body that has written under this lock. */
+  public boolean isKeptByParent(Strand strand, Handle lock) {
+    return strand.isTask() && runner.call(() -> strand.parents.keep(lock));
+  }
+
+  private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
+    Slots version =
+        runner.call(
+            () -> {
+              Handle lock = locks.get();
+              return core.quietReads.tryReadLocked(strand, lock, objects.apply(lock));
+            });
+    if (version != null) {
+      return version;
+    }
+    Handle lock = runner.call(locks);
+    return lockAndRead(strand, lock, objects.apply(lock));
+  }
+
+  private Slots lockAndRead(Strand strand, Handle lock, Handle object) {
+    if (isKeptByParent(strand, lock)) {
+      // An atomic body keeps the lock until it ends, and may be waiting for this task.
+      return node.read(strand, object);
+    }
+    if (!acquireToRead(strand, lock)) {
+      return node.read(strand, object);
+    }
+    try {
+      return runner.block(() -> core.read(strand, object, Parents.NO_SLOT));
+    } finally {
+      node.release(strand, lock);
+    }
+  }
+
+  /**
+   * Takes a read lock, or returns false once a read with no lock is as fresh. The JDK's reads take
+   * no lock, so a writer's function may be waiting for this very thread.
+   */
+  public boolean acquireToRead(Strand strand, Handle lock) {
+    strand.readView().seal.check();
+    prepareToRead(strand, lock);
+    if (acquireUnlessKept(strand, lock, Mode.READ, PATIENCE_NANOS)) {
+      return true;
+    }
+    // The writer has published nothing yet, so what is saved now is the latest.
+    runner.run(() -> core.quietReads.forgetSounding(strand));
+    runner.blockUntil(() -> core.quietReads.hasSounded(strand, lock));
+    return false;
+  }
+
+  /**
+   * Gets the write grant, if the thread will keep it and is likely to write. Of two nodes that had
+   * read at once, one would be refused.
+   */
+  public void prepareToRead(Strand strand, Handle lock) {
+    if (lock.isReadToUpdate()
+        && KeptGrants.isKeptAfterRead(strand, lock)
+        && !strand.holds(lock)
+        && !strand.readView().keepsItsMoment()
+        && acquireUnlessKept(strand, lock, Mode.WRITE, PATIENCE_NANOS)) {
+      node.releaseUnchanged(strand, lock);
+    }
+  }
+
+  /**
+   * Precedes a wait for another node's change, which may need the grants that this thread keeps.
+   */
+  public void stopKeepingGrants(Strand strand) {
+    if (strand.reads.early.locks.any()) {
+      runner.run(() -> core.keptGrants().end(strand));
+    }
+  }
+
+  /** Takes a lock, unless that takes long while its stripe is serving. It ignores interrupts. */
+  public boolean acquireUnlessKept(Strand strand, Handle lock, Mode mode, long patienceNanos) {
+    Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, mode) ? true : null;
+    while (runner.blockFor(attempt, strand, patienceNanos) == null) {
+      if (runner.call(() -> withdraw(strand, lock))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean withdraw(Strand strand, Handle lock) {
+    Memberships stripes = core.memberships();
+    boolean mayGoRound =
+        strand.shipped == null
+            && !strand.section.readsToUpdate
+            && strand.waiter.queuedFor != Mode.NONE
+            && stripes.areServing(stripes.of(lock.id()).bit());
+    if (mayGoRound) {
+      core.cancel(strand, lock);
+    }
+    return mayGoRound;
+  }
+
+  /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */
+  public Page scan(Handle map, long after, int limit) {
+    Strand strand = node.strand();
+    Page page = runner.block(() -> core.scan(strand, map, after, limit));
+    requireUncollected(strand, map);
+    return page;
+  }
+
+  /** See {@link FinalReads#isServing}. */
+  public boolean isServing(Strand strand, Handle handle) {
+    return core.finalReads.isServing(strand, handle);
+  }
+
+  public boolean hasLockOnAbsentStripe(Strand strand) {
+    return !core.memberships().areServing(strand.holds.stripes());
+  }
+
+  /** Tells whether a {@link #scan} would have to wait for an outage to end. */
+  public boolean isAnyStripeAway() {
+    return runner.call(
+        () -> core.memberships().all().stream().anyMatch(each -> each.lease.isAway()));
+  }
+
+  /** See {@link NodeCore#draftedBuckets}. */
+  public List<Handle> draftedBuckets(Strand strand) {
+    return runner.call(() -> core.draftedBuckets(strand));
+  }
+
+  /**
+   * Throws if a map has been collected. Call it after reading the map's buckets, which would seem
+   * to be merely empty. Only an expiry lets that happen, so the map's own stripe is rarely needed.
+   */
+  public void requireUncollected(Strand strand, Handle map) {
+    int membership = (int) core.memberships().expiries() + 1;
+    if (map.foundIn != membership && Ids.isMortal(map.id())) {
+      node.read(strand, map);
+      map.foundIn = membership;
+    }
+  }
+
+  /** Has {@code listener} told, later and under the node's mutex, which of these ids are freed. */
+  public void findFreed(long[] ids, LongConsumer listener) {
+    runner.run(() -> core.revalidation.findFreed(ids, listener));
+  }
+}

@@ -1,0 +1,579 @@
+package io.oneheap.node.api;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapSetupException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.NodeStatistics;
+import io.oneheap.node.engine.conflicts.Names;
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.engine.core.NodeSettings;
+import io.oneheap.node.engine.delegation.Outcome;
+import io.oneheap.node.engine.delegation.Run;
+import io.oneheap.node.engine.link.Membership;
+import io.oneheap.node.engine.locks.HotLocks;
+import io.oneheap.node.engine.locks.PartlySaved;
+import io.oneheap.node.host.CoreRunner;
+import io.oneheap.node.host.Parker;
+import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.object.Edit;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.SlotSource;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Failures;
+import io.oneheap.node.section.Parents;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.message.ActiveClock;
+import io.oneheap.protocol.net.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link NodeCore} for real threads: the same calls, but they block. Like {@code synchronized},
+ * they ignore interrupts and leave the flag set. Thread-safe.
+ */
+public final class Node implements AutoCloseable {
+  private static final Duration LEAVE_LIMIT = Duration.ofSeconds(2);
+  private static final Duration FAILOVER_LIMIT = Duration.ofSeconds(10);
+  private static final int MAX_WARMED = 16;
+
+  public final LookUps lookUps;
+  public final Blocks blocks;
+  public final CommitListeners commitListeners;
+  public final LockSets lockSets;
+
+  private final CoreRunner runner;
+  private final NodeCore core;
+  private final IdBlocks ids = new IdBlocks(this);
+  private final Tasks tasks;
+  private final SkippedReleases skippedReleases;
+  private final Rewrites rewrites;
+  private final Reentries reentries;
+
+  @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
+  private final Strands strands = new Strands(() -> tasks().forStartedThread(blankStrand()));
+
+  private Node(CoreRunner runner) {
+    this.runner = runner;
+    core = runner.core();
+    lookUps = new LookUps(this, runner);
+    blocks = new Blocks(this, runner);
+    commitListeners = new CommitListeners(this, runner);
+    lockSets = new LockSets(this, runner);
+    skippedReleases = new SkippedReleases(runner);
+    rewrites = new Rewrites(this, runner);
+    reentries = new Reentries(runner);
+    tasks = new Tasks(runner, strands);
+  }
+
+  /** Joins the heap, or throws {@link HeapSetupException} if no server serves it in time. */
+  public static Node connect(NodeSettings settings) {
+    return join(new Node(new CoreRunner(settings)), settings);
+  }
+
+  /** Joins over another network than TCP, such as a test's. */
+  public static Node connect(NodeSettings settings, Network network) {
+    return join(new Node(new CoreRunner(settings, network)), settings);
+  }
+
+  private static Node join(Node node, NodeSettings settings) {
+    node.runner.start();
+    if (!node.runner.await(NodeCore::hasAnyLease, settings.connectLimit())) {
+      String servers = node.runner.call(node.core::describeServers);
+      node.runner.close();
+      throw new HeapSetupException(
+          "No OneHeap server served this node within "
+              + settings.connectLimit().toMillis()
+              + " ms ("
+              + servers
+              + "). Start a cluster with `oneheap up`, or name a running one with"
+              + " -Doneheap.servers=host:port.");
+    }
+    node.runner.await(NodeCore::isReady, FAILOVER_LIMIT);
+    Inspector.start(node.runner);
+    LeftLocks.start(node.runner, node.skippedReleases);
+    return node;
+  }
+
+  /** Returns the current thread's strand. */
+  public Strand strand() {
+    return strands.get();
+  }
+
+  /** Tells {@code listener}, on the thread itself, of each strand that becomes a thread's. */
+  public void watchStrands(Consumer<Strand> listener) {
+    strands.listener = listener;
+  }
+
+  /**
+   * Returns another strand for the current thread. Its work is apart from the thread's own, but it
+   * sees all the saved changes that the thread has.
+   */
+  public Strand newStrand() {
+    Strand other = blankStrand();
+    other.readView().raiseFloor(strand().readView().floor());
+    return other;
+  }
+
+  /** Does some work on a {@link #newStrand}. The thread then sees all that the work has. */
+  public <T> T apart(Function<Strand, T> work) {
+    Strand other = newStrand();
+    try {
+      return work.apply(other);
+    } finally {
+      strand().readView().raiseFloor(other.readView().floor());
+    }
+  }
+
+  private Strand blankStrand() {
+    Strand strand = runner.newStrand();
+    strand.thread = Thread.currentThread();
+    return strand;
+  }
+
+  public Rewrites rewrites() {
+    return rewrites;
+  }
+
+  public SkippedReleases skippedReleases() {
+    return skippedReleases;
+  }
+
+  public Tasks tasks() {
+    return tasks;
+  }
+
+  /** Counts the times that a stripe has ended this node's lease. */
+  public long expiries() {
+    return core.memberships().expiries();
+  }
+
+  public Handle handle(long id) {
+    return runner.call(() -> core.handle(id));
+  }
+
+  /** See {@link NodeCore#guardOf}. */
+  public Handle guardOf(Handle object) {
+    return runner.call(() -> core.guardOf(object));
+  }
+
+  /** Returns the handle that a slot refers to. */
+  public Handle resolve(Slots slots, int slot) {
+    return (Handle) Objects.requireNonNull(slots.get(slot));
+  }
+
+  public int stripes() {
+    return core.memberships().count();
+  }
+
+  public int stripeOf(long id) {
+    return core.memberships().stripeOf(id);
+  }
+
+  /** Tells every stripe that the program has been given a fencing token. */
+  public void useTokens() {
+    runner.run(() -> core.memberships().all().forEach(Membership::useTokens));
+  }
+
+  /** Returns the clocks of the active that has this object, which the node must have read. */
+  public ActiveClock activeClock(Handle object) {
+    return runner.call(() -> core.memberships().of(object.id()).activeClock());
+  }
+
+  /** Returns an id for a new object. Rarely, it waits for the stripe. */
+  public long newId(int partition) {
+    return ids.next(partition);
+  }
+
+  /** Starts a new object. It takes two steps, so that images can refer to one another. */
+  public Handle create(long id, int type) {
+    return core.create(id, type);
+  }
+
+  /** Gives a new object its image. The first batch that refers to the object will create it. */
+  public void define(Handle handle, Slots image) {
+    handle.define(image);
+  }
+
+  /** Returns one version of the object as this strand sees it. */
+  public Slots read(Strand strand, Handle handle) {
+    Slots clean = strand.readView().clean(handle);
+    return clean != null ? clean : readFor(strand, handle, Parents.ANY_SLOT);
+  }
+
+  /**
+   * Does {@link #read} for a caller that uses only a collection's {@link Edit#SHAPE}, and the slot
+   * that {@code finder} picks, if that is not negative. It waits for no draft of any other.
+   */
+  public Slots read(Strand strand, Handle handle, ToIntFunction<Slots> finder) {
+    Slots version = strand.readView().clean(handle);
+    if (version != null) {
+      return version;
+    }
+    version = readFor(strand, handle, Edit.SHAPE);
+    if (strand.isTask()
+        || handle.hasOverlays
+        || handle.drafts > (strand.drafts.get(handle) == null ? 0 : 1)) {
+      int read = Edit.SHAPE;
+      int slot = finder.applyAsInt(version);
+      while (slot >= 0 && slot != read) { // A wait may have moved the element.
+        version = readFor(strand, handle, slot);
+        read = slot;
+        slot = finder.applyAsInt(version);
+      }
+    }
+    return version;
+  }
+
+  /**
+   * Returns one slot of {@link #read}. A task then relies on no draft of the other slots. For a
+   * final field, {@code inOutage} is the copy to use if service stops.
+   */
+  public @Nullable Object readSlot(
+      Strand strand, Handle handle, int slot, @Nullable Slots inOutage) {
+    SlotSource clean = strand.readView().cleanSource(handle);
+    Object value = clean == null ? null : clean.get(slot);
+    if (clean != null && strand.readView().stillShows(handle)) {
+      return value;
+    }
+    return inOutage == null
+        ? readFor(strand, handle, slot).get(slot)
+        : runner.block(() -> core.finalReads.read(strand, handle, slot, inOutage)).get(slot);
+  }
+
+  /** Does {@link #readSlot} for a packed body. */
+  public long readBits(Strand strand, Handle handle, int slot) {
+    SlotSource clean = strand.readView().cleanSource(handle);
+    long bits = clean == null ? 0 : clean.bits(slot);
+    return clean != null && strand.readView().stillShows(handle)
+        ? bits
+        : readFor(strand, handle, slot).bits(slot);
+  }
+
+  private Slots readFor(Strand strand, Handle handle, int slot) {
+    return runner.block(() -> core.read(strand, handle, slot));
+  }
+
+  /** Asks for copies without waiting for them. */
+  public void prefetch(List<Handle> handles) {
+    Strand strand = strand();
+    runner.run(() -> core.prefetch(strand, handles));
+  }
+
+  /** Drafts a write. The value is a slot's value, with a handle for a reference. */
+  public void set(Strand strand, Handle handle, int slot, @Nullable Object value) {
+    StackRoom.forStep();
+    try {
+      if (!strand.setAgain(handle, slot, value)) {
+        runner.blockUntil(() -> core.set(strand, handle, slot, value));
+      }
+    } catch (OutOfMemoryError e) {
+      throw breakDown(e); // This may be one write of several that belong together.
+    }
+  }
+
+  /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
+  public void splice(Strand strand, Handle handle, int index, int removed, int inserted) {
+    try {
+      runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
+    } catch (OutOfMemoryError e) {
+      throw breakDown(e);
+    }
+  }
+
+  /** Takes a lock, or re-enters it. */
+  public void acquire(Strand strand, Handle handle, Mode mode) {
+    strand.noteRequest(mode);
+    if (mode == Mode.READ) {
+      strand.readView().seal.check();
+    }
+    if (reentries.enter(strand, handle, mode)) {
+      return;
+    }
+    strand.additions.save();
+    commitListeners.beforeAcquire(strand, mode);
+    if (BodyLocks.mayBlock(strand)) {
+      BodyLocks.acquire(runner, strand, handle, mode);
+    } else {
+      runner.blockUntil(() -> core.acquire(strand, handle, mode), strand);
+    }
+  }
+
+  /** See {@link NodeCore#confirmHold}. */
+  public void confirmHold(Strand strand, Handle handle) {
+    runner.blockUntil(() -> core.confirmHold(strand, handle));
+  }
+
+  /** Does {@link #acquire} for a monitor, which a rendering may take without leaving its moment. */
+  public void acquireMonitor(Strand strand, Handle handle) {
+    strand.mayOnlyRead = true;
+    try {
+      acquire(strand, handle, Mode.WRITE);
+    } finally {
+      strand.tookProgramsLock();
+    }
+  }
+
+  /**
+   * Starts loading what an object refers to into the processor's cache. A thread that goes on to
+   * read those objects would wait for memory several times for each, and this overlaps the waits.
+   */
+  public void warm(Strand strand, Handle handle) {
+    SlotSource clean = handle.cleanSource();
+    if (clean != null) {
+      int sum = 0;
+      List<Handle> references = clean.references();
+      for (int i = 0; i < Math.min(references.size(), MAX_WARMED); i++) {
+        sum += references.get(i).touch();
+      }
+      strand.touched = sum;
+    }
+  }
+
+  /** Takes a lock unless the time passes or the thread is interrupted; then it holds nothing. */
+  public boolean acquire(Strand strand, Handle handle, Mode mode, long limitNanos)
+      throws InterruptedException {
+    strand.noteRequest(mode);
+    commitListeners.beforeAcquire(strand, mode);
+    if (reentries.enter(strand, handle, mode)
+        || (limitNanos == Parker.FOREVER
+            && BodyLocks.acquireWhileKept(this, runner, strand, handle, mode))) {
+      return true;
+    }
+    return runner.blockUntil(
+        () -> core.acquire(strand, handle, mode), limitNanos, () -> core.cancel(strand, handle));
+  }
+
+  /** See {@link NodeCore#acquireUnlessUsed}. */
+  public boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
+    StackRoom.forLock();
+    commitListeners.beforeAcquire(strand, mode);
+    return runner.block(() -> core.acquireUnlessUsed(strand, handle, mode));
+  }
+
+  /**
+   * Sleeps until {@code seen} may no longer be the object's saved version, or returns false when
+   * the time has passed. It writes nothing, and may return early: read again to find out.
+   */
+  public boolean awaitChange(Strand strand, Handle handle, Slots seen, long limitNanos)
+      throws InterruptedException {
+    Strand own = strand();
+    if (own.shipped != null) {
+      runner.run(() -> core.trap(own, "waits"));
+    }
+    return runner.blockUntil(
+        () -> core.awaitChange(strand, handle, seen),
+        limitNanos,
+        () -> core.cancel(strand, handle));
+  }
+
+  /**
+   * Leaves the heap, because an error has cut short work that cannot be taken up again, such as a
+   * release. It needs no memory.
+   */
+  public Error breakDown(Error cause) {
+    runner.breakdown().cause(cause);
+    return cause;
+  }
+
+  public NodeHealth health() {
+    return new NodeHealth(runner);
+  }
+
+  /** Throws if an error has made this node leave the heap. */
+  public void requireUnbroken() {
+    runner.breakdown().refuseCall();
+  }
+
+  /**
+   * Releases every lock, whatever is thrown. The outcome is that of the release that publishes: a
+   * lease that is lost after it must not make saved work look dropped.
+   */
+  public void releaseAll(Strand strand, List<Handle> locks) {
+    releaseFirst(strand, locks, locks.size());
+  }
+
+  /** Does {@link #releaseAll} for the start of a list. A sublist or iterator would need memory. */
+  public void releaseFirst(Strand strand, List<Handle> locks, int count) {
+    RuntimeException failure = null;
+    boolean saved = false;
+    for (int i = 0; i < count; i++) {
+      Handle lock = locks.get(i);
+      if (saved) {
+        releaseSpent(strand, lock);
+        continue;
+      }
+      try {
+        int holds = strand.holds.count();
+        release(strand, lock);
+        saved = strand.holds.count() < holds && !strand.hasDrafts();
+      } catch (RuntimeException e) {
+        failure = failure == null ? e : failure;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /**
+   * Releases a lock whose work has had its outcome from another release. A lease that is lost in
+   * between fails only the locks that the strand still holds.
+   */
+  @SuppressWarnings("EmptyCatch")
+  public void releaseSpent(Strand strand, Handle handle) {
+    try {
+      release(strand, handle);
+    } catch (HeapException lost) {
+      // Throwing would make saved work look dropped.
+    }
+  }
+
+  /** Leaves a read lock, but only once what the strand has written under it is published. */
+  public void releaseBehindWrites(Strand strand, Handle lock) {
+    if (!runner.call(() -> core.keepUntilPublished(strand, lock))) {
+      releaseSpent(strand, lock);
+    }
+  }
+
+  /** Any thread may ask this. */
+  public boolean isHeldBy(Strand strand, Handle lock) {
+    return runner.call(() -> strand.holds.on(lock) != null);
+  }
+
+  /** Takes a lock only if its grant is here and no thread is in the way. */
+  public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
+    return runner.call(() -> core.tryAcquire(strand, handle, mode));
+  }
+
+  /** Asks for a grant without waiting for it. */
+  public void request(Handle handle, Mode mode) {
+    runner.run(() -> core.request(handle, mode));
+  }
+
+  /** See {@link NodeCore#release}. */
+  public void release(Strand strand, Handle handle) {
+    boolean hadFailed = strand.section.failure != null;
+    try {
+      saveAdditions(strand, handle);
+      commitListeners.beforeRelease(strand, handle);
+      PartlySaved.locate(strand, handle);
+      if (!reentries.leave(strand, handle)) {
+        runner.leave(() -> core.release(strand, handle));
+      }
+    } catch (HeapUnavailableException e) {
+      // After a breakdown, the core is not asked.
+      throw commitListeners.releaseFailed(strand, Failures.in(strand.section, e));
+    } catch (HeapException e) {
+      if (runner.breakdown().hasHappened()) {
+        strand.warnParents();
+      }
+      throw commitListeners.releaseFailed(strand, e);
+    } catch (Error e) {
+      throw breakDown(e);
+    } finally {
+      commitListeners.afterRelease(strand, hadFailed);
+    }
+  }
+
+  private static void saveAdditions(Strand strand, Handle leaving) {
+    if (!strand.additions.isEmpty() && strand.depth(leaving) == 1) {
+      strand.additions.saveBeforeUnlock();
+    }
+  }
+
+  /** See {@link NodeCore#downgrade}. */
+  public void downgrade(Strand strand, Handle handle) {
+    try {
+      runner.leave(() -> core.downgrade(strand, handle));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
+  }
+
+  /** See {@link NodeCore#releaseUnchanged}. */
+  public void releaseUnchanged(Strand strand, Handle handle) {
+    try {
+      saveAdditions(strand, handle);
+      runner.leave(() -> core.releaseUnchanged(strand, handle));
+    } catch (Error e) {
+      throw breakDown(e);
+    } finally {
+      commitListeners.afterRelease(strand, false);
+    }
+  }
+
+  /** See {@link NodeCore#call}. */
+  public @Nullable Object[] delegate(Handle lock, @Nullable Object[] arguments) {
+    Strand strand = strand();
+    strand.noteRequest(Mode.WRITE);
+    return runner.blockForAnswer(() -> core.call(strand, lock, arguments), strand);
+  }
+
+  /** See {@link Handle#isIdleHere}. */
+  public static boolean isIdleHere(Handle lock) {
+    return lock.isIdleHere();
+  }
+
+  /** See {@link Strand#mayOffer}. It takes no lock. */
+  public boolean mayOffer(Strand strand, Handle lock) {
+    return strand.mayOffer(lock);
+  }
+
+  /** See {@link NodeCore#offer}. */
+  public Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
+    strand.noteRequest(Mode.WRITE);
+    return runner.blockForAnswer(() -> core.offer(strand, lock, parcel), strand);
+  }
+
+  /** Makes a strand the current thread's, and returns the one that was. */
+  public Strand swapStrand(Strand strand) {
+    Strand old = strand();
+    strand.readView().raiseFloor(old.readView().floor());
+    strands.set(strand);
+    return old;
+  }
+
+  /** Has threads of the node's own pass each run of calls to {@code bodies}. */
+  public void serveCalls(ThreadFactory threads, Consumer<Run> bodies) {
+    new Workers(runner, strands::set, threads, bodies).hire();
+  }
+
+  /** Says what errors call slots and locks. */
+  public void names(Names names) {
+    runner.run(() -> core.names(names));
+  }
+
+  public HotLocks hotLocks() {
+    return core.hotLocks();
+  }
+
+  /** See {@link NodeCore#fail}. */
+  public HeapException fail(Strand strand, HeapException cause) {
+    return runner.call(() -> core.fail(strand, cause));
+  }
+
+  public long fencingToken(Strand strand, Handle handle) {
+    return runner.call(() -> core.fencingToken(strand, handle));
+  }
+
+  public NodeStatistics statistics() {
+    return runner.evenIfBroken(core::statistics);
+  }
+
+  /** Leaves the heap, which frees this node's locks at once. It waits two seconds at most. */
+  @Override
+  public void close() {
+    if (!runner.breakdown().hasHappened()) {
+      runner.run(core::leave);
+      runner.await(NodeCore::isStopped, LEAVE_LIMIT);
+      runner.close();
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.oneheap.node.api;
+
+import io.oneheap.node.host.CoreRunner;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whether the node is served, and whether it can be. It asks no server. Thread-safe. */
+public final class NodeHealth {
+  private final CoreRunner runner;
+
+  NodeHealth(CoreRunner runner) {
+    this.runner = runner;
+  }
+
+  public boolean isServed() {
+    return runner.evenIfBroken(() -> runner.core().hasLease());
+  }
+
+  public @Nullable String whyRestartIsNeeded() {
+    return runner.breakdown().hasHappened()
+        ? runner.breakdown().describe()
+        : runner.evenIfBroken(this::rejection).orElse(null);
+  }
+
+  private Optional<String> rejection() {
+    return runner.core().memberships().all().stream()
+        .filter(member -> member.link.isRejected() && !member.lease.isValid())
+        .map(member -> "This process must be restarted. " + member.link.describe())
+        .findFirst();
+  }
+}

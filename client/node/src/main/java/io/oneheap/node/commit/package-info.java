@@ -1,5 +1,0 @@
-/** Turns drafts into batches, and follows each batch until it is saved or refused. */
-@NullMarked
-package io.oneheap.node.commit;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Finds a write that would overwrite a change which its thread never saw. */
-@NullMarked
-package io.oneheap.node.conflicts;
-
-import org.jspecify.annotations.NullMarked;

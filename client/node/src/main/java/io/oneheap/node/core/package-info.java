@@ -1,5 +1,0 @@
-/** Puts the features together as one state machine, with no threads or I/O. */
-@NullMarked
-package io.oneheap.node.core;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Delegated calls: those that this node's threads make, and those that it serves. */
-@NullMarked
-package io.oneheap.node.delegation;
-
-import org.jspecify.annotations.NullMarked;

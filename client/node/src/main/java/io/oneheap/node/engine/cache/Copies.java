@@ -1,0 +1,402 @@
+package io.oneheap.node.engine.cache;
+
+import io.oneheap.node.engine.link.Membership;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.link.Timeline;
+import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Edit;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Overlays;
+import io.oneheap.node.object.SlotSource;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Patches;
+import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ToStripe;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps copies in step with the stripe, and builds the version that a thread reads.
+ *
+ * <p>No thread sees part of a batch. Another node's batch has invalidated every copy that it
+ * changed before any of it arrives. This node's own batch keeps its objects off the lock-free path
+ * until its result is in, and the slow path waits for the mutex under which all of it lands.
+ */
+public final class Copies {
+  private final Memberships memberships;
+  private final Cache cache;
+  private final Subscriptions subscriptions;
+
+  /** Gives what a strand should read of a copy that has just come, if it suits the strand. */
+  private final BiFunction<Strand, Handle, @Nullable Slots> versionFor;
+
+  /** The copies that have been asked for, and the strands that wait for each. */
+  private final Map<Handle, List<Strand>> fetches = new LinkedHashMap<>();
+
+  private final LongArrayList dropped = new LongArrayList();
+
+  /** The strands that wait for each object to change. */
+  private final Map<Handle, List<Strand>> watchers = new LinkedHashMap<>();
+
+  /** By id. Storing them in their handles, which are old, would lengthen young collections. */
+  private final Long2ObjectMap<Overlays> overlays = new Long2ObjectOpenHashMap<>();
+
+  private long faults;
+
+  public Copies(
+      Memberships memberships,
+      Cache cache,
+      Subscriptions subscriptions,
+      BiFunction<Strand, Handle, @Nullable Slots> versionFor) {
+    this.memberships = memberships;
+    this.cache = cache;
+    this.subscriptions = subscriptions;
+    this.versionFor = versionFor;
+  }
+
+  public long faults() {
+    return faults;
+  }
+
+  /** See {@link Cache#keepWhole}. */
+  public void keepWhole(Handle handle) {
+    cache.keepWhole(handle);
+  }
+
+  /** Asks for an object that has no good copy. The strand is woken when it comes. */
+  public void fetchFor(Strand strand, Handle handle) {
+    if (!fetches.containsKey(handle)) {
+      faults++;
+      fetch(Wants.around(handle));
+      if (handle.hasCopy()) {
+        subscriptions.fetchedAgain(handle.id());
+      }
+    }
+    strand.fetchingId = handle.id();
+    List<Strand> readers = fetches.get(handle);
+    if (readers != null && !readers.contains(strand)) {
+      readers.add(strand);
+    }
+  }
+
+  /** Returns whether {@code seen} may be outdated. If not, the strand is woken when it may be. */
+  public boolean hasChanged(Strand strand, Handle handle, Slots seen) {
+    stopWaiting(strand, handle);
+    cache.keepWhole(handle);
+    boolean changed = handle.goodCopy() != seen;
+    if (!changed) {
+      handle.pins++;
+      cache.use(handle);
+      watchers.computeIfAbsent(handle, unused -> new ArrayList<>()).add(strand);
+      if (handle.followed && !handle.awaited) {
+        handle.awaited = true;
+        memberships.linkOf(handle.id()).send(stripe -> stripe.await(handle.id()));
+      }
+    }
+    return changed;
+  }
+
+  public void wakeAllWatchers() {
+    watchers.values().forEach(strands -> strands.forEach(Strand::wake));
+  }
+
+  public void stopWaiting(Strand strand, Handle handle) {
+    List<Strand> watching = watchers.get(handle);
+    if (watching != null && watching.remove(strand)) {
+      handle.pins--;
+      if (watching.isEmpty()) {
+        watchers.remove(handle);
+      }
+    }
+    strand.fetched = null;
+    List<Strand> readers = fetches.get(handle);
+    if (readers != null) {
+      readers.remove(strand);
+    }
+  }
+
+  /** Asks for those of {@code handles} that have no good copy and are not yet asked for. */
+  public void fetch(List<Handle> handles) {
+    fetch(handles, handle -> !handle.hasGoodCopy());
+  }
+
+  public boolean isFetching(Handle handle) {
+    return fetches.containsKey(handle);
+  }
+
+  /** Also asks for followed copies, which the caller expects to be invalidated. */
+  public void recheck(List<Handle> handles) {
+    fetch(handles, handle -> handle.creation == Creation.SAVED);
+  }
+
+  private void fetch(List<Handle> handles, Predicate<Handle> isWanted) {
+    List<Want> wants = new ArrayList<>();
+    long stripes = 0;
+    for (Handle handle : handles) {
+      if (isWanted.test(handle) && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
+        cache.admit(handle);
+        handle.pins++;
+        wants.add(Wants.of(handle));
+        stripes |= memberships.of(handle.id()).bit();
+      }
+    }
+    for (long left = stripes; left != 0; left &= left - 1) {
+      send(memberships.get(Long.numberOfTrailingZeros(left)), wants);
+    }
+  }
+
+  public void fetchAgain(Membership owner) {
+    send(owner, fetches.keySet().stream().map(Wants::of).toList());
+  }
+
+  public void onCopy(long id, long stamp, int type, int hash, Input body) {
+    Slots slots =
+        stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, cache.handles::refer);
+    Handle handle = cache.handle(id);
+    if (slots != Slots.COLLECTED) { // A collected object's instance still needs these.
+      handle.describe(type, hash);
+    }
+    handle.creation = Creation.SAVED;
+    if (!handle.hasCopy()) {
+      cache.use(handle); // Somebody is about to read it, and need not take the slow path to say so.
+    }
+    replace(handle, slots, stamp);
+    follow(handle);
+  }
+
+  public void onUnchanged(long id, long stamp) {
+    Handle handle = cache.peek(id);
+    if (handle != null && handle.hasCopy() && handle.stamp == stamp) {
+      follow(handle);
+    } else {
+      decline(id, handle);
+    }
+  }
+
+  /** Returns the stamp that the copy has reached, or 0 if the patch was of no use. */
+  public long onPatch(long id, long fromStamp, Input changes) {
+    Handle handle = cache.peek(id);
+    if (handle == null || !handle.hasCopy() || handle.stamp < fromStamp) {
+      decline(id, handle);
+      return 0;
+    }
+    // This node's own batches may have moved the copy on since it asked.
+    long reached = Patches.skipThrough(changes, fromStamp, handle.stamp);
+    Patcher patcher = new Patcher(Objects.requireNonNull(handle.copy()), cache.handles);
+    long stamp = reached + Patches.read(changes, patcher);
+    replace(handle, patcher.result(), stamp);
+    follow(handle);
+    return stamp;
+  }
+
+  /** An answer is about a version that was evicted or replaced while it was on its way. */
+  private void decline(long id, @Nullable Handle handle) {
+    if (handle == null || !handle.followed) {
+      dropped.add(id);
+    }
+  }
+
+  public void onInvalidate(long id) {
+    memberships.of(id).timeline.invalidated(id);
+    Handle handle = cache.peek(id);
+    if (handle != null && handle.followed) {
+      unfollow(handle);
+      handle.changes = true;
+      subscriptions.outdated(handle, timelineOf(handle));
+      refresh(handle);
+      wakeWatchers(handle);
+    }
+  }
+
+  /** Invalidations may have been lost with the old connection, so each copy needs a recheck. */
+  public void unfollowAll(Membership owner) {
+    owner.timeline.unfollowed();
+    forEachOf(
+        owner,
+        handle -> {
+          unfollow(handle);
+          handle.close();
+        });
+    wakeAllWatchers();
+  }
+
+  private void unfollow(Handle handle) {
+    if (handle.followed) {
+      handle.followed = false;
+      handle.goodThrough = timelineOf(handle).through();
+    }
+  }
+
+  /** Sends every read to the slow path, where it waits for the lease and the active. */
+  public void hideAll(Membership owner) {
+    forEachOf(owner, Handle::close);
+  }
+
+  private void forEachOf(Membership owner, Consumer<Handle> action) {
+    cache.forEach(
+        handle -> {
+          if (memberships.of(handle.id()) == owner) {
+            action.accept(handle);
+          }
+        });
+  }
+
+  /** An empty bucket has no stamp, and nor has a batch whose result was lost with a connection. */
+  private long stampOrLater(Handle handle, long stamp) {
+    return stamp == 0 ? timelineOf(handle).through() : stamp;
+  }
+
+  private Timeline timelineOf(Handle handle) {
+    return memberships.of(handle.id()).timeline;
+  }
+
+  /** Notes that the stripe has the object. With {@code followed}, it is the image as created. */
+  public void created(Handle handle, boolean followed, long stamp, List<Strand> dependents) {
+    if (handle.creation != Creation.SAVED) {
+      for (Strand strand : dependents) {
+        strand.inherited.created(handle, followed, stampOrLater(handle, stamp));
+      }
+      handle.creation = Creation.SAVED;
+      handle.savedIn = cache.report;
+      handle.followed = followed;
+      replace(handle, followed ? handle.copy() : null, stamp);
+    }
+  }
+
+  /**
+   * Takes in this node's own saved edit. A followed copy has missed no other change, so with the
+   * edit it is exactly the stripe's version. Any other copy stays as it is, and will be replaced.
+   */
+  public void saved(Handle handle, Edit edit, long stamp, List<Strand> dependents) {
+    timelineOf(handle).saved(handle.id(), stampOrLater(handle, stamp));
+    for (Strand strand : dependents) {
+      strand.inherited.edited(handle, edit, stampOrLater(handle, stamp));
+    }
+    Slots copy = handle.followed ? handle.copy() : null;
+    if (copy != null) {
+      replace(handle, edit.over(copy), stamp);
+    } else { // The stream may have passed a part's stamp before its outcome was known.
+      handle.goodThrough = Math.min(handle.goodThrough, stamp - 1);
+    }
+  }
+
+  /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
+  public void refresh(Handle handle) {
+    boolean same = handle.drafts == 0 && handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
+    Membership owner = memberships.of(handle.id());
+    boolean open = same && !owner.lease.isSuspended() && owner.isInTouch() && handle.hasGoodCopy();
+    SlotSource clean = open ? handle.source() : null;
+    if (clean == null) {
+      handle.close();
+    } else {
+      handle.stripe = (byte) memberships.stripeOf(handle.id());
+      handle.open(clean);
+    }
+  }
+
+  /** Forgets an evicted copy. An unsaved image is the only one there is, so it stays. */
+  public void letGo(Handle handle) {
+    if (handle.followed) {
+      handle.followed = false;
+      dropped.add(handle.id());
+    }
+    if (handle.creation == Creation.SAVED) {
+      handle.copy(null);
+    }
+  }
+
+  public void sendDrops() {
+    if (!dropped.isEmpty()) {
+      memberships.sendIds(dropped.toLongArray(), ToStripe::drop);
+      dropped.clear();
+    }
+  }
+
+  /** Asks a stripe for those of these objects that it owns. */
+  private void send(Membership owner, List<Want> all) {
+    List<Want> wants =
+        !memberships.isStriped()
+            ? all
+            : all.stream().filter(want -> memberships.of(want.id()) == owner).toList();
+    for (int from = 0; from < wants.size(); from += Limits.IDS_PER_MESSAGE) {
+      List<Want> part = wants.subList(from, Math.min(wants.size(), from + Limits.IDS_PER_MESSAGE));
+      owner.link.send(stripe -> stripe.fetch(part));
+    }
+  }
+
+  private void replace(Handle handle, @Nullable Slots copy, long stamp) {
+    handle.stamp = stamp;
+    handle.since = stampOrLater(handle, stamp);
+    handle.goodThrough = 0;
+    cache.store(handle, copy);
+    wakeWatchers(handle);
+  }
+
+  private void wakeWatchers(Handle handle) {
+    if (!watchers.isEmpty()) {
+      watchers.getOrDefault(handle, List.of()).forEach(Strand::wake);
+    }
+  }
+
+  /** Hands waiters their version now, or an object that keeps changing could starve them. */
+  private void follow(Handle handle) {
+    handle.followed = true;
+    handle.awaited = false;
+    refresh(handle);
+    List<Strand> readers = fetches.remove(handle);
+    if (readers != null) {
+      handle.pins--;
+      for (Strand reader : readers) {
+        // An old version may have served the reader meanwhile, and it has then gone on.
+        if (reader.fetchingId == handle.id()) {
+          reader.fetched = versionFor.apply(reader, handle);
+        }
+        reader.wake();
+      }
+    }
+  }
+
+  public Slots withOverlays(Strand strand, Handle handle, Slots copy) {
+    return !handle.hasOverlays || copy == Slots.COLLECTED
+        ? copy
+        : overlays(handle).over(copy, strand.dependencies);
+  }
+
+  /** Returns the unacknowledged edits of an object that {@link Handle#hasOverlays}. */
+  public Overlays overlays(Handle handle) {
+    return overlays.get(handle.id());
+  }
+
+  public void addOverlay(Handle handle, Batch batch, Edit edit) {
+    if (!handle.hasOverlays) {
+      handle.hasOverlays = true;
+      overlays.put(handle.id(), new Overlays());
+    }
+    overlays(handle).add(batch, edit);
+  }
+
+  public Edit removeOverlay(Handle handle, Batch batch) {
+    Overlays chain = overlays(handle);
+    Edit edit = chain.remove(batch);
+    if (chain.isEmpty()) {
+      handle.hasOverlays = false;
+      overlays.remove(handle.id());
+    }
+    return edit;
+  }
+}

@@ -1,0 +1,63 @@
+package io.oneheap.node.engine.cache;
+
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.protocol.Want;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Guesses what a thread will read next, so that one round trip refreshes it all. The guess is the
+ * cached objects that are close to the one at hand. For an object with no copy the stripe guesses.
+ */
+public final class Wants {
+  private static final int MAX_NEIGHBOURS = 32;
+
+  private Wants() {}
+
+  /** The lock's object, and neighbours that are stale or that its holder may change meanwhile. */
+  public static List<Handle> underLock(Handle lock) {
+    Handle locked = lock.guarded == null ? lock : lock.guarded;
+    List<Handle> likely = around(locked);
+    likely.removeIf(
+        handle ->
+            handle.creation != Creation.SAVED
+                || (handle.followed && !handle.changes && !handle.equals(locked)));
+    return likely;
+  }
+
+  public static boolean anyOutdated(List<Handle> handles) {
+    for (Handle handle : handles) {
+      if (handle.hasCopy() && !handle.followed) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public static List<Want> of(List<Handle> handles) {
+    List<Want> wants = new ArrayList<>(handles.size());
+    handles.forEach(handle -> wants.add(of(handle)));
+    return wants;
+  }
+
+  static Want of(Handle handle) {
+    return new Want(handle.id(), handle.hasCopy() ? handle.stamp : Want.NO_COPY);
+  }
+
+  /** Returns {@code start} and then the nearest objects that have copies, good or not. */
+  static List<Handle> around(Handle start) {
+    List<Handle> found = new ArrayList<>();
+    found.add(start);
+    for (int i = 0; i < found.size(); i++) {
+      Slots slots = found.get(i).shape();
+      for (Handle neighbour : slots == null ? List.<Handle>of() : slots.references()) {
+        if (found.size() < MAX_NEIGHBOURS && neighbour.hasCopy() && !found.contains(neighbour)) {
+          found.add(neighbour);
+        }
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,259 @@
+package io.oneheap.node.engine.commit;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.engine.cache.Cache;
+import io.oneheap.node.engine.cache.Copies;
+import io.oneheap.node.engine.conflicts.Conflicts;
+import io.oneheap.node.engine.conflicts.RecentChanges;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Dependencies;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.HeldLock;
+import io.oneheap.node.object.Lock;
+import io.oneheap.node.section.Failures;
+import io.oneheap.node.section.Hold;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Origin;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Refusal;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes a thread's drafts as a batch. The stripes of its objects take part, and those of all
+ * its thread's locks.
+ *
+ * <p>A batch follows unsettled ones that it depends on only if they all lie on one stripe with it,
+ * since only then can a stripe refuse it along with them. Otherwise its thread waits for them.
+ */
+public final class Batches {
+  public final TurnedAwayBatches turnedAway;
+
+  private final Memberships memberships;
+  private final Cache cache;
+  private final Copies copies;
+  private final Drafting drafting;
+  private final RecentChanges recent;
+  private final Conflicts conflicts;
+  private final Results results;
+  private final SpanningBatches spanning;
+  private final Windows windows;
+  private final Output scratch = new Output();
+  private final Set<Strand> waitingForCopies = new LinkedHashSet<>();
+  private long published;
+
+  public Batches(
+      Memberships memberships,
+      Cache cache,
+      Copies copies,
+      Drafting drafting,
+      RecentChanges recent,
+      Conflicts conflicts,
+      Results results,
+      SpanningBatches spanning) {
+    this.memberships = memberships;
+    this.cache = cache;
+    this.copies = copies;
+    this.drafting = drafting;
+    this.recent = recent;
+    this.conflicts = conflicts;
+    this.results = results;
+    this.spanning = spanning;
+    this.windows = spanning.windows;
+    this.turnedAway = new TurnedAwayBatches(copies);
+  }
+
+  public long published() {
+    return published;
+  }
+
+  /** Returns whether each draft's base is known; if not, the strand is woken when it may be. */
+  public boolean hasBases(Strand strand) {
+    List<Handle> lacking = lackingCopies(strand);
+    boolean waits = !lacking.isEmpty() && conflicts.check(strand, new ArrayList<>()) == null;
+    if (waits) {
+      copies.fetch(lacking);
+      waitingForCopies.add(strand);
+    }
+    return !waits;
+  }
+
+  /**
+   * Returns the drafted objects that need a good copy first. Only a stamp can vouch for an object
+   * that is resized. And while a stripe is away, any outdated object may be under a part that waits
+   * for it. A thread that waits here can still be told that nothing was saved.
+   */
+  private List<Handle> lackingCopies(Strand strand) {
+    List<Handle> lacking = new ArrayList<>(0);
+    strand.drafts.forEach(
+        (handle, draft) -> {
+          if (!handle.hasGoodCopy()
+              && !Ids.isBucket(handle.id())
+              && (draft.isResizing() || isAnotherStripeAway(handle))) {
+            lacking.add(handle);
+          }
+        });
+    return lacking;
+  }
+
+  private boolean isAnotherStripeAway(Handle handle) {
+    return !memberships.areServing(memberships.everyStripe() & ~memberships.of(handle.id()).bit());
+  }
+
+  /** Hears that a stripe has answered a request for a copy. */
+  public void onRefreshed(long id) {
+    recent.refreshed(id);
+    if (!waitingForCopies.isEmpty()) {
+      waitingForCopies.forEach(Strand::wake);
+      waitingForCopies.clear();
+    }
+  }
+
+  /**
+   * Returns the strand's drafts, for {@link #publish} to send at once. If it is not time for that,
+   * it returns null, and the strand is woken when it may be. With callers, the batch is a run.
+   */
+  public @Nullable EncodedBatch encode(Strand strand, @Nullable Callers callers) {
+    long lockStripes = lockStripesOf(strand, callers);
+    if (!hasBases(strand) || (lockStripes != 0 && !mayLeave(strand, lockStripes))) {
+      return null;
+    }
+    EncodedBatch encoded = new EncodedBatch(strand, callers, lockStripes, memberships);
+    boolean ready =
+        (encoded.stripes() == lockStripes || mayLeave(strand, encoded.stripes()))
+            && !encoded.storesUnchecked
+            && spanning.areClearOf(encoded);
+    return ready ? encoded : null;
+  }
+
+  private long lockStripesOf(Strand strand, @Nullable Callers callers) {
+    if (!memberships.isStriped()) {
+      return 1;
+    }
+    long stripes = 0;
+    for (Lock lock : locksOf(strand)) {
+      stripes |= 1L << lock.stripe;
+    }
+    for (Origin.Holding held : callers == null ? List.<Origin.Holding>of() : callers.locks()) {
+      stripes |= memberships.of(held.lock()).bit();
+    }
+    return stripes;
+  }
+
+  /** Returns the locks of a strand, and of those whose task it runs. */
+  public static List<Lock> locksOf(Strand strand) {
+    List<Lock> locks = new ArrayList<>(strand.holds.count());
+    Consumer<Hold> add =
+        hold -> {
+          locks.add(hold.lock);
+          locks.addAll(hold.standsFor);
+        };
+    strand.holds.all().forEach(add);
+    strand.parents.strands().forEach(parent -> parent.holds.all().forEach(add));
+    return locks;
+  }
+
+  private boolean mayLeave(Strand strand, long stripes) {
+    Batch awaited =
+        !memberships.isStriped() ? null : strand.dependencies.unsettledBeyond(homeOf(stripes));
+    if (awaited != null) {
+      awaited.wakeWhenSettled(strand.waiter);
+      return false;
+    }
+    // The caller has checked the leases of the strand's own locks.
+    return windows.haveRoom(stripes, strand)
+        && memberships.hasLeases(stripes & ~strand.holds.stripes());
+  }
+
+  private static int homeOf(long stripes) {
+    return Long.bitCount(stripes) == 1 ? Long.numberOfTrailingZeros(stripes) : Batch.SEVERAL;
+  }
+
+  /** Sends a batch, on which its strand then depends, or returns why not. */
+  public @Nullable Supplier<HeapException> publish(EncodedBatch encoded) {
+    Strand strand = encoded.strand;
+    Set<Premises.Unseen> unseen = new LinkedHashSet<>();
+    Supplier<HeapException> conflict = conflicts.check(strand, unseen);
+    if (conflict != null) {
+      return conflict;
+    } else if (encoded.storesCollected) {
+      return Failures.refused(Refusal.COLLECTED);
+    } else if (encoded.isTooLarge()) {
+      return Failures.TOO_LARGE;
+    }
+    List<Long> locks = HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
+    if (encoded.callers != null && !encoded.callers.writeLocks().isEmpty()) {
+      locks = Stream.concat(locks.stream(), encoded.callers.writeLocks().stream()).toList();
+    }
+    encoded.addPremises(Conflicts.basesOf(strand), locks, unseen, scratch);
+    Supplier<HeapException> tooLarge = encoded.refusalForSize();
+    if (tooLarge != null) {
+      return tooLarge;
+    }
+    int home = homeOf(encoded.stripes());
+    Batch batch =
+        new Batch(++published, home, home == Batch.SEVERAL ? 0 : windows.get(home).nextNumber());
+    batch.writeLocks = locks;
+    batch.isRun = encoded.callers != null;
+    recent.published(batch);
+    takeDrafts(batch, encoded);
+    if (home == Batch.SEVERAL) {
+      List<Lock> held = locksOf(strand);
+      held.forEach(batch::pin);
+      encoded.addLocks(held);
+      spanning.send(batch, encoded);
+    } else {
+      send(batch, encoded);
+    }
+    return null;
+  }
+
+  /** Makes the strand's drafts into the batch's overlays. */
+  private void takeDrafts(Batch batch, EncodedBatch encoded) {
+    Strand strand = encoded.strand;
+    batch.author = strand.reads;
+    if (strand.isTask()) {
+      batch.parents = strand.parents.strands().stream().map(parent -> parent.reads).toList();
+    }
+    batch.locks = Conflicts.locksOf(strand);
+    batch.dependencies = strand.dependencies;
+    for (Share share : encoded.shares) {
+      for (Handle handle : share.created) {
+        cache.use(handle);
+        handle.creation = Creation.SENT;
+        handle.carrier = batch;
+        handle.pins++;
+      }
+      for (Handle handle : share.edited) {
+        copies.addOverlay(handle, batch, Objects.requireNonNull(strand.drafts.get(handle)));
+        strand.reads.wrote(handle);
+        handle.pins++;
+      }
+    }
+    drafting.dropDrafts(strand);
+    strand.dependencies = strand.dependencies.plus(Dependencies.on(batch));
+  }
+
+  private void send(Batch batch, EncodedBatch encoded) {
+    Window window = windows.get(batch.stripe);
+    Share share = encoded.shares.get(0);
+    SentBatch sent = new SentBatch(window, batch, share, results, turnedAway);
+    window.add(sent);
+    if (encoded.callers == null && window.isBusy()) {
+      window.membership.link.sendSoon(sent::send);
+    } else {
+      window.membership.link.send(sent::send);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.oneheap.node.engine.commit;
+
+import io.oneheap.node.engine.cache.Copies;
+import io.oneheap.node.engine.conflicts.Conflicts;
+import io.oneheap.node.object.Edit;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
+
+/** Opens and drops drafts. An object with a draft stays in the cache, off the lock-free path. */
+public final class Drafting {
+  private final Copies copies;
+
+  public Drafting(Copies copies) {
+    this.copies = copies;
+  }
+
+  /** Returns the strand's draft of an object, laid over {@code base}. */
+  public Edit draft(Strand strand, Handle handle, Slots base) {
+    Edit draft = open(strand, handle, base);
+    draft.basedOn(base, Conflicts.writeLocksOf(strand));
+    strand.drafts.noteLast(handle, draft);
+    return draft;
+  }
+
+  Edit open(Strand strand, Handle handle, Slots base) {
+    Edit draft = strand.drafts.get(handle);
+    if (draft == null) {
+      draft = new Edit(base, handle.scope);
+      strand.drafts.put(handle, draft);
+      handle.drafts++;
+      handle.pins++;
+      handle.changes = true;
+      copies.refresh(handle);
+    }
+    return draft;
+  }
+
+  public void dropDrafts(Strand strand) {
+    if (!strand.drafts.isEmpty()) {
+      strand.drafts.handles().forEach(this::undraft);
+      strand.drafts.clear();
+    }
+  }
+
+  /** Drops the strand's undoable writes. */
+  public void undo(Strand strand) {
+    strand.drafts.undo(this::undraft);
+  }
+
+  /** Drops the last mark in the strand's drafts and, unless {@code keep}, every write since. */
+  public void unmark(Strand strand, boolean keep) {
+    // A doomed strand publishes nothing, and its drafts hide what it must not read.
+    if (keep || strand.dependencies.failure() != null) {
+      strand.drafts.dropMark();
+    } else {
+      strand.drafts.resetToMark(this::undraft);
+    }
+  }
+
+  private void undraft(Handle handle) {
+    handle.drafts--;
+    handle.pins--;
+    copies.refresh(handle);
+  }
+}

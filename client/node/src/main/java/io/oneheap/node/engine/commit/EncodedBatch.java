@@ -1,0 +1,213 @@
+package io.oneheap.node.engine.commit;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Edit;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Failures;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Origin.Holding;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.protocol.message.Role;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One strand's drafts as a batch's changes, with a share for each stripe that must take part.
+ *
+ * <p>The batch also carries the creation of every unsaved object that it changes or can reach, even
+ * if an earlier batch did, because that one may be refused. The exception is a carrier that the
+ * strand depends on: if that is refused, so is this. So no batch reveals an id unless that id's
+ * stripe has heard all that the node sent before, such as its claim to the new object's lock.
+ */
+public final class EncodedBatch {
+  final Strand strand;
+  final @Nullable Callers callers;
+  final List<Share> shares = new ArrayList<>(1);
+
+  /** Whether it stores an object that is known to be gone. */
+  boolean storesCollected;
+
+  /** Whether it stores one whose stripe has yet to say that, after an expiry. */
+  boolean storesUnchecked;
+
+  private final Memberships memberships;
+  private final List<Handle> creations = new ArrayList<>(0);
+  private final Set<Handle> found = new HashSet<>();
+  private long stripes;
+  private long bytes;
+
+  /** It stops as soon as the changes pass the limit for a batch. */
+  EncodedBatch(
+      Strand strand, @Nullable Callers callers, long lockStripes, Memberships memberships) {
+    this.strand = strand;
+    this.callers = callers;
+    this.memberships = memberships;
+    for (long left = lockStripes; left != 0; left &= left - 1) {
+      shareOf(Long.numberOfTrailingZeros(left));
+    }
+    strand.drafts.handles().forEach(this::discover);
+    for (var draft : strand.drafts.entries()) {
+      write(draft.getKey(), draft.getValue());
+    }
+    for (int i = 0; i < creations.size(); i++) { // The list grows as images are written.
+      if (strand.drafts.get(creations.get(i)) == null) {
+        write(creations.get(i), null);
+      }
+    }
+    if (callers != null) {
+      Share share = shareOf(callers.stripe());
+      bytes -= share.changes.size();
+      share.changes = Answers.before(callers.answers().toInput(), share.changes.toInput());
+      bytes += share.changes.size();
+    }
+  }
+
+  /** Returns the set of stripes that take part. */
+  long stripes() {
+    return stripes;
+  }
+
+  /** Returns why the batch cannot be sent, if it is past the limit or past a server's memory. */
+  @Nullable Supplier<HeapException> refusalForSize() {
+    if (isTooLarge()) {
+      return Failures.TOO_LARGE;
+    }
+    for (Share share : shares) {
+      long room = memberships.get(share.stripe).link.batchBytes();
+      if (share.bytes + (long) Role.BYTES_PER_CREATION * share.created.size() > room) {
+        return Failures.beyondServersMemory(room);
+      }
+    }
+    return null;
+  }
+
+  boolean isTooLarge() {
+    return bytes > Limits.BATCH_BYTES;
+  }
+
+  /** Gives each share the premises about its own objects. */
+  void addPremises(List<Base> bases, List<Long> locks, Collection<Unseen> unseen, Output scratch) {
+    for (Share share : shares) {
+      List<Base> own = on(share, bases, Base::id);
+      share.premises =
+          new Premises(
+              strand.dependencies.frontier(),
+              own,
+              own.isEmpty() && share.editsOnlyBuckets() ? List.of() : locks,
+              on(share, List.copyOf(unseen), Unseen::id));
+      scratch.clear();
+      share.bytes = share.changes.size() + share.premises.write(scratch).size();
+      bytes += scratch.size();
+    }
+  }
+
+  /** Has each share name the locks, and the callers, on its stripe. */
+  void addLocks(List<Lock> held) {
+    List<Holding> ofCallers = callers == null ? List.of() : List.copyOf(callers.locks());
+    List<Long> ids =
+        Stream.concat(
+                held.stream().map(lock -> lock.handle.id()), ofCallers.stream().map(Holding::lock))
+            .toList();
+    for (Share share : shares) {
+      share.locks = on(share, ids, id -> id);
+      share.callers =
+          callers != null && callers.stripe() == share.stripe
+              ? List.copyOf(callers.nodes())
+              : on(share, ofCallers, Holding::lock).stream()
+                  .map(Holding::incarnation)
+                  .distinct()
+                  .toList();
+    }
+  }
+
+  private <T> List<T> on(Share share, List<T> all, ToLongFunction<T> id) {
+    return shares.size() == 1
+        ? all
+        : all.stream()
+            .filter(each -> memberships.stripeOf(id.applyAsLong(each)) == share.stripe)
+            .toList();
+  }
+
+  private Share shareOf(int stripe) {
+    int index = Long.bitCount(stripes & ((1L << stripe) - 1));
+    if ((stripes & 1L << stripe) == 0) {
+      stripes |= 1L << stripe;
+      shares.add(index, new Share(stripe));
+    }
+    return shares.get(index);
+  }
+
+  private void write(Handle handle, @Nullable Edit edit) {
+    if (isTooLarge()) {
+      return;
+    }
+    Share share = shareOf(memberships.stripeOf(handle.id()));
+    Output out = share.changes;
+    int start = out.size();
+    int room = (int) (Limits.BATCH_BYTES - bytes);
+    boolean fits = out.writeWithin(start + room, () -> write(share, handle, edit, room));
+    bytes += fits ? out.size() - start : room + 1;
+  }
+
+  private void write(Share share, Handle handle, @Nullable Edit edit, int room) {
+    Output out = share.changes;
+    Changes.begin(out, handle.id());
+    if (found.contains(handle)) {
+      share.created.add(handle);
+      Slots image = Objects.requireNonNull(handle.copy(), "a new object has an image");
+      Output body = new Output();
+      if (!body.writeWithin(room, () -> image.write(body))) {
+        bytes += room + 1;
+        return;
+      }
+      Changes.create(out, handle.type, handle.identityHash, body.toInput());
+      for (int slot = 0; image.width() == Body.VALUES && slot < image.length(); slot++) {
+        discover(image.get(slot));
+      }
+    }
+    if (edit != null) {
+      share.edited.add(handle);
+      edit.write(out, this::discover);
+    }
+    Changes.end(out);
+  }
+
+  private void discover(@Nullable Object value) {
+    if (value instanceof Handle stored && stored.creation == Creation.SAVED) {
+      storesCollected |= stored.isCollected;
+      storesUnchecked |=
+          memberships.unchecked != 0
+              && Ids.isMortal(stored.id())
+              && (memberships.unchecked & memberships.of(stored.id()).bit()) != 0;
+    }
+    if (value instanceof Composite composite) {
+      composite.parts().forEach(this::discover);
+    } else if (value instanceof Handle handle
+        && handle.creation != Creation.SAVED
+        && (handle.carrier == null || !strand.dependencies.contains(handle.carrier))
+        && found.add(handle)) {
+      creations.add(handle);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.oneheap.node.engine.commit;
+
+import io.oneheap.node.object.Handle;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one stripe is sent of a batch. It has no changes if only a lock brings the stripe in. */
+final class Share {
+  final int stripe;
+  final List<Handle> edited = new ArrayList<>();
+  final List<Handle> created = new ArrayList<>(0);
+  Output changes = new Output();
+  Premises premises = Premises.NONE;
+  int bytes;
+
+  // For a part: the locks held on this stripe, and the other nodes that must be live there.
+  List<Long> locks = List.of();
+  List<Long> callers = List.of();
+
+  Share(int stripe) {
+    this.stripe = stripe;
+  }
+
+  /** A bucket is only written under its own lock, so the stripe need not hear which were held. */
+  public boolean editsOnlyBuckets() {
+    return edited.stream().allMatch(handle -> Ids.isBucket(handle.id()));
+  }
+}

@@ -1,0 +1,425 @@
+package io.oneheap.node.engine.conflicts;
+
+import io.oneheap.node.engine.cache.Cache;
+import io.oneheap.node.engine.link.Membership;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Change;
+import io.oneheap.node.object.Edit;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.KeptVersion;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.ChangeClock;
+import io.oneheap.node.section.EarlyReads;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Premises.Scope;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers when each slot last changed, for as long as a section is open that began before that.
+ * Times are those of the {@link ChangeClock}. Another node's change is dated by its invalidation,
+ * which comes before the grant of any lock on the same stripe that it was made under.
+ */
+public final class RecentChanges {
+  /** Beyond this many objects, only those that an open section has read are kept. */
+  private static final int MAX_UNREAD = 1 << 12;
+
+  /** The same, while a section is open that has read too many objects to list. */
+  private static final int MAX_UNLISTED = 1 << 17;
+
+  private static final int TICKS_BETWEEN_ENCODINGS = 40;
+
+  /** The kept versions may take this share of the cache's size, on top of it. */
+  private static final int KEPT_SHARE = 4;
+
+  private static final long MIN_KEPT_BYTES = 1 << 20;
+  private static final int MAX_GAPS = 8;
+
+  /** One object's recent changes. */
+  private static final class Entry {
+    final Int2ObjectOpenHashMap<Change> bySlot = new Int2ObjectOpenHashMap<>(2);
+    @Nullable Change resize;
+    long newest;
+    long changedElsewhereAt;
+
+    /** While the copy is out of date: since when, and what it would be if only by this node. */
+    @Nullable Change outdating;
+
+    @Nullable KeptVersion expected;
+
+    /** The times from which the node had no version, so that only the stripe knows what changed. */
+    List<Change> gaps = List.of();
+  }
+
+  /** By object, in the order of their last changes. */
+  private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
+
+  private final Cache cache;
+  private final List<Strand> strands;
+  private final List<EarlyReads> early = new ArrayList<>();
+  private final ChangeClock time;
+  private final Memberships memberships;
+  private final SlowSections slowSections;
+  private final long maxKeptBytes;
+  private long keptBytes;
+  private long ticks;
+
+  /** No open section has missed a change up to this time. */
+  private long oldestStart;
+
+  private long forgottenThrough;
+
+  /** Finding the unread objects takes a while, so it waits until there may be many. */
+  private int pruneAt = MAX_UNREAD;
+
+  /** {@code strands} is a view that includes every strand with an open section. */
+  public RecentChanges(
+      Cache cache,
+      long cacheBytes,
+      ChangeClock time,
+      Memberships memberships,
+      List<Strand> strands) {
+    maxKeptBytes = Math.max(MIN_KEPT_BYTES, cacheBytes / KEPT_SHARE);
+    this.memberships = memberships;
+    this.time = time;
+    this.cache = cache;
+    this.strands = strands;
+    slowSections = new SlowSections(memberships, strands);
+  }
+
+  /** Precedes a read. If it is the first of the strand's {@link EarlyReads}, changes are kept. */
+  public void beforeRead(Strand strand) {
+    if (strand.reads.isEarlyDue()) {
+      strand.reads.beginEarly(time);
+      for (EarlyReads reads : strand.reads.early.withKeeper()) {
+        if (!reads.isListed) {
+          reads.isListed = true;
+          early.add(reads);
+        }
+      }
+    }
+  }
+
+  private static boolean endIfOver(EarlyReads reads) {
+    reads.isListed = reads.isOn();
+    if (!reads.isListed) {
+      reads.end();
+    }
+    return !reads.isListed;
+  }
+
+  public void published(Batch batch) {
+    time.advance();
+    batch.publishedAt = time.now();
+  }
+
+  /** Dates the result of one of this node's batches. */
+  public void settled(Batch batch) {
+    time.advance();
+    batch.settledAt = time.now();
+  }
+
+  public void saved(Handle handle, Edit edit, Change change) {
+    if (!matters(handle)) {
+      return;
+    }
+    Entry entry = touch(handle, change);
+    if (edit.isResizing()) {
+      resized(entry, change);
+    } else {
+      for (int slot : edit.slots()) {
+        entry.bySlot.put(slot, change);
+      }
+    }
+    if (entry.expected != null) {
+      expect(entry, edit.over(entry.expected.get(cache.handles::find)));
+    } else if (!handle.hasGoodCopy()) {
+      addGap(entry, new Change(change.time(), null, Objects.requireNonNull(change.batch()).stamp));
+    }
+  }
+
+  /** A bucket is only written under its own lock, so only {@link LocalLockCheck} asks about one. */
+  private boolean matters(Handle handle) {
+    return !Ids.isBucket(handle.id()) || !early.isEmpty();
+  }
+
+  /** Call this while a copy is still good but is about to be given up, then advance the clock. */
+  public void outdating(@Nullable Handle handle) {
+    if (!(strands.isEmpty() && early.isEmpty())
+        && handle != null
+        && handle.hasGoodCopy()
+        && matters(handle)) {
+      Change change =
+          new Change(time.now() + 1, null, memberships.of(handle.id()).timeline.through());
+      Entry entry = touch(handle, change);
+      entry.outdating = change;
+      slowSections.outdated(handle.id());
+      expect(entry, Objects.requireNonNull(handle.copy()));
+      if (keptBytes > maxKeptBytes) {
+        dropVersions();
+      }
+    }
+  }
+
+  private void expect(Entry entry, @Nullable Slots version) {
+    keptBytes -= entry.expected == null ? 0 : entry.expected.weightBytes();
+    entry.expected = version == null ? null : new KeptVersion(version);
+    keptBytes += entry.expected == null ? 0 : entry.expected.weightBytes();
+  }
+
+  /** Frees half of the budget: first from the objects that nobody has read, and oldest first. */
+  private void dropVersions() {
+    LongSet read = new LongOpenHashSet();
+    addReadsTo(read);
+    for (LongSet spared : List.of(read, LongSet.of())) {
+      for (LongIterator ids = entries.keySet().iterator();
+          ids.hasNext() && keptBytes > maxKeptBytes / 2; ) {
+        long id = ids.nextLong();
+        Entry entry = entries.get(id);
+        if (entry.expected != null && !spared.contains(id)) {
+          expect(entry, null);
+          addGap(entry, Objects.requireNonNull(entry.outdating));
+        }
+      }
+    }
+  }
+
+  private void addGap(Entry entry, Change gap) {
+    List<Change> gaps = new ArrayList<>(entry.gaps);
+    gaps.removeIf(earlier -> earlier.time() <= oldestStart);
+    gaps.add(gap);
+    if (gaps.size() > MAX_GAPS) {
+      Change oldest = gaps.remove(0);
+      gaps.set(0, new Change(gaps.get(0).time(), null, oldest.afterStamp()));
+    }
+    entry.gaps = gaps;
+  }
+
+  /** Does {@link #outdating} for each of a stripe's copies that an open section may have read. */
+  public void outdatingAll(Membership owner) {
+    slowSections.repeat(entries.keySet());
+    LongSet read = new LongOpenHashSet();
+    boolean listed = addReadsTo(read);
+    cache.forEach(
+        handle -> {
+          if (handle.followed
+              && memberships.of(handle.id()) == owner
+              && (!listed || read.contains(handle.id()) || hasAny(handle))) {
+            outdating(handle);
+          }
+        });
+  }
+
+  /** Finds what other nodes changed, if the copy is now good again. */
+  public void refreshed(long id) {
+    Entry entry = entries.get(id);
+    Handle handle = entry == null ? null : cache.peek(id);
+    Slots after = handle == null ? null : handle.goodCopy();
+    if (entry == null || handle == null || after == null || entry.expected == null) {
+      return;
+    }
+    Slots before = entry.expected.get(cache.handles::find);
+    Change change = Objects.requireNonNull(entry.outdating);
+    expect(entry, null);
+    if (handle.scope != Scope.FIELDS && before.length() != after.length()) {
+      resized(entry, change);
+      entry.changedElsewhereAt = change.time();
+    } else if (before.width() == after.width()) {
+      before.diff(
+          after,
+          slot -> {
+            // Padding changes no field.
+            if (after.width() != Body.VALUES
+                || after.get(slot) != null
+                || before.get(slot) != null) {
+              entry.bySlot.put(slot, change);
+              entry.changedElsewhereAt = change.time();
+            }
+          });
+    }
+  }
+
+  boolean hasAny(Handle handle) {
+    return entries.containsKey(handle.id());
+  }
+
+  /** Returns whether another node may have made a slot's last change, or any, after a time. */
+  boolean isChangedElsewhere(Handle handle, int slot, long after) {
+    Entry entry = entries.get(handle.id());
+    if (entry == null) {
+      return false;
+    }
+    Change last = entry.bySlot.get(slot);
+    long time =
+        slot == Edit.ANY_SLOT
+            ? entry.changedElsewhereAt
+            : last != null && last.batch() == null ? last.time() : 0;
+    return time > after || gaps(handle, slot).stream().anyMatch(gap -> gap.time() > after);
+  }
+
+  /** Returns whether this node has made the last dated change to a slot, or to any. */
+  boolean isChangedHere(Handle handle, int slot) {
+    return handle.hasOverlays || unseen(handle, slot, change -> change.batch() == null) != null;
+  }
+
+  /**
+   * Returns whether a section or its tasks have saved the last dated change to a slot, or to any,
+   * after a stamp. An earlier change may be from another section of the same thread.
+   */
+  boolean isChangedBy(Strand strand, Handle handle, int slot, long afterStamp) {
+    Predicate<@Nullable Batch> isOwn =
+        batch -> batch != null && batch.stamp > afterStamp && isFrom(strand, batch);
+    return unseen(handle, slot, change -> !isOwn.test(change.batch())) != null;
+  }
+
+  /** Returns the batches of a section and its tasks that are the last changes to any slots. */
+  List<Batch> savedBy(Strand strand, long id) {
+    Entry entry = entries.get(id);
+    return entry == null
+        ? List.of()
+        : Stream.concat(entry.bySlot.values().stream(), Stream.ofNullable(entry.resize))
+            .map(Change::batch)
+            .filter(Objects::nonNull)
+            .filter(batch -> isFrom(strand, batch))
+            .toList();
+  }
+
+  private static boolean isFrom(Strand strand, @Nullable Batch batch) {
+    return batch != null && (strand.reads.knows(batch) || batch.isFrom(strand.reads));
+  }
+
+  /** Returns the times at which another node may have made a slot's last change, unknown here. */
+  List<Change> gaps(Handle handle, int slot) {
+    Entry entry = entries.get(handle.id());
+    if (entry == null || entry.gaps.isEmpty()) {
+      return List.of();
+    }
+    Change known = entry.bySlot.getOrDefault(slot, entry.resize);
+    return entry.gaps.stream()
+        .filter(gap -> known == null || known.batch() == null || known.time() <= gap.time())
+        .toList();
+  }
+
+  /** Returns a stamp before all of an object's changes that pass a test, or the largest stamp. */
+  long stampBefore(long id, Predicate<Change> test) {
+    Entry entry = entries.get(id);
+    if (entry == null) {
+      return Long.MAX_VALUE;
+    }
+    return Stream.of(
+            entry.bySlot.values().stream(),
+            entry.gaps.stream(),
+            Stream.of(entry.resize, entry.outdating))
+        .<Change>flatMap(changes -> changes.filter(Objects::nonNull))
+        .filter(test)
+        .mapToLong(RecentChanges::stampBefore)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** A batch whose result was lost with a connection has no stamp. */
+  private static long stampBefore(Change change) {
+    Batch batch = change.batch();
+    return batch == null ? change.afterStamp() : Math.max(0, batch.stamp - 1);
+  }
+
+  /** Returns the time of the last change that was forgotten though a section may have missed it. */
+  long forgottenThrough() {
+    return forgottenThrough;
+  }
+
+  /** Returns the last change to a slot, to its place or to any slot, if it is not {@code seen}. */
+  @Nullable Change unseen(Handle handle, int slot, Predicate<Change> seen) {
+    Entry entry = entries.get(handle.id());
+    if (entry == null) {
+      return null;
+    } else if (entry.resize != null && !seen.test(entry.resize)) {
+      return entry.resize;
+    } else if (slot == Edit.ANY_SLOT) {
+      return entry.bySlot.values().stream().filter(seen.negate()).findAny().orElse(null);
+    }
+    Change change = entry.bySlot.get(slot);
+    return change == null || seen.test(change) ? null : change;
+  }
+
+  /** Forgets what no open section can have missed. */
+  public void tick() {
+    oldestStart = time.now();
+    for (Strand strand : strands) {
+      oldestStart = Math.min(oldestStart, strand.reads.start());
+    }
+    early.removeIf(RecentChanges::endIfOver);
+    for (EarlyReads reads : early) {
+      oldestStart = Math.min(oldestStart, reads.start());
+    }
+    while (!entries.isEmpty() && entries.get(entries.firstLongKey()).newest <= oldestStart) {
+      expect(entries.removeFirst(), null);
+    }
+    pruneAt = Math.min(pruneAt, MAX_UNREAD + 2 * entries.size());
+    if (entries.size() > pruneAt) {
+      forgetUnread();
+      pruneAt = MAX_UNREAD + entries.size() + entries.size() / 4;
+    }
+    slowSections.tick(time.now());
+    time.stamp(memberships.lowestThrough());
+    if (++ticks % TICKS_BETWEEN_ENCODINGS == 0) {
+      strands.forEach(strand -> strand.reads.encodeOlder());
+      for (Entry entry : entries.values()) {
+        if (entry.expected != null) {
+          entry.expected.encode();
+        }
+      }
+    }
+  }
+
+  private void forgetUnread() {
+    LongSet read = new LongOpenHashSet();
+    int excess = entries.size() - (addReadsTo(read) ? MAX_UNREAD : MAX_UNLISTED);
+    for (LongIterator oldest = entries.keySet().iterator(); excess > 0; excess--) {
+      long id = oldest.nextLong();
+      if (!read.contains(id)) {
+        forgottenThrough = Math.max(forgottenThrough, entries.get(id).newest);
+        expect(entries.get(id), null);
+        oldest.remove();
+      }
+    }
+  }
+
+  private boolean addReadsTo(LongSet read) {
+    boolean listed = true;
+    for (Strand strand : strands) {
+      listed &= strand.reads.addTo(read);
+    }
+    early.forEach(reads -> reads.addIdsTo(read));
+    return listed;
+  }
+
+  private Entry touch(Handle handle, Change change) {
+    Entry entry = entries.getAndMoveToLast(handle.id());
+    if (entry == null) {
+      entry = new Entry();
+      entries.put(handle.id(), entry);
+    }
+    entry.newest = Math.max(entry.newest, change.time());
+    return entry;
+  }
+
+  /** Slots have moved, so a write that has not seen this conflicts wherever it is. */
+  private static void resized(Entry entry, Change change) {
+    entry.resize = change;
+    entry.bySlot.clear();
+    entry.bySlot.trim();
+  }
+}

@@ -1,0 +1,345 @@
+package io.oneheap.node.engine.core;
+
+import io.oneheap.node.engine.commit.Window;
+import io.oneheap.node.engine.link.Membership;
+import io.oneheap.node.engine.link.StripeLink;
+import io.oneheap.node.engine.locks.Occupants;
+import io.oneheap.protocol.Exposures;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Origin;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.message.ActiveClock;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToStripe;
+
+/** Passes each message from one stripe to the features that it concerns. */
+final class StripeReceiver implements ToNode {
+  private final NodeAssembly node;
+  private final Membership membership;
+  private final StripeLink link;
+  private final Window window;
+
+  StripeReceiver(NodeAssembly node, Membership membership) {
+    this.node = node;
+    this.membership = membership;
+    this.link = membership.link;
+    this.window = node.windows.open(membership);
+    link.whenActiveIsLost(() -> node.copies.hideAll(membership));
+  }
+
+  @Override
+  public void role(Role role) {
+    if (!node.memberships.onRole(membership, role)) {
+      return;
+    }
+    membership.checkIn(
+        role.view(),
+        stripe -> {
+          node.grants.claimAll(membership, stripe);
+          window.resendAll(stripe);
+        });
+    node.grants.requestAgain(membership);
+    node.copies.fetchAgain(membership);
+    node.scans.askAgain(membership);
+    node.gcReporter.onCheckIn(membership);
+    node.revalidation.onCheckIn(membership);
+    node.moments.onCheckIn(membership);
+    node.calls.onCheckIn(membership);
+    node.executors.forgetQueues(membership);
+    if (membership.isLeaving()) {
+      link.send(ToStripe::leave);
+    }
+  }
+
+  @Override
+  public void pong() {
+    link.roleToReconsider().ifPresent(this::role);
+  }
+
+  @Override
+  public void rejected(String reason) {
+    link.onRejected(reason);
+  }
+
+  @Override
+  public void era(long era) {
+    link.expectActive();
+    membership.onEra(era);
+  }
+
+  @Override
+  public void welcome(long lastBatch, long leaseNanos, long through, ActiveClock clock) {
+    link.expectActive();
+    membership.onWelcome(leaseNanos, clock);
+    unfollowAll();
+    through(through);
+    window.onWelcome(lastBatch, through);
+    node.stalls.wakeAll();
+  }
+
+  @Override
+  public void through(long stamp) {
+    link.expectActive();
+    advance(stamp);
+  }
+
+  private void advance(long through) {
+    membership.onStamp(through);
+    membership.timeline.advance(through);
+    membership.stampWaits.advanced();
+  }
+
+  @Override
+  public void expired(long lastBatch, long through) {
+    link.expectActive();
+    link.hangUp("ended this node's lease");
+    if (membership.isLeaving() && node.calls.forgetClaims(membership)) {
+      return; // It will not join again, so it checks in as it is until those calls have answers.
+    }
+    membership.lease.end();
+    node.hideCopiesIfLapsed(membership);
+    unfollowAll();
+    advance(through);
+    node.spanning.onExpired(membership);
+    window.onExpired(lastBatch, through);
+    node.batches.turnedAway.onExpired(membership);
+    node.grants.onExpired(membership);
+    node.calls.onExpired(membership, lastBatch == FORGOTTEN);
+    node.executors.forgetQueues(membership);
+    node.memberships.startAfresh(membership);
+    node.revalidation.onExpired(membership);
+    node.stalls.wakeAll();
+    if (membership.isLeaving()) {
+      node.stop(membership);
+    }
+  }
+
+  @Override
+  public void renewed(long sentAt) {
+    link.expectActive();
+    node.memberships.stamps.renewing(membership.timeline.through());
+    if (!membership.isLeaving() && membership.lease.renewed(sentAt)) {
+      node.stalls.wakeAll();
+    }
+  }
+
+  @Override
+  public void saved(long number, long stamp) {
+    shown(stamp);
+    advance(stamp);
+    membership.lease.answered();
+    window.onSaved(number, stamp);
+  }
+
+  @Override
+  public void counted(long number, long stamp) {
+    link.expectActive();
+    window.onCounted(number, stamp);
+  }
+
+  @Override
+  public void refused(long number, Refusal reason) {
+    link.expectActive();
+    window.onRefused(number, reason);
+  }
+
+  @Override
+  public void prepared(long number, long vote) {
+    shown(vote);
+    membership.lease.answered();
+    window.onPrepared(number, vote);
+  }
+
+  @Override
+  public void decided(long number, long stamp) {
+    shown(stamp);
+    membership.lease.answered();
+    window.onDecided(number, stamp);
+  }
+
+  @Override
+  public void decidedLate(long incarnation, long number, long stamp) {
+    shown(stamp);
+    window.onDecidedLate(incarnation, number, stamp);
+  }
+
+  @Override
+  public void grant(long lock, Mode mode, long token, long stamp, Exposures exposed) {
+    link.expectActive();
+    link.heard(stamp);
+    node.grants.onGrant(lock, mode, token, stamp, exposed);
+    if (mode == Mode.WRITE) {
+      node.hotLocks.onWriteGrant(lock);
+    }
+  }
+
+  @Override
+  public void recall(long lock, Mode keep) {
+    link.expectActive();
+    node.grants.onRecall(lock, keep);
+  }
+
+  @Override
+  public void time(long micros) {
+    link.expectActive();
+    membership.time.heard(micros, node.memberships.nowMicros());
+  }
+
+  @Override
+  public void recallIfIdle(long lock) {
+    link.expectActive();
+    node.grants.onRecallIfIdle(lock);
+  }
+
+  @Override
+  public void lent(long lock) {
+    link.expectActive();
+    node.grants.onLent(lock);
+  }
+
+  @Override
+  public void copy(long object, long stamp, int type, int hash, Input body) {
+    shown(stamp);
+    node.copies.onCopy(object, stamp, type, hash, body);
+    node.batches.onRefreshed(object);
+  }
+
+  @Override
+  public void unchanged(long object, long stamp) {
+    shown(stamp);
+    node.copies.onUnchanged(object, stamp);
+    node.batches.onRefreshed(object);
+  }
+
+  @Override
+  public void patch(long object, long fromStamp, Input changes) {
+    link.expectActive();
+    shown(node.copies.onPatch(object, fromStamp, changes));
+    node.batches.onRefreshed(object);
+  }
+
+  @Override
+  public void invalidate(long object) {
+    link.expectActive();
+    node.recent.outdating(node.cache.peek(object));
+    node.copies.onInvalidate(object);
+    node.changes.advance();
+  }
+
+  @Override
+  public void page(long request, long entries, long[] buckets, boolean more) {
+    link.expectActive();
+    node.scans.onPage(membership, request, entries, buckets, more);
+  }
+
+  @Override
+  public void probe(long lock, long ticket) {
+    link.expectActive();
+    node.grants.onProbe(lock, ticket);
+  }
+
+  @Override
+  public void busy(long lock, int number) {
+    link.expectActive();
+    node.grants.onBusy(lock, number);
+  }
+
+  @Override
+  public void momentOpened(long moment) {
+    link.expectActive();
+    node.moments.onOpened(membership, moment);
+  }
+
+  @Override
+  public void pastCopy(long moment, long object, long stamp, int type, int hash, Input body) {
+    link.expectActive();
+    node.moments.onPastCopy(moment, object, stamp, type, hash, body);
+  }
+
+  @Override
+  public void momentLost(long moment) {
+    link.expectActive();
+    node.moments.onLost(membership, moment);
+    node.scans.onLost(membership, moment);
+  }
+
+  @Override
+  public void report(long cycle, int pieceIds, long gainBytes) {
+    link.expectActive();
+    node.gcReporter.onReport(membership, cycle, pieceIds, gainBytes);
+  }
+
+  @Override
+  public void unreachable(long[] ids) {
+    link.expectActive();
+    node.gcReporter.onUnreachable(membership, ids);
+  }
+
+  @Override
+  public void collected(long[] ids) {
+    link.expectActive();
+    node.revalidation.onCollected(membership, ids);
+  }
+
+  @Override
+  public void serve(long lock, long caller, long number, Origin origin, Input parcel) {
+    link.expectActive();
+    node.executors.onServe(lock, caller, number, origin, null, parcel);
+  }
+
+  @Override
+  public void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel) {
+    link.expectActive();
+    node.executors.onServe(lock, caller, number, shipment.origin(), shipment, parcel);
+  }
+
+  @Override
+  public void queued(long number) {
+    link.expectActive();
+    node.calls.onQueued(number);
+  }
+
+  @Override
+  public void answered(long number, long stamp, Input parcel) {
+    link.expectActive();
+    node.calls.onAnswered(number, stamp, parcel);
+  }
+
+  @Override
+  public void answersForgotten() {
+    link.expectActive();
+    node.calls.onAnswersForgotten(membership);
+  }
+
+  @Override
+  public void claimed(long number) {
+    link.expectActive();
+    node.calls.onClaimed(number);
+  }
+
+  @Override
+  public void answerForgotten(long number) {
+    link.expectActive();
+    node.calls.onAnswerForgotten(number);
+  }
+
+  @Override
+  public void inspect(long ticket, boolean threads) {
+    link.expectActive();
+    node.occupants.onQuestion(new Occupants.Question(membership.stripe, ticket, threads));
+  }
+
+  private void unfollowAll() {
+    node.recent.outdatingAll(membership);
+    node.copies.unfollowAll(membership);
+    node.changes.advance();
+  }
+
+  private void shown(long stamp) {
+    link.expectActive();
+    membership.onChange(stamp);
+  }
+}

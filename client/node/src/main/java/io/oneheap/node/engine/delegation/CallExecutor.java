@@ -1,0 +1,287 @@
+package io.oneheap.node.engine.delegation;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.engine.commit.EncodedBatch;
+import io.oneheap.node.engine.delegation.SetAsideCalls.Lack;
+import io.oneheap.node.engine.sections.Sections;
+import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lock;
+import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.ShippedBody;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the calls on one lock. Its strand queues for the lock like any other, but has no thread of
+ * its own: the core drives it, and lends it to a worker for each {@link Run}.
+ *
+ * <p>It keeps the lock until its last run has a result, so no other thread ever depends on one: the
+ * stripe may refuse a run for another node's sake. On one stripe, runs follow one another without
+ * waiting. A run that must wait for the last one takes in the calls that come meanwhile.
+ */
+final class CallExecutor {
+  /** Bounds the answers in one batch. */
+  private static final int RUN_CALLS = 512;
+
+  private record Unsettled(Batch batch, Run run) {}
+
+  private final SectionChecks checks;
+  private final RunBatches runs;
+  private final Sections sections;
+  private final CallExecutors executors;
+  private final Strand strand;
+  private final CallQueue queue;
+  private final ArrayDeque<Unsettled> unsettled = new ArrayDeque<>(2);
+
+  /** Null while the executor is idle. */
+  private @Nullable Handle lock;
+
+  /** The thread that has a run. */
+  private @Nullable Strand worker;
+
+  /** A run whose bodies have ended, and that is not yet published. */
+  private @Nullable Run ended;
+
+  private boolean servedSinceEntry;
+
+  // Which of the lists in CallExecutors it is in.
+  boolean isDue;
+  boolean isReady;
+
+  CallExecutor(
+      Function<Runnable, Strand> newStrand,
+      SectionChecks checks,
+      Sections sections,
+      RunBatches runs,
+      CallNeeds needs,
+      CallExecutors executors) {
+    this.checks = checks;
+    this.runs = runs;
+    this.sections = sections;
+    this.executors = executors;
+    this.strand = newStrand.apply(this::wake);
+    this.queue = new CallQueue(needs, newStrand.apply(() -> executors.due(this)));
+  }
+
+  boolean isIdle() {
+    return lock == null;
+  }
+
+  /** Queues for the lock at once, so that a recall which follows the call waits for it. */
+  void add(Handle target, ServedCall call) {
+    lock = target;
+    target.isServed = true;
+    boolean isFirst = queue.isEmpty();
+    queue.add(call);
+    if (isFirst) {
+      advance();
+    } else if (queue.hasUnready()) {
+      executors.due(this);
+    }
+  }
+
+  /** The calls came on a connection that has ended, so the stripe declines them. */
+  void forgetQueue() {
+    queue.clear();
+    wake();
+  }
+
+  void tick(long nowNanos) {
+    if (!queue.isEmpty()) {
+      queue.declineStale(nowNanos);
+      if (queue.isEmpty()) {
+        executors.due(this);
+      }
+    }
+  }
+
+  /** Returns a run for the worker, or null if there is none after all. */
+  @Nullable Run lendTo(Strand thread, long nowNanos) {
+    Handle target = lock;
+    boolean mayRun =
+        target != null
+            && strand.holds.count() > 0
+            && !hasFailed()
+            && (ended == null || mayExtend(ended, target));
+    int room = RUN_CALLS - (ended == null ? 0 : ended.answered.size());
+    List<ServedCall> calls = mayRun ? queue.take(room, nowNanos) : List.of();
+    if (target == null || calls.isEmpty()) {
+      advance();
+      return null;
+    }
+    runs.begin(strand, ended == null);
+    Run run =
+        new Run(this, strand, target, calls, ended, runs, executors.memberships, executors.clock);
+    ended = null;
+    worker = thread;
+    servedSinceEntry = true;
+    return run;
+  }
+
+  /** Deals with a call that was undone. If its body lacked something, it may be tried again. */
+  void sendBack(Handle target, ServedCall call, @Nullable ShippedBody body, String cause) {
+    String why = body == null || body.trap == null ? cause : body.trap;
+    if (body == null) {
+      Replies.decline(call);
+    } else if (body.missing != null && call.timesSetAside < SetAsideCalls.TRIES) {
+      executors.setAside(target, new Lack(call, body.missing, body.missingMode, why));
+    } else {
+      Replies.sendBack(call, why);
+    }
+  }
+
+  void takeBack(Run run) {
+    worker = null;
+    ended = run;
+    queue.putBack(run.leftOver());
+    advance();
+  }
+
+  private void wake() {
+    if (worker != null) {
+      worker.wake();
+    } else {
+      executors.due(this);
+    }
+  }
+
+  /** Does whatever the executor's state now calls for. */
+  void advance() {
+    Handle target = lock;
+    if (target == null || worker != null) {
+      return;
+    }
+    Run waiting = ended;
+    if (waiting != null && !publish(waiting)) {
+      if (mayExtend(waiting, target)) {
+        serveIfReady();
+      }
+      return;
+    }
+    while (!unsettled.isEmpty() && unsettled.element().batch().isSettled()) {
+      unsettled.remove();
+    }
+    runs.releaseInnerLocks(strand);
+    if (strand.holds.count() > 0 && (queue.isEmpty() || mustYield(target)) && !leave(target)) {
+      return;
+    }
+    if (queue.isEmpty()) {
+      stopWaiting(target);
+    } else if (strand.holds.count() > 0 || enter(target)) {
+      serveIfReady();
+    }
+  }
+
+  private void serveIfReady() {
+    if (queue.hasUnready()) {
+      queue.review(runs.floorOf(strand), executors.nowNanos());
+      servedSinceEntry |= queue.isStuck(executors.nowNanos());
+      executors.atNextTick(this);
+      Batch last = strand.dependencies.newestUnsettled();
+      if (last != null) { // Its stamp will raise the floor.
+        last.wakeWhenSettled(strand.waiter);
+      }
+    }
+    if (queue.hasReady()) {
+      executors.ready(this);
+    }
+  }
+
+  private boolean mayExtend(Run run, Handle target) {
+    return strand.dependencies.newestUnsettled() != null
+        && run.answered.size() < RUN_CALLS
+        && strand.holds.count() <= InnerLocks.RUN_LOCKS
+        && !mustYield(target);
+  }
+
+  private boolean mustYield(Handle target) {
+    Lock held = strand.holds.require(target).lock;
+    boolean isWanted =
+        held.isRecalled() ? !queue.isDraining(executors.nowNanos()) : held.next() != null;
+    return hasFailed() || (servedSinceEntry && isWanted);
+  }
+
+  private boolean hasFailed() {
+    return strand.section.failure != null || strand.dependencies.failure() != null;
+  }
+
+  private boolean enter(Handle target) {
+    servedSinceEntry = false;
+    queue.entered(executors.nowNanos());
+    Lock awaited = target.lock;
+    if (awaited != null && awaited.next() != null && awaited.next() != strand.waiter) {
+      awaited.enqueue(
+          strand.waiter, Mode.WRITE); // Unlike a thread, it must not pass those who sleep.
+      return false;
+    }
+    try {
+      return checks.finish(
+          strand, checks.mayGoOn(strand, target) && sections.enter(strand, target, Mode.WRITE));
+    } catch (HeapException e) {
+      queue.declineAll();
+      stopWaiting(target);
+      return false;
+    }
+  }
+
+  private void stopWaiting(Handle target) {
+    sections.stopWaiting(strand, target);
+    strand.restartMoment(); // Its last run's edits would keep their objects from being collected.
+    target.isServed = false;
+    lock = null;
+  }
+
+  private boolean leave(Handle target) {
+    Batch newest = strand.dependencies.newestUnsettled();
+    if (newest != null) {
+      newest.wakeWhenSettled(strand.waiter);
+      return false;
+    }
+    try {
+      return sections.release(strand, target, false);
+    } catch (HeapException e) {
+      return true; // It has let go. The stripe declines the calls of a run that failed.
+    }
+  }
+
+  /** Returns false if the run must wait: for a lease, for room or for the last run. */
+  private boolean publish(Run run) {
+    try {
+      if (runs.isVoid(strand)) { // Nothing has left, and the executor lets go of the lock next.
+        queue.putBack(run.answered);
+      } else if (!run.answered.isEmpty()
+          && !checks.finish(strand, checks.mayGoOn(strand) && send(run))) {
+        return false;
+      }
+    } catch (HeapException e) {
+      run.answered.forEach(Replies::decline);
+    }
+    ended = null;
+    runs.end(strand);
+    return true;
+  }
+
+  private boolean send(Run run) {
+    if (runs.needsBatch(run)) {
+      EncodedBatch encoded = runs.encode(run);
+      if (encoded == null) {
+        return false;
+      }
+      Batch batch = runs.publish(strand, encoded);
+      if (batch == null) {
+        run.answered.forEach(Replies::decline);
+        return true;
+      }
+      unsettled.add(new Unsettled(batch, run));
+    } else {
+      Replies.sendAll(run, runs.floorOf(strand));
+    }
+    executors.served(run.answered.size());
+    return true;
+  }
+}

@@ -1,0 +1,146 @@
+package io.oneheap.node.engine.delegation;
+
+import io.oneheap.node.object.Ticks;
+import io.oneheap.node.section.Strand;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * The calls that wait for one executor. A body that waited for another stripe would hold up every
+ * caller, so a call is <i>ready</i> only once its {@link CallNeeds} are met.
+ *
+ * <p>Calls get ready in the order that they came. Each raises the executor's floor, so one that was
+ * passed would have to wait again. Only a call whose stripe is slow or away is passed.
+ */
+final class CallQueue {
+  /** By now the stripe may have declined a call, and would then refuse its whole run. */
+  private static final long STALE_NANOS = 1_000_000_000;
+
+  private static final long PATIENCE_NANOS = 2 * Ticks.NANOS;
+
+  private static final long DRAIN_NANOS = 200_000_000;
+
+  private final CallNeeds needs;
+  private final Strand scout;
+  private final ArrayDeque<ServedCall> unready = new ArrayDeque<>(2);
+  private final ArrayDeque<ServedCall> ready = new ArrayDeque<>(2);
+
+  /** The highest floor of the calls that have got ready. */
+  private long floor;
+
+  /** When the executor last took its lock. */
+  private long enteredNanos;
+
+  /** {@code scout} is woken when a call may have got ready. */
+  CallQueue(CallNeeds needs, Strand scout) {
+    this.needs = needs;
+    this.scout = scout;
+  }
+
+  void add(ServedCall call) {
+    (needs.spanStripes() ? unready : ready).add(call);
+  }
+
+  /** Puts ready calls back at the head. */
+  void putBack(List<ServedCall> calls) {
+    for (int i = calls.size() - 1; i >= 0; i--) {
+      ready.addFirst(calls.get(i));
+    }
+  }
+
+  boolean isEmpty() {
+    return ready.isEmpty() && unready.isEmpty();
+  }
+
+  boolean hasReady() {
+    return !ready.isEmpty();
+  }
+
+  boolean hasUnready() {
+    return !unready.isEmpty();
+  }
+
+  void entered(long nowNanos) {
+    enteredNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether calls are left that should run before the lock goes to another node. They get
+   * ready a few at a time, and a node that queued again for the rest would never leave the queue.
+   */
+  boolean isDraining(long nowNanos) {
+    return needs.spanStripes() && !isEmpty() && nowNanos - enteredNanos < DRAIN_NANOS;
+  }
+
+  /** Returns whether the only calls are those that have waited long for a stripe. */
+  boolean isStuck(long nowNanos) {
+    return !hasReady() && hasUnready() && isOverdue(unready.element(), nowNanos);
+  }
+
+  /** Finds the calls that have got ready, and asks for what the others lack. */
+  void review(long executorsFloor, long nowNanos) {
+    declineStale(unready, nowNanos);
+    floor = Math.max(floor, executorsFloor);
+    long needed = floor;
+    boolean isTurn = true;
+    for (Iterator<ServedCall> calls = unready.iterator(); calls.hasNext(); ) {
+      ServedCall call = calls.next();
+      needed = Math.max(needed, call.floor());
+      if (needs.areMet(call, needed, scout) && isTurn) {
+        calls.remove();
+        ready.add(call);
+        floor = needed;
+      } else if (call.shipment != null && isHopeless(call, nowNanos)) {
+        calls.remove(); // If it were declined, its caller would offer it here again.
+        Replies.sendBack(call, "needs a stripe that the lock's holder cannot reach");
+      } else {
+        isTurn &= isOverdue(call, nowNanos);
+      }
+    }
+  }
+
+  /** Removes up to so many ready calls. */
+  List<ServedCall> take(int most, long nowNanos) {
+    declineStale(ready, nowNanos);
+    List<ServedCall> calls = new ArrayList<>(Math.min(ready.size(), most));
+    while (!ready.isEmpty() && calls.size() < most) {
+      calls.add(ready.remove());
+    }
+    return calls;
+  }
+
+  /** So a call that only waits is declined here, and one that the stripe times out has run. */
+  void declineStale(long nowNanos) {
+    declineStale(ready, nowNanos);
+    declineStale(unready, nowNanos);
+  }
+
+  void declineAll() {
+    ready.forEach(Replies::decline);
+    unready.forEach(Replies::decline);
+    clear();
+  }
+
+  void clear() {
+    ready.clear();
+    unready.clear();
+  }
+
+  /** Comes just before a call is stale. Time without the lock does not count. */
+  private boolean isHopeless(ServedCall call, long nowNanos) {
+    long waitedNanos = Math.min(nowNanos - call.arrivedNanos, nowNanos - enteredNanos);
+    return waitedNanos > STALE_NANOS - 2 * PATIENCE_NANOS;
+  }
+
+  private static boolean isOverdue(ServedCall call, long nowNanos) {
+    return nowNanos - call.arrivedNanos >= PATIENCE_NANOS;
+  }
+
+  private static void declineStale(ArrayDeque<ServedCall> calls, long nowNanos) {
+    while (!calls.isEmpty() && nowNanos - calls.element().arrivedNanos > STALE_NANOS) {
+      Replies.decline(calls.remove());
+    }
+  }
+}

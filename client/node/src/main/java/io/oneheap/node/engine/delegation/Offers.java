@@ -1,0 +1,246 @@
+package io.oneheap.node.engine.delegation;
+
+import io.oneheap.node.engine.cache.Wants;
+import io.oneheap.node.engine.commit.Batches;
+import io.oneheap.node.engine.commit.Drafting;
+import io.oneheap.node.engine.conflicts.Conflicts;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.locks.Grants;
+import io.oneheap.node.engine.locks.PartlySaved;
+import io.oneheap.node.engine.sections.Sections;
+import io.oneheap.node.engine.tasks.TaskOrder;
+import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Hold;
+import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.CallersReads;
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Origin;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Shipment.HeldLock;
+import io.oneheap.protocol.Want;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sections that this node's threads offer to the holders of their locks. An offer publishes
+ * nothing: the thread's drafts go with it, and are saved with the body's writes or not at all.
+ */
+public final class Offers {
+  /**
+   * A section runs in place once its declines add up to this. If every declined caller queued for
+   * the lock at once, it would visit each, and the calls behind them would grow stale and be
+   * declined too.
+   */
+  private static final int MAX_DECLINES = 64;
+
+  /**
+   * A prompt decline may be the call's own fault, which fails a whole run. A late one only waited.
+   */
+  private static final int PROMPT_WEIGHT = MAX_DECLINES / 2;
+
+  private static final long LATE_NANOS = 500_000_000;
+
+  /**
+   * A holder declines a call that has waited for 1 s, and the stripe any call after 3 s. One that
+   * ran for so long would do so on every try.
+   */
+  private static final long TIMED_OUT_NANOS = 2_500_000_000L;
+
+  private static final Outcome DECLINED = new Outcome(null, null);
+  private static final Outcome TOO_MUCH =
+      new Outcome(null, "has too many locks, inputs or unpublished writes to send");
+
+  private final Memberships memberships;
+  private final SectionChecks checks;
+  private final Conflicts conflicts;
+  private final Batches batches;
+  private final Drafting drafting;
+  private final Sections sections;
+  private final Calls calls;
+  private final Grants grants;
+  private final NewObjects newObjects;
+  private final CallNeeds needs;
+  private final Footprints footprints = new Footprints();
+  private final Output drafts = new Output();
+
+  private long shipped;
+
+  public Offers(
+      Memberships memberships,
+      SectionChecks checks,
+      Conflicts conflicts,
+      Batches batches,
+      Drafting drafting,
+      Sections sections,
+      Grants grants,
+      NewObjects newObjects,
+      CallNeeds needs,
+      Calls calls) {
+    this.memberships = memberships;
+    this.checks = checks;
+    this.conflicts = conflicts;
+    this.batches = batches;
+    this.drafting = drafting;
+    this.sections = sections;
+    this.calls = calls;
+    this.grants = grants;
+    this.newObjects = newObjects;
+    this.needs = needs;
+  }
+
+  public long shipped() {
+    return shipped;
+  }
+
+  /** Returns null if the strand must wait. The parcel's first value names the section. */
+  public @Nullable Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
+    Calls.Call call = calls.of(strand);
+    if (call == null) {
+      Boolean created = newObjects.areSavedFor(strand);
+      if (created == null) {
+        return null;
+      } else if (!created || calls.staysHere(strand, lock)) {
+        return DECLINED;
+      } else if (!calls.areStripesUp(strand, lock)
+          || !sections.awaitDependencies(strand)
+          || (strand.hasDrafts() && !checks.finish(strand, batches.hasBases(strand)))) {
+        return null;
+      }
+      checks.throwIfFailed(strand); // It may have lost a lock while it waited.
+      Set<Unseen> unseen = new LinkedHashSet<>(0);
+      if (conflicts.check(strand, unseen) != null || unseen.size() > CallersReads.MAX_LISTED) {
+        return DECLINED; // In place, the release says whether anything is wrong.
+      }
+      return send(strand, lock, parcel, List.copyOf(unseen));
+    }
+    @Nullable Object[] answer = calls.await(strand, call);
+    if (answer == null) {
+      return null;
+    }
+    long ageNanos = calls.ageNanos(call);
+    int declines = strand.section.declines + (ageNanos < LATE_NANOS ? PROMPT_WEIGHT : 1);
+    boolean timedOut = ageNanos >= TIMED_OUT_NANOS && !call.outlivedConnection && !call.isQueued;
+    boolean again = answer.length == 0 && !call.isQueued && !timedOut && declines < MAX_DECLINES;
+    strand.section.declines = again ? declines : 0;
+    lock.isShipped = answer.length > 0;
+    if (answer.length == 0) {
+      return again ? offer(strand, lock, parcel) : DECLINED;
+    } else if (answer[0] instanceof Composite receipt) {
+      takeIn(strand, call, new Receipt(receipt));
+      return new Outcome(Arrays.copyOfRange(answer, 1, answer.length), null);
+    }
+    return new Outcome(null, (String) answer[0]);
+  }
+
+  /** Makes the call, or first creates its new objects, and goes on with the offer. */
+  private @Nullable Outcome send(
+      Strand strand, Handle lock, @Nullable Object[] parcel, List<Unseen> unseen) {
+    List<Handle> known = new ArrayList<>(strand.drafts.handles());
+    Parcels.forEachHandle(parcel, known::add);
+    List<Handle> unsaved = new ArrayList<>(known);
+    List<Base> bases = new ArrayList<>();
+    drafts.clear();
+    boolean fit =
+        drafts.writeWithin(Answers.PARCEL_BYTES, () -> bases.addAll(packDrafts(strand, unsaved)));
+    if (unsaved.stream().anyMatch(handle -> handle.isCollected)) {
+      return DECLINED; // In place, the release refuses the batch.
+    }
+    unsaved.removeIf(handle -> handle.creation == Creation.SAVED);
+    Origin origin = calls.originOf(strand, lock, parcel, highestStampOf(bases));
+    if (!fit || strand.holds.count() > Shipment.MAX_IDS || !calls.pack(lock, origin, parcel)) {
+      return TOO_MUCH;
+    }
+    Batch creations = unsaved.isEmpty() ? null : newObjects.publish(unsaved);
+    if (creations == null && !unsaved.isEmpty()) {
+      return TOO_MUCH;
+    } else if (creations != null && creations.stripe != memberships.stripeOf(lock.id())) {
+      newObjects.expect(strand, creations);
+      return offer(strand, lock, parcel);
+    }
+    Shipment shipment =
+        new Shipment(
+            origin,
+            creations == null ? 0 : creations.number,
+            locksOf(strand),
+            footprints.needs(parcel[0], lock, known),
+            bases,
+            unseen,
+            drafts.toInput());
+    // These matter only if the lock comes here.
+    List<Want> wants = lock.isShipped ? List.of() : Wants.of(grants.likelyUnder(lock));
+    Calls.Call call =
+        calls.send(
+            strand,
+            lock,
+            parcel,
+            (stripe, number, packed) -> stripe.offer(lock.id(), number, wants, shipment, packed));
+    call.isOffer = true;
+    call.creations = creations;
+    return offer(strand, lock, parcel);
+  }
+
+  /** The holder checks the drafts from their bases on, so it must have come as far. */
+  private static long highestStampOf(List<Base> bases) {
+    long highest = 0;
+    for (Base base : bases) {
+      highest = base.stamp() == Shipment.AS_CREATED ? highest : Math.max(highest, base.stamp());
+    }
+    return highest;
+  }
+
+  /** Fills {@link #drafts}, adds the objects that they store to a list, and returns their bases. */
+  private List<Base> packDrafts(Strand strand, List<Handle> stored) {
+    if (!strand.hasDrafts()) {
+      return List.of();
+    }
+    List<Base> bases = Conflicts.basesOf(strand);
+    strand.drafts.forEach(
+        (handle, edit) -> {
+          if (edit.isEmpty()) {
+            return;
+          }
+          Changes.begin(drafts, handle.id());
+          edit.write(drafts, value -> Parcels.forEachHandleIn(value, stored::add));
+          Changes.end(drafts);
+          if (handle.creation == Creation.PRIVATE) {
+            bases.add(edit.base(handle.id(), Shipment.AS_CREATED));
+          }
+        });
+    return bases;
+  }
+
+  private static List<HeldLock> locksOf(Strand strand) {
+    List<HeldLock> locks = new ArrayList<>(strand.holds.count());
+    for (Hold hold : strand.holds.all()) {
+      locks.add(new HeldLock(hold.lock.handle.id(), hold.mode, hold.depth));
+    }
+    return locks;
+  }
+
+  /** Leaves the strand as if it had run the section itself. */
+  private void takeIn(Strand strand, Calls.Call call, Receipt receipt) {
+    shipped++;
+    Object section = call.arguments[0];
+    receipt.forEachFetchedType(type -> footprints.learn(section, type));
+    LongSet written = calls.takeIn(strand, call, receipt);
+    if (receipt.isSaved()) {
+      drafting.dropDrafts(strand);
+      needs.onSaved(call.owner, written);
+      TaskOrder.saved(strand);
+      PartlySaved.shipped(memberships, strand, call.lock, String.valueOf(section));
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.oneheap.node.engine.delegation;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.engine.commit.Drafting;
+import io.oneheap.node.engine.link.Membership;
+import io.oneheap.node.engine.locks.Locks;
+import io.oneheap.node.engine.sections.ObjectAccess;
+import io.oneheap.node.engine.sections.Sections;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * The shipped calls that lacked a lock or a copy. Each has a strand of its own wait for that, while
+ * the other calls go on, and then tries again.
+ */
+public final class SetAsideCalls {
+  /** A call is set aside this often at most. */
+  static final int TRIES = 3;
+
+  /** By now it gives up, and lets go of a lock that it has got. This also ends any deadlock. */
+  private static final int PATIENCE_TICKS = 6;
+
+  /** With no mode, what is missing is a copy. */
+  record Lack(ServedCall call, Handle missing, Mode mode, String cause) {}
+
+  private final class Entry {
+    final Strand strand = newStrand.apply(() -> due.add(this));
+    final Lack lack;
+    final Runnable resume;
+    boolean isWaiting = true;
+    int ticks;
+
+    Entry(Lack lack, Runnable resume) {
+      this.lack = lack;
+      this.resume = resume;
+    }
+  }
+
+  private final Function<Runnable, Strand> newStrand;
+  private final SectionChecks checks;
+  private final Locks locks;
+  private final Sections sections;
+  private final ObjectAccess objects;
+  private final Drafting drafting;
+  private final Set<Entry> entries = new LinkedHashSet<>();
+  private final ArrayDeque<Entry> due = new ArrayDeque<>();
+
+  public SetAsideCalls(
+      Function<Runnable, Strand> newStrand,
+      SectionChecks checks,
+      Locks locks,
+      Sections sections,
+      ObjectAccess objects,
+      Drafting drafting) {
+    this.newStrand = newStrand;
+    this.checks = checks;
+    this.locks = locks;
+    this.sections = sections;
+    this.objects = objects;
+    this.drafting = drafting;
+  }
+
+  /** Runs {@code resume} when the call can try again. */
+  void add(Lack lack, Runnable resume) {
+    Entry entry = new Entry(lack, resume);
+    lack.call.timesSetAside++;
+    lack.call.fetcher = entry.strand;
+    entries.add(entry);
+    due.add(entry);
+  }
+
+  boolean hasDue() {
+    return !due.isEmpty();
+  }
+
+  void advanceDue() {
+    for (Entry entry; (entry = due.poll()) != null; ) {
+      try {
+        if (entry.isWaiting && attempt(entry.strand, entry.lack)) {
+          entry.isWaiting = false;
+          entry.resume.run();
+        }
+      } catch (HeapException e) {
+        giveUp(entry);
+      }
+    }
+  }
+
+  private boolean attempt(Strand strand, Lack lack) {
+    return lack.mode == Mode.NONE
+        ? objects.read(strand, lack.missing, 0) != null
+        : checks.finish(
+            strand,
+            checks.mayGoOn(strand, lack.missing)
+                && sections.enter(strand, lack.missing, lack.mode));
+  }
+
+  void tick() {
+    for (Entry entry : entries.isEmpty() ? List.<Entry>of() : List.copyOf(entries)) {
+      if (++entry.ticks >= PATIENCE_TICKS) {
+        giveUp(entry);
+      }
+    }
+  }
+
+  /** The calls came on a connection that has ended, so the stripe declines them. */
+  void forgetAll(Membership owner) {
+    entries.stream()
+        .filter(entry -> entry.lack.call.membership == owner)
+        .toList()
+        .forEach(this::remove);
+  }
+
+  private void giveUp(Entry entry) {
+    if (entry.isWaiting) {
+      Replies.sendBack(entry.lack.call, entry.lack.cause);
+    }
+    remove(entry);
+  }
+
+  private void remove(Entry entry) {
+    entries.remove(entry);
+    drafting.dropDrafts(entry.strand); // A batch that fails leaves its heirs empty ones.
+    if (entry.isWaiting) {
+      entry.isWaiting = false;
+      objects.cancel(entry.strand, entry.lack.missing);
+    } else if (entry.strand.holds.count() > 0) {
+      locks.exit(entry.strand, entry.strand.holds.all().get(0));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.oneheap.node.engine.garbage;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has G1 clear weak references with no full pause, by turning its periodic cycles on for a while.
+ *
+ * <p>One cycle is not enough: marking takes a young weak reference for a strong one. So the cycles
+ * go on until every object is old, and then until a weak reference of that age is cleared.
+ */
+final class ConcurrentCycles {
+  private static final String INTERVAL = "G1PeriodicGCInterval";
+  private static final long POLL_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A JVM can be told to skip periodic cycles under load. */
+  private static final long LIMIT_NANOS = Duration.ofMinutes(2).toNanos();
+
+  /** The most collections that an object can survive and still be young. */
+  private static final int MAX_AGE = 15;
+
+  /** Keeps the witness while it grows old. A young one would be cleared by any collection. */
+  @SuppressWarnings("UnusedVariable")
+  private @Nullable Object witness;
+
+  /** Returns whether the JVM uses G1, and would stop for {@link System#gc} but not for these. */
+  boolean areNeeded() {
+    return isOn("UseG1GC")
+        && isOn("G1PeriodicGCInvokesConcurrent")
+        && !isOn("ExplicitGCInvokesConcurrent");
+  }
+
+  void run() {
+    witness = new Object();
+    WeakReference<Object> weak = new WeakReference<>(witness);
+    long oldAt = collections() + MAX_AGE + 1;
+    String usual = jvm().getVMOption(INTERVAL).getValue();
+    jvm().setVMOption(INTERVAL, "10");
+    long startNanos = System.nanoTime();
+    while (!weak.refersTo(null) && System.nanoTime() - startNanos < LIMIT_NANOS) {
+      if (collections() >= oldAt) {
+        witness = null;
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    jvm().setVMOption(INTERVAL, usual);
+  }
+
+  private static long collections() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .filter(collector -> collector.getName().equals("G1 Young Generation"))
+        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+        .sum();
+  }
+
+  private static boolean isOn(String option) {
+    return Boolean.parseBoolean(jvm().getVMOption(option).getValue());
+  }
+
+  private static HotSpotDiagnosticMXBean jvm() {
+    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+  }
+}

@@ -1,0 +1,196 @@
+package io.oneheap.node.engine.link;
+
+import io.oneheap.protocol.Incarnations;
+import io.oneheap.protocol.message.ActiveClock;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.ToStripe;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The node's membership of one stripe: the id that it has there, its link and its lease. When the
+ * lease has expired, the node joins again under a new id.
+ */
+public final class Membership {
+  private static final long RENEW_NANOS = 250_000_000;
+
+  /** A renewal leaves up to this much early, if it can share a frame. */
+  private static final long EARLY_NANOS = 50_000_000;
+
+  public final int stripe;
+  public final StripeLink link;
+  public final Lease lease;
+  public final Timeline timeline = new Timeline();
+  public final StampWaits stampWaits;
+  public final StripeTime time = new StripeTime();
+
+  private final String name;
+  private final RandomGenerator random;
+  private long id;
+  private boolean joined;
+  private long connections;
+  private boolean welcomed;
+  private boolean usesTokens;
+  private ActiveClock atWelcome = new ActiveClock(0, 0, 0);
+  private long welcomedAtNanos;
+  private long highestStamp;
+  private long lastChange;
+  private long era;
+  private long renewAtNanos;
+  private boolean leaving;
+  private boolean stopped;
+
+  /** The value of {@link Memberships#expiries} after this stripe last expired the node. */
+  long lastExpiry;
+
+  public Membership(int stripe, String name, StripeLink link, Lease lease, RandomGenerator random) {
+    this.stripe = stripe;
+    this.name = name;
+    this.link = link;
+    this.lease = lease;
+    this.stampWaits = new StampWaits(link, timeline);
+    this.random = random;
+    this.id = random.nextLong();
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** Stands for this stripe in a set of them. */
+  public long bit() {
+    return 1L << stripe;
+  }
+
+  /** Returns whether the stripe has ever welcomed this id. */
+  public boolean hasJoined() {
+    return joined;
+  }
+
+  /** Returns whether the stripe has answered the latest check-in. */
+  public boolean isWelcomed() {
+    return welcomed;
+  }
+
+  /** Returns whether invalidations can reach the node: an active has welcomed it, and is there. */
+  public boolean isInTouch() {
+    return welcomed && link.hasActive();
+  }
+
+  public boolean isLeaving() {
+    return leaving;
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  public void tick() {
+    if (stopped) {
+      return;
+    }
+    link.tick();
+    lease.tick();
+    long leftNanos = renewAtNanos - lease.nowNanos();
+    if (leftNanos <= 0) {
+      renew();
+    } else if (leftNanos <= EARLY_NANOS) {
+      link.offerUpkeep(out -> out.renew(startRenewal()));
+    }
+  }
+
+  /** Checks in with a new active. {@code declare} tells it what the node holds and has sent. */
+  public void checkIn(long view, Consumer<ToStripe> declare) {
+    welcomed = false;
+    time.forget();
+    CheckIn checkIn =
+        new CheckIn(view, id, !joined, ++connections, highestStamp, lastChange, era, name);
+    link.begin(out -> out.checkIn(checkIn), highestStamp);
+    link.flush(); // The stripe must know whose bytes are arriving, if a large batch comes next.
+    link.send(declare.andThen(ToStripe::checkedIn));
+    stampWaits.askAgain();
+    if (usesTokens) {
+      link.send(ToStripe::tokensUsed);
+    }
+    renew();
+  }
+
+  /** Tells the stripe, once on each connection, that the program asks for fencing tokens. */
+  public void useTokens() {
+    if (!usesTokens) {
+      usesTokens = true;
+      link.send(ToStripe::tokensUsed);
+    }
+  }
+
+  /** Returns what the clocks of the active that last welcomed this node read by now. */
+  public ActiveClock activeClock() {
+    long since = TimeUnit.NANOSECONDS.toMillis(lease.nowNanos() - welcomedAtNanos);
+    return new ActiveClock(
+        atWelcome.timeline(), atWelcome.elapsedMillis() + since, atWelcome.wallMillis() + since);
+  }
+
+  public void onWelcome(long leaseNanos, ActiveClock clock) {
+    atWelcome = clock;
+    welcomedAtNanos = lease.nowNanos();
+    link.onWelcome();
+    joined = true;
+    welcomed = true;
+    lease.length(leaseNanos);
+    lease.answered();
+  }
+
+  /** Notes a stamp that the stripe has shown this node, which the next check-in reports. */
+  public void onStamp(long stamp) {
+    highestStamp = Math.max(highestStamp, stamp);
+    link.heard(stamp);
+  }
+
+  /** Does {@link #onStamp} for the stamp of a saved change. */
+  public void onChange(long stamp) {
+    lastChange = Math.max(lastChange, stamp);
+    onStamp(stamp);
+  }
+
+  public void onEra(long saved) {
+    era = saved;
+  }
+
+  /** Takes an id that shows it to be the same node as another membership. */
+  void takeIdLike(Membership other) {
+    id = Incarnations.another(other.id, id);
+  }
+
+  /** Has the next check-in join as a new node. */
+  void startAfresh() {
+    id = Incarnations.another(id, random.nextLong());
+    joined = false;
+    connections = 0;
+  }
+
+  /** The request goes behind the unacknowledged batches, so they still get their results. */
+  public void leave() {
+    leaving = true;
+    lease.end();
+    link.send(ToStripe::leave);
+  }
+
+  public void stop() {
+    leaving = true;
+    stopped = true;
+    lease.end();
+    link.hangUpAll();
+  }
+
+  private void renew() {
+    link.offerUpkeep(null);
+    link.sendUpkeep(out -> out.renew(startRenewal()));
+  }
+
+  /** Returns the time for the renewal to carry. */
+  private long startRenewal() {
+    renewAtNanos = lease.nowNanos() + RENEW_NANOS;
+    return lease.timeOfSending();
+  }
+}

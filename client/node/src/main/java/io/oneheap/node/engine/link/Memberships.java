@@ -1,0 +1,360 @@
+package io.oneheap.node.engine.link;
+
+import static java.util.stream.Collectors.joining;
+
+import io.oneheap.node.object.Waiter;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.Topology;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's membership of each stripe, and which of them an id belongs to. Until a seed has
+ * described the heap there is one, which only dials the seeds.
+ *
+ * <p>A set of stripes is a {@code long} with one {@linkplain Membership#bit bit} for each.
+ */
+public final class Memberships {
+  /** Makes the membership of a stripe with these servers. */
+  public interface Factory {
+    Membership create(int stripe, List<Address> servers);
+  }
+
+  /**
+   * The set of stripes that have yet to say, after an expiry, which of their objects were
+   * collected.
+   */
+  public long unchecked;
+
+  public final Stamps stamps;
+
+  private final Factory factory;
+  private volatile Membership[] members;
+  private @Nullable Function<Membership, ToNode> receivers;
+  private boolean isDescribed;
+  private final long startNanos;
+
+  /** The id of the first stripe that this node checked in with, or 0. */
+  private long firstStripeId;
+
+  private volatile long expiries;
+
+  /** The latest mark that every stripe has reached, and the one that they are to reach next. */
+  private volatile @Nullable RenewalMark reached;
+
+  private @Nullable RenewalMark coming;
+
+  public Memberships(List<Address> seeds, Stamps stamps, Factory factory) {
+    this.stamps = stamps;
+    this.factory = factory;
+    this.members = new Membership[] {factory.create(0, seeds)};
+    this.startNanos = nowNanos();
+  }
+
+  /** Says who hears each stripe's messages. */
+  public void deliverTo(Function<Membership, ToNode> receiverFor) {
+    receivers = receiverFor;
+    get(0).link.deliverTo(receiverFor.apply(get(0)));
+  }
+
+  /** Any thread may call this, {@link #get}, {@link #of} and {@link #stripeOf}. */
+  public int count() {
+    return members.length;
+  }
+
+  /** Returns whether the rules for several stripes apply. Any thread may ask. */
+  public boolean isStriped() {
+    return count() > 1;
+  }
+
+  public Membership get(int stripe) {
+    return members[stripe];
+  }
+
+  /** Returns the membership of the stripe that owns an object or a lock. */
+  public Membership of(long id) {
+    Membership[] known = members;
+    return known[Topology.stripeOf(id, known.length)];
+  }
+
+  public int stripeOf(long id) {
+    return Topology.stripeOf(id, count());
+  }
+
+  public StripeLink linkOf(long id) {
+    return of(id).link;
+  }
+
+  public List<Membership> all() {
+    return Arrays.asList(members);
+  }
+
+  /** Sends each stripe the ids that it owns, in as many messages as they need. */
+  public void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message) {
+    long stripes = 0;
+    for (long id : ids) {
+      stripes |= of(id).bit();
+    }
+    for (long left = stripes; left != 0; left &= left - 1) {
+      Membership owner = get(Long.numberOfTrailingZeros(left));
+      long[] owned =
+          stripes == owner.bit() ? ids : Arrays.stream(ids).filter(id -> of(id) == owner).toArray();
+      owner.link.sendIds(owned, message);
+    }
+  }
+
+  /** Returns the set of all stripes. */
+  public long everyStripe() {
+    return -1L >>> (Long.SIZE - count());
+  }
+
+  /** Returns whether the speaker is now its stripe's active, with which the node must check in. */
+  public boolean onRole(Membership from, Role role) {
+    from.link.compareHeaps(role);
+    Topology topology = role.topology();
+    if (!isDescribed) {
+      isDescribed = true;
+      if (topology.count() > 1) {
+        joinAll(topology);
+        return false;
+      }
+    }
+    if (topology.count() != count() || role.stripe() != from.stripe) {
+      from.link.hangUp(
+          ("serves stripe %d of %d, where this node expects stripe %d of %d. Give every server"
+                  + " the same list of stripes, and if the heap is a new one, restart this node")
+              .formatted(role.stripe(), topology.count(), from.stripe, count()));
+      return false;
+    }
+    // Each link refuses a change of its own stripe's id.
+    if (firstStripeId != 0 && role.heap() != 0 && StripeId.stripe(firstStripeId) != from.stripe) {
+      Optional<String> problem =
+          StripeId.mismatch(role.heap(), StripeId.sibling(firstStripeId, from.stripe));
+      if (problem.isPresent()) {
+        from.link.hangUp(problem.get());
+        return false;
+      }
+    }
+    boolean isActive = from.link.onRole(role);
+    firstStripeId = isActive && firstStripeId == 0 ? role.heap() : firstStripeId;
+    return isActive;
+  }
+
+  private void joinAll(Topology topology) {
+    Membership[] all = Arrays.copyOf(members, topology.count());
+    all[0].link.replaceServers(topology.servers(0));
+    for (int stripe = 1; stripe < all.length; stripe++) {
+      all[stripe] = factory.create(stripe, topology.servers(stripe));
+      all[stripe].takeIdLike(all[0]);
+      all[stripe].link.deliverTo(Objects.requireNonNull(receivers).apply(all[stripe]));
+    }
+    members = all;
+  }
+
+  /** Returns a stamp that every stripe's stream has reached. */
+  public long lowestThrough() {
+    long lowest = Long.MAX_VALUE;
+    for (Membership member : members) {
+      lowest = Math.min(lowest, member.timeline.through());
+    }
+    return lowest;
+  }
+
+  /**
+   * Returns whether these stripes have reached a stamp. If not, the waiter is woken as each does.
+   */
+  public boolean haveReached(long stripes, long stamp, Waiter waiter) {
+    boolean all = true;
+    for (long left = stripes; left != 0; left &= left - 1) {
+      all &= get(Long.numberOfTrailingZeros(left)).stampWaits.hasReached(stamp, waiter);
+    }
+    return all;
+  }
+
+  /** Returns the set of the stripes whose leases are good at a time. Any thread may ask. */
+  public long leasedAt(long nowNanos, long wallNanos) {
+    long leased = 0;
+    for (Membership member : members) {
+      leased |= member.lease.isValidAt(nowNanos, wallNanos) ? member.bit() : 0;
+    }
+    return leased;
+  }
+
+  /**
+   * Returns the lowest stamp at which a moment may start, so that it shows nothing that is more
+   * than a lease old. If possible it is one that no read need wait for. Any thread may ask.
+   */
+  public long recentStampAt(long nowNanos, long wallNanos) {
+    RenewalMark mark = reached;
+    return mark != null && mark.isValidAt(nowNanos, wallNanos) ? mark.stamp() : stamps.renewed();
+  }
+
+  /** Moves {@link #recentStampAt} on, once the renewals have shown every stripe the next stamp. */
+  public void tick() {
+    if (isStriped() && (coming == null || coming.stamp() <= lowestThrough())) {
+      reached = coming;
+      coming = RenewalMark.of(stamps.renewed(), members);
+    }
+  }
+
+  public long wallNanos() {
+    return get(0).lease.wallNanos();
+  }
+
+  /** Reads the clock that all the leases share. Any thread may call this. */
+  public long nowNanos() {
+    return get(0).lease.nowNanos();
+  }
+
+  /** Does {@link #nowNanos} from the node's start, so that times can be compared as they are. */
+  public long nowMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(nowNanos() - startNanos);
+  }
+
+  /** Returns whether each of these stripes' leases is good now. */
+  public boolean hasLeases(long stripes) {
+    if (stripes == 0) {
+      return true;
+    }
+    long nowNanos = nowNanos();
+    long wallNanos = wallNanos();
+    for (long left = stripes; left != 0; left &= left - 1) {
+      if (!get(Long.numberOfTrailingZeros(left)).lease.isValidAt(nowNanos, wallNanos)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the set of stripes whose leases are good now. */
+  public long leased() {
+    return leasedAt(nowNanos(), wallNanos());
+  }
+
+  /** Returns whether each of these stripes also has an active that has welcomed the node. */
+  public boolean areServing(long stripes) {
+    for (long left = stripes; left != 0; left &= left - 1) {
+      if (!get(Long.numberOfTrailingZeros(left)).isInTouch()) {
+        return false;
+      }
+    }
+    return hasLeases(stripes);
+  }
+
+  public boolean hasAnyLease() {
+    return leased() != 0;
+  }
+
+  /** Returns whether each stripe has leased the node, or has not for longer than a failover. */
+  public boolean areLeasedOrAway() {
+    return leased() == leasedOrFailingOver();
+  }
+
+  /** A failover may be slow, so a stripe that has enough servers for one gets more time. */
+  public long leasedOrFailingOver() {
+    long stripes = leased();
+    for (Membership member : members) {
+      Lease lease = member.lease;
+      boolean isAway = member.link.hearsTwoServers() ? lease.isLongAway() : lease.isAway();
+      stripes |= isAway ? 0 : member.bit();
+    }
+    return stripes;
+  }
+
+  /** Returns when the first of these stripes' leases lapsed or will lapse. */
+  public long firstLeaseEndNanos(long stripes) {
+    long end = get(Long.numberOfTrailingZeros(stripes)).lease.endNanos();
+    for (long left = stripes; left != 0; left &= left - 1) {
+      end += Math.min(0, get(Long.numberOfTrailingZeros(left)).lease.endNanos() - end);
+    }
+    return end;
+  }
+
+  /** Returns how often a stripe has expired this node. Any thread may ask. */
+  public long expiries() {
+    return expiries;
+  }
+
+  /** Returns whether any of these stripes has done so since {@link #expiries} had this value. */
+  public boolean hasExpiredSince(long count, long stripes) {
+    for (long left = count == expiries ? 0 : stripes; left != 0; left &= left - 1) {
+      if (get(Long.numberOfTrailingZeros(left)).lastExpiry > count) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Has an expired membership join as a new node. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core writes it.
+  public void startAfresh(Membership expired) {
+    expired.lastExpiry = ++expiries;
+    expired.startAfresh();
+  }
+
+  /** All memberships leave together. */
+  public boolean isLeaving() {
+    return get(0).isLeaving();
+  }
+
+  public boolean isStopped() {
+    for (Membership member : members) {
+      if (!member.isStopped()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean isUnflushed() {
+    for (Membership member : members) {
+      if (member.link.isUnflushed()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether all that is unflushed had better leave with what is about to follow. */
+  public boolean expectsMore() {
+    boolean any = false;
+    for (Membership member : members) {
+      if (member.link.isUnflushed() && !member.link.expectsMore()) {
+        return false;
+      }
+      any |= member.link.isUnflushed();
+    }
+    return any;
+  }
+
+  public void flush() {
+    for (Membership member : members) {
+      member.link.flush();
+    }
+  }
+
+  /** Adds up one of the links' counters. */
+  public long sum(ToLongFunction<StripeLink> counter) {
+    return all().stream().mapToLong(member -> counter.applyAsLong(member.link)).sum();
+  }
+
+  /** Says what is known of the servers of the stripes that are away, or else of all. */
+  public String describe() {
+    boolean anyAway = !hasLeases(everyStripe());
+    return all().stream()
+        .filter(member -> !anyAway || !member.lease.isValid())
+        .map(member -> member.link.describe())
+        .collect(joining("; "));
+  }
+}

@@ -1,0 +1,118 @@
+package io.oneheap.node.engine.link;
+
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far the stripe's stream has come, and which followed objects changed on the way. A moment
+ * that has shown none of those is as good as a new one, so it can move on to the latest stamp.
+ */
+public final class Timeline {
+  /** The saved changes that a reader has already seen, as unsaved batches. */
+  public interface Inherited {
+    boolean has(long id, long stamp);
+  }
+
+  /** Where the stream goes next, once it has. */
+  public static final class NextStamp {
+    public long stamp;
+  }
+
+  private static final int KEPT_CHANGES = 1 << 12;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private volatile long through;
+  private @Nullable NextStamp awaited;
+
+  // The latest changes. A place is twice the change's stamp or, if that is unknown, odd.
+  // They take no room until the first change.
+  private long[] ids = {};
+  private long[] places = {};
+  private int next;
+
+  /** Changes up to this place may be missing. */
+  private long forgottenPlace;
+
+  /** Returns one of 64 bits, so that a set of objects fits in a number, though roughly. */
+  public static long bitOf(long id) {
+    return 1L << placeOf(id);
+  }
+
+  /** Returns the number of that bit. */
+  public static int placeOf(long id) {
+    return (int) ((id * GOLDEN_RATIO) >>> 58);
+  }
+
+  /** Returns a stamp up to which no followed copy lacks a change. Any thread may call this. */
+  public long through() {
+    return through;
+  }
+
+  public void advance(long stamp) {
+    if (stamp > through) {
+      through = stamp;
+      if (awaited != null) {
+        awaited.stamp = stamp;
+        awaited = null;
+      }
+    }
+  }
+
+  /** Returns what will bound the stamp of a change whose invalidation has just come. */
+  public NextStamp nextStamp() {
+    if (awaited == null) {
+      awaited = new NextStamp();
+    }
+    return awaited;
+  }
+
+  /** Notes that an object changed, or stopped being followed, some time after {@link #through}. */
+  public void invalidated(long id) {
+    add(id, 2 * through + 1);
+  }
+
+  /** Notes that this node's own batch changed an object. Only a part's stamp is not the latest. */
+  public void saved(long id, long stamp) {
+    add(id, stamp == through ? 2 * through : 2 * through + 1);
+  }
+
+  /** Notes that any object may change unheard. */
+  public void unfollowed() {
+    forgottenPlace = 2 * through + 1;
+  }
+
+  /**
+   * Returns whether the objects that have these bits and pass the filter are as they were, but for
+   * inherited changes.
+   */
+  public boolean isUnchangedSince(
+      long stamp, long bits, LongPredicate filter, Inherited inherited) {
+    if (bits == 0 || stamp == through) {
+      return true;
+    } else if (forgottenPlace > 2 * stamp) {
+      return false;
+    }
+    for (int back = 1; back <= places.length; back++) {
+      int at = (next - back) & (KEPT_CHANGES - 1);
+      if (places[at] <= 2 * stamp) {
+        break;
+      } else if ((bitOf(ids[at]) & bits) != 0
+          && filter.test(ids[at])
+          && !(places[at] % 2 == 0 && inherited.has(ids[at], places[at] / 2))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void add(long id, long place) {
+    if (places.length == 0) {
+      ids = new long[KEPT_CHANGES];
+      places = new long[KEPT_CHANGES];
+    }
+    forgottenPlace = Math.max(forgottenPlace, places[next]);
+    ids[next] = id;
+    places[next] = Math.max(place, places[(next - 1) & (KEPT_CHANGES - 1)]); // They must not fall.
+    next = (next + 1) & (KEPT_CHANGES - 1);
+  }
+}

@@ -1,0 +1,379 @@
+package io.oneheap.node.engine.locks;
+
+import io.oneheap.node.engine.cache.Cache;
+import io.oneheap.node.engine.cache.Wants;
+import io.oneheap.node.engine.link.Membership;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.link.StripeLink;
+import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Dependencies;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.object.Waiter;
+import io.oneheap.node.section.ChangeClock;
+import io.oneheap.protocol.Exposures;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.message.ToStripe;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the stripes have granted this node. A grant is asked for when a thread needs it, and kept
+ * after use until it is recalled or evicted.
+ */
+public final class Grants {
+  private static final int MAX_IDLE_READ_CLAIMS = 4096;
+
+  /** A lock stays until its handle is evicted, since a grant that was lent soon comes back. */
+  private final Set<Lock> all = new ObjectLinkedOpenHashSet<>();
+
+  private final Long2ObjectMap<Dependencies> unsettled = new Long2ObjectOpenHashMap<>();
+  public final LastCalls lastCalls = new LastCalls();
+  public final KeptGrants kept = new KeptGrants(this);
+  final Guesses guesses;
+  private final Memberships memberships;
+  private final Cache cache;
+  private final Occupants occupants;
+  private final ChangeClock changes;
+  private final LongSupplier clock;
+  private final LongPredicate servesCalls;
+  private long writeGrants;
+
+  /** {@code servesCalls} says whether delegated calls on a lock flow here, so it should stay. */
+  public Grants(
+      Memberships memberships,
+      Cache cache,
+      Occupants occupants,
+      ChangeClock changes,
+      LongSupplier clock,
+      LongPredicate servesCalls) {
+    this.memberships = memberships;
+    this.guesses = new Guesses(memberships);
+    this.cache = cache;
+    this.occupants = occupants;
+    this.changes = changes;
+    this.clock = clock;
+    this.servesCalls = servesCalls;
+  }
+
+  public long writeGrants() {
+    return writeGrants;
+  }
+
+  /** Hears that a thread is about to take a bucket's read lock, to look up a key of this map. */
+  public void lookUp(long map, Handle bucket) {
+    if (bucket.lock == null || bucket.lock.isVacant()) {
+      guesses.missed(map, bucket.id());
+    }
+  }
+
+  public void tick() {
+    guesses.tick();
+    kept.tick();
+  }
+
+  /** Hears that the stripe has made an offer into a request for the write grant. */
+  public void onQueued(Handle handle) {
+    cache.use(handle);
+    Lock lock = lockOf(handle);
+    if (lock.granted() != Mode.WRITE) {
+      lock.isExpected = true;
+      lock.passesOn = Affinity.isPassing(handle) && Wants.anyOutdated(Wants.underLock(handle));
+    }
+  }
+
+  public void onGrant(long id, Mode mode, long token, long stamp, Exposures exposed) {
+    Lock lock = lockOf(cache.handle(id));
+    lock.grant(mode, token, clock.getAsLong());
+    lock.raiseStamp(Mode.WRITE, stamp);
+    lock.grantedExposures = exposed;
+    changes.advance(); // A grant may stand for changes to objects that this node does not follow.
+    lock.handedOnAt = changes.now();
+    if (Ids.isBucket(id)) {
+      lock.cameEmpty = isEmpty(lock.handle);
+      guesses.granted(lock.handle);
+    }
+    writeGrants += mode == Mode.WRITE ? 1 : 0;
+    lock.wakeAhead();
+    advance(lock);
+  }
+
+  public void onRecall(long id, Mode keep) {
+    Lock lock = find(id);
+    if (lock != null) {
+      lastCalls.begin(lock.handle);
+    }
+    lastCalls.after(id, () -> recall(id, keep));
+  }
+
+  private void recall(long id, Mode keep) {
+    Lock lock = find(id);
+    if (lock != null) { // Otherwise the recall crossed a return.
+      lock.recall(keep, clock.getAsLong());
+      kept.review(lock);
+      advance(lock);
+    }
+  }
+
+  /**
+   * Another node has only guessed that it wants the lock, or the stripe has too many grants. So
+   * this node's threads come first.
+   */
+  public void onRecallIfIdle(long id) {
+    Lock lock = find(id);
+    if (lock != null && lock.granted() != Mode.NONE && !servesCalls.test(id)) {
+      if (!lock.isInUse()) {
+        onRecall(id, Mode.NONE);
+      } else if (lock.granted() == Mode.WRITE) {
+        lock.passesOn = true;
+      }
+    }
+  }
+
+  public void onLent(long id) {
+    Lock lock = find(id);
+    if (lock != null) {
+      lock.passesOn = true;
+    }
+  }
+
+  /** The recall came first. A grant that only waits for a save will answer by its return. */
+  public void onProbe(long id, long ticket) {
+    lastCalls.after(id, () -> answerProbe(id, ticket));
+  }
+
+  private void answerProbe(long id, long ticket) {
+    Lock lock = find(id);
+    if (lock != null && lock.isKeptByThreads()) {
+      lock.foundTaken(memberships.nowMicros());
+      linkOf(lock).send(stripe -> stripe.busy(id, ticket));
+    }
+  }
+
+  public void onBusy(long id, int number) {
+    Lock lock = find(id);
+    for (Waiter waiter : lock == null ? List.<Waiter>of() : lock.waiters()) {
+      waiter.holderSeenNanos = clock.getAsLong();
+      if (waiter.probeNumber != 0 && waiter.probeNumber <= number) {
+        waiter.heardBusy = true;
+        waiter.wake();
+      }
+    }
+  }
+
+  /** Returns an idle grant so that its handle can be evicted; false if the lock is in use. */
+  public boolean letGo(Handle handle) {
+    Lock lock = handle.lock;
+    if (lock != null && !lock.isInUse() && !ordersUnsaved(lock) && mayLeave(lock)) {
+      if (lock.granted() != Mode.NONE) {
+        giveBack(lock, Mode.NONE);
+      }
+      lock.dependencies(Dependencies.NONE);
+      handle.disturb();
+      all.remove(lock);
+      handle.lock = null;
+    }
+    return handle.lock == null;
+  }
+
+  /** The node grants an unsaved object's lock to itself, so no stripe would order its holders. */
+  private static boolean ordersUnsaved(Lock lock) {
+    return lock.handle.creation != Creation.SAVED && lock.dependencies().newestUnsettled() != null;
+  }
+
+  /**
+   * Declares the grants that the node keeps, and the stripe takes back the rest. Every node may
+   * have a read grant for each key that it has looked up, so it keeps only a few of those that are
+   * idle.
+   */
+  public void claimAll(Membership owner, ToStripe stripe) {
+    int idleReads = 0;
+    for (Lock lock : all) {
+      if (lock.stripe != owner.stripe || lock.granted() == Mode.NONE) {
+        continue;
+      }
+      boolean isIdleRead = lock.granted() == Mode.READ && !lock.isInUse();
+      if (isIdleRead && ++idleReads > MAX_IDLE_READ_CLAIMS && mayLeave(lock)) {
+        lock.handle.disturb();
+        lock.reduce(Mode.NONE);
+      } else {
+        stripe.claim(lock.handle.id(), lock.granted(), lock.token);
+      }
+    }
+    occupants.forEachHold(
+        hold -> {
+          if (hold.lock.stripe == owner.stripe) {
+            PartlySaved.tell(stripe, hold);
+          }
+        });
+  }
+
+  /** Asks again for what threads wait for, since requests and recalls die with their connection. */
+  public void requestAgain(Membership owner) {
+    for (Lock lock : ownedBy(owner).filter(Lock::isInUse).toList()) {
+      lock.requested(Mode.NONE);
+      lock.recall(Mode.WRITE, clock.getAsLong());
+      advance(lock);
+    }
+  }
+
+  /**
+   * Forgets every grant, apart from those of objects that no other node knows of. Threads that were
+   * inside still keep other local threads out.
+   */
+  public void onExpired(Membership owner) {
+    for (Lock lock : ownedBy(owner).toList()) {
+      if (lock.handle.creation != Creation.PRIVATE) {
+        lock.reduce(Mode.NONE);
+        lock.requested(Mode.NONE);
+        advance(lock);
+      }
+    }
+  }
+
+  private Stream<Lock> ownedBy(Membership owner) {
+    return all.stream().filter(lock -> lock.stripe == owner.stripe);
+  }
+
+  StripeLink linkOf(Lock lock) {
+    return memberships.get(lock.stripe).link;
+  }
+
+  private @Nullable Lock find(long id) {
+    Handle handle = cache.peek(id);
+    return handle == null || handle.lock == null || handle.lock.isVacant() ? null : handle.lock;
+  }
+
+  Lock lockOf(Handle handle) {
+    Lock lock = handle.lock;
+    if (lock == null) {
+      lock = new Lock(handle, memberships.stripeOf(handle.id()), unsettled);
+      handle.lock = lock;
+      all.add(lock);
+    }
+    if (handle.creation == Creation.PRIVATE && lock.isVacant()) {
+      // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
+      lock.grant(Mode.WRITE, 0, clock.getAsLong());
+      lock.handedOnAt = changes.now();
+      linkOf(lock).send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
+    }
+    return lock;
+  }
+
+  /** Does whatever the lock's state now calls for. Every change ends here. */
+  void advance(Lock lock) {
+    lock.handle.disturb();
+    Mode keep = lock.isRecalled() ? lock.dueBack(clock.getAsLong()) : null;
+    if (keep != null && mayLeave(lock)) {
+      answerRecall(lock, keep);
+    } else if (lock.isSpent() && !servesCalls.test(lock.handle.id()) && mayLeave(lock)) {
+      giveBack(lock, Mode.NONE);
+    }
+    lock.wakeBlockedProbers();
+    if (lock.isKept()) {
+      lock.wakeKeepers();
+    }
+    Waiter next = lock.next();
+    if (next != null && lock.mayEnter(next, next.queuedFor)) {
+      next.wake();
+    } else if (next != null) {
+      request(lock, next.queuedFor);
+    }
+  }
+
+  /** Asks for a grant that no thread waits for yet. */
+  public void request(Handle handle, Mode mode) {
+    request(lockOf(handle), mode);
+  }
+
+  private void request(Lock lock, Mode mode) {
+    if (!lock.granted().covers(mode) && !lock.requested().covers(mode)) {
+      lock.requested(mode);
+      for (Waiter waiter : lock.waiters()) {
+        if (waiter.probes) { // A probe belongs to a request, so each of these must send a new one.
+          waiter.probeNumber = 0;
+          waiter.wake();
+        }
+      }
+      List<Handle> likely = likelyUnder(lock.handle);
+      // With no sign that another node had the lock since it left, it may have come to stay.
+      lock.passesOn = Affinity.isPassing(lock.handle) && Wants.anyOutdated(likely);
+      linkOf(lock).send(stripe -> stripe.acquire(lock.handle.id(), mode, Wants.of(likely)));
+    }
+  }
+
+  /** Returns what should come with a grant. A stripe can bring only its own objects. */
+  public List<Handle> likelyUnder(Handle lock) {
+    List<Handle> likely = Wants.underLock(lock);
+    if (memberships.isStriped()) {
+      likely.removeIf(handle -> memberships.of(handle.id()) != memberships.of(lock.id()));
+    }
+    return likely;
+  }
+
+  /** A map's new entry is mostly only read from now on, so its readers are spared a recall. */
+  void shareNewEntry(Lock lock) {
+    if (lock.cameEmpty
+        && lock.granted() == Mode.WRITE
+        && !lock.isInUse()
+        && !servesCalls.test(lock.handle.id())
+        && (lock.handle.hasOverlays || !isEmpty(lock.handle))
+        && mayLeave(lock)) {
+      giveBack(lock, Mode.READ);
+    }
+  }
+
+  private static boolean isEmpty(Handle bucket) {
+    Slots entries = bucket.shape();
+    return entries != null && entries.length() == 0;
+  }
+
+  /** A lock that belongs here is only lent, so that it is back before a thread needs it. */
+  private void answerRecall(Lock lock, Mode keep) {
+    Handle handle = lock.handle;
+    if (lock.granted() == Mode.WRITE) {
+      if (keep == Mode.NONE && !lock.isInUse() && Affinity.isAtHome(handle)) {
+        linkOf(lock).send(stripe -> stripe.lend(handle.id(), Wants.of(likelyUnder(lock.handle))));
+      }
+      Affinity.recalled(handle);
+    }
+    giveBack(lock, keep);
+  }
+
+  /**
+   * Returns whether a return could ride behind all that the lock depends on. With several stripes
+   * it cannot, since a batch may be turned away and sent again. The lock is then pinned until the
+   * batch is settled.
+   */
+  private boolean mayLeave(Lock lock) {
+    Batch awaited = !memberships.isStriped() ? null : lock.dependencies().newestUnsettled();
+    if (awaited != null) {
+      awaited.pin(lock);
+    }
+    return awaited == null;
+  }
+
+  /** The return is sent behind the lock's unacknowledged batches, which saves a round trip. */
+  private void giveBack(Lock lock, Mode keep) {
+    Batch newest = lock.dependencies().newestUnsettled();
+    long afterBatch = newest == null ? 0 : newest.number;
+    long stamp = Math.max(lock.stampFor(Mode.WRITE), lock.dependencies().stamp());
+    Exposures exposed =
+        lock.ownExposures().withTimes(memberships.get(lock.stripe).time::earliestAt);
+    linkOf(lock)
+        .send(
+            stripe ->
+                stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch, stamp, exposed));
+    lock.reduce(keep);
+  }
+}

@@ -1,0 +1,13 @@
+package io.oneheap.node.engine.moments;
+
+import io.oneheap.node.object.Handle;
+import java.util.List;
+
+/**
+ * Part of a concurrent map.
+ *
+ * @param entries how many entries the whole map has
+ * @param buckets in id order; each may also hold entries of other maps
+ * @param more whether buckets remain after these
+ */
+public record Page(long entries, List<Handle> buckets, boolean more) {}

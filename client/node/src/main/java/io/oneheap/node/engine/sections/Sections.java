@@ -1,0 +1,306 @@
+package io.oneheap.node.engine.sections;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.engine.cache.Cache;
+import io.oneheap.node.engine.commit.Batches;
+import io.oneheap.node.engine.commit.Drafting;
+import io.oneheap.node.engine.commit.EncodedBatch;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.locks.Locks;
+import io.oneheap.node.engine.locks.PartlySaved;
+import io.oneheap.node.engine.moments.MomentFailures;
+import io.oneheap.node.engine.tasks.TaskOrder;
+import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Dependencies;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Failures;
+import io.oneheap.node.section.Hold;
+import io.oneheap.node.section.ReadView;
+import io.oneheap.node.section.Seal;
+import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.Stalls;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes and leaves a strand's locks. A release publishes its drafts, and waits for the result. */
+public final class Sections {
+  private final Memberships memberships;
+  private final SectionChecks checks;
+  private final Stalls stalls;
+  private final Cache cache;
+  private final Locks locks;
+  private final Batches batches;
+  private final Drafting drafting;
+  private final TaskOrder taskOrder;
+
+  public Sections(
+      Memberships memberships,
+      SectionChecks checks,
+      Stalls stalls,
+      Cache cache,
+      Locks locks,
+      Batches batches,
+      Drafting drafting,
+      TaskOrder taskOrder) {
+    this.memberships = memberships;
+    this.checks = checks;
+    this.stalls = stalls;
+    this.cache = cache;
+    this.locks = locks;
+    this.batches = batches;
+    this.drafting = drafting;
+    this.taskOrder = taskOrder;
+  }
+
+  /**
+   * Takes a lock or queues for it. The caller has checked {@link SectionChecks#mayGoOn}. That
+   * starts a new moment. A rendering keeps its own if the lock has nothing later to show, or if it
+   * is {@link Seal sealed} and will only read there.
+   */
+  public boolean enter(Strand strand, Handle handle, Mode mode) {
+    cache.use(handle);
+    if (strand.holds.count() == 0) {
+      strand.section.expiries = memberships.expiries();
+    }
+    ReadView view = strand.readView();
+    boolean keepsMoment = view.isFixed() && (mode == Mode.READ || strand.mayOnlyRead);
+    if (!keepsMoment) {
+      strand.restartMoment();
+    } else if (view.shownBatches == null) {
+      view.shownBatches = strand.dependencies;
+    }
+    boolean entered = locks.enter(strand, handle, mode);
+    if (entered) {
+      view.seal.noteLock();
+      if (keepsMoment) {
+        fitMomentTo(strand.holds.require(handle), strand);
+      }
+    }
+    return entered;
+  }
+
+  private void fitMomentTo(Hold hold, Strand strand) {
+    ReadView view = strand.readView();
+    Seal seal = view.seal;
+    boolean mayHaveBeenSetOff =
+        seal.isIntact()
+            && seal.stampOwedTo(hold.lock, memberships.get(hold.lock.stripe).time) > view.stamp;
+    // The runtime takes a read lock only to read. A body that only reads covers its inner locks.
+    if (seal.isIntact()
+        && !mayHaveBeenSetOff
+        && (!strand.mayOnlyRead || seal.bodyOnlyReads || strand.holds.isAnyBackdated())) {
+      hold.isBackdated = strand.mayOnlyRead;
+    } else if (mayHaveBeenSetOff || isAhead(hold, view)) {
+      if (strand.holds.all().stream().anyMatch(each -> each.isBackdated && isAhead(each, view))) {
+        locks.exit(strand, hold); // A new moment would change what the outer lock guards.
+        throw checks.fail(strand, MomentFailures::innerLockIsAhead);
+      }
+      strand.restartMoment();
+      if (mayHaveBeenSetOff) {
+        view.renewSeal();
+      }
+    }
+  }
+
+  /** Returns whether a lock's holders have gone past the moment. */
+  private static boolean isAhead(Hold hold, ReadView view) {
+    Dependencies batches = hold.lock.dependencies();
+    return Math.max(hold.lock.stampFor(hold.mode), batches.stamp()) > view.stamp
+        || batches.newestUnsettled() != null;
+  }
+
+  /** Leaves a lock, even if it throws. Returns false if the call must be repeated. */
+  public boolean release(Strand strand, Handle handle, boolean mayHaveWritten) {
+    if (!strand.section.awaitingResult) {
+      Hold hold = strand.holds.require(handle);
+      if (hold.depth > 1) {
+        hold.depth--;
+        return true;
+      }
+      Mode used = mayHaveWritten ? hold.mode : Mode.READ;
+      if (used == Mode.WRITE && strand.isAtomic()) {
+        strand.holds.kept.add(handle);
+        return true;
+      }
+      // An enclosing lock's release vouches for what was read under a read lock.
+      boolean vouches = used == Mode.WRITE || strand.holds.count() == 1;
+      boolean wrote = mayHaveWritten && strand.hasWrittenUnder(hold);
+      try {
+        if (vouches
+            && !checks.finish(strand, checks.mayGoOn(strand) && publish(strand, handle, wrote))) {
+          return false;
+        }
+      } catch (HeapException e) {
+        locks.exit(strand, hold);
+        endIfLast(strand);
+        throw e;
+      }
+      locks.exit(strand, hold);
+      if (!vouches) {
+        return true;
+      }
+      strand.holds.vouched();
+    }
+    return awaitResult(strand);
+  }
+
+  /** Publishes as a release does, and keeps the write lock for reading. */
+  public boolean downgrade(Strand strand, Handle handle) {
+    if (!strand.section.awaitingResult) {
+      Hold hold = strand.holds.require(handle);
+      try {
+        boolean wrote = strand.hasWrittenUnder(hold);
+        if (!checks.finish(strand, checks.mayGoOn(strand) && publish(strand, handle, wrote))) {
+          return false;
+        }
+      } catch (HeapException e) {
+        hold.depth--;
+        throw e;
+      }
+      hold.depth--;
+      locks.downgrade(strand, hold);
+    }
+    return awaitResult(strand);
+  }
+
+  /** Ends a strand's wait for a lock, if it is queued, and its time limit. */
+  public void stopWaiting(Strand strand, Handle lock) {
+    if (strand.waiter.queuedFor != Mode.NONE) {
+      locks.stopWaiting(strand, lock);
+    }
+    stalls.done(strand);
+  }
+
+  /** Publishes and waits as a release does, but leaves no lock. */
+  public boolean saveAll(Strand strand) {
+    return (strand.section.awaitingResult
+            || checks.finish(strand, checks.mayGoOn(strand) && publish(strand, null, true)))
+        && awaitResult(strand);
+  }
+
+  /**
+   * Does {@link #saveAll} and keeps the strand's moment. That already shows the drafts, so it goes
+   * on showing them as a batch that it has inherited.
+   */
+  public boolean saveInPlace(Strand strand) {
+    if (!strand.section.awaitingResult) {
+      strand.section.published = false;
+      strand.readView().pinIfShown(strand.drafts.handles());
+      if (!checks.finish(
+          strand, checks.mayGoOn(strand) && (!strand.hasDrafts() || publish(strand, null, true)))) {
+        return false;
+      }
+      ReadView view = strand.readView();
+      Batch own = strand.section.published ? strand.dependencies.newestUnsettled() : null;
+      if (own != null && view.isInMoment()) {
+        locks.inherit(strand);
+        if (view.shownBatches != null) {
+          view.shownBatches = view.shownBatches.plus(Dependencies.on(own));
+        }
+      }
+    }
+    return awaitResult(strand, strand.readView().isOpen());
+  }
+
+  /** Waits for the batches that the strand depends on, and publishes nothing. */
+  public boolean awaitDependencies(Strand strand) {
+    strand.section.published = false;
+    return (strand.section.awaitingResult || checks.finish(strand, checks.mayGoOn(strand)))
+        && awaitResult(strand);
+  }
+
+  private boolean publish(Strand strand, @Nullable Handle leaving, boolean wrote) {
+    boolean writes = wrote && strand.hasDrafts();
+    HeapException refusal = strand.writes().refusal();
+    if (writes && refusal != null) {
+      throw checks.fail(strand, Failures.like(refusal));
+    }
+    // A delegated call leaves no lock, and its arguments take effect like writes.
+    if ((writes || leaving == null) && !taskOrder.mayPublish(strand)) {
+      return false;
+    }
+    EncodedBatch batch = writes ? batches.encode(strand, null) : null;
+    if (writes && batch == null) {
+      return false;
+    }
+    if (writes && leaving != null) {
+      PartlySaved.publishing(memberships, strand, leaving);
+    }
+    if (writes && strand.holds.count() > (leaving == null ? 0 : 1)) {
+      strand.holds.sendingPart(memberships.nowMicros(), strand.writes().steps());
+    }
+    Supplier<HeapException> refused = batch == null ? null : batches.publish(batch);
+    if (refused != null) {
+      throw checks.fail(strand, refused);
+    }
+    if (writes) {
+      taskOrder.published(strand);
+    }
+    strand.section.published = writes;
+    return true;
+  }
+
+  private boolean awaitResult(Strand strand) {
+    return awaitResult(strand, false);
+  }
+
+  private boolean awaitResult(Strand strand, boolean keepsMoment) {
+    Batch newest = strand.dependencies.newestUnsettled();
+    if (newest != null && !strand.section.published && stalls.givesUp(strand)) {
+      strand.section.awaitingResult = false;
+      endIfLast(strand);
+      throw stalls.giveUp(strand);
+    } else if (newest != null && !memberships.isStopped() && stalls.mayWait(strand)) {
+      newest.wakeWhenSettled(strand.waiter);
+      strand.section.awaitingResult = true;
+      return false;
+    }
+    if (!keepsMoment
+        && strand.section.awaitingResult
+        && (strand.section.published || !strand.isBehindLock())) {
+      strand.restartMoment(); // It must see what it has waited for.
+    }
+    strand.readView().follow(strand.dependencies);
+    strand.section.awaitingResult = false;
+    stalls.done(strand);
+    Supplier<HeapException> failure = strand.dependencies.failure();
+    if (newest != null) {
+      failure =
+          strand.section.published
+              ? Failures.outcomeUnknown(checks.why())
+              : Failures.unavailable(checks.why());
+    } else if (failure != null && !strand.section.published) {
+      failure = SectionChecks.dependencyFailed(failure);
+    }
+    if (failure == null && strand.section.published) {
+      strand.noteSaved();
+      TaskOrder.saved(strand);
+    }
+    HeapException thrown = failure == null ? null : checks.fail(strand, failure);
+    endIfLast(strand);
+    if (thrown != null) {
+      throw thrown;
+    }
+    return true;
+  }
+
+  private void endIfLast(Strand strand) {
+    if (strand.holds.count() == 0) {
+      TaskOrder.endSection(strand);
+      drafting.dropDrafts(strand);
+      if (strand.dependencies.newestUnsettled() != null) {
+        strand.section.owed = strand.dependencies;
+        strand.restartMoment();
+      } else if (!strand.inherited.isEmpty() && !strand.readView().isInMoment()) {
+        strand.restartMoment(); // Inherited edits would keep their objects from being collected.
+      }
+      strand.readView().follow(strand.dependencies);
+      strand.dependencies = Dependencies.NONE;
+      strand.section.failure = null;
+      strand.section.hasSaved = false;
+      strand.writes().forgetRefusals();
+    }
+  }
+}

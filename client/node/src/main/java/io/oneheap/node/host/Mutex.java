@@ -1,0 +1,95 @@
+package io.oneheap.node.host;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The lock under which a node's core runs. It is held for a microsecond or two, and sleeping for it
+ * costs tens, so a thread spins first. A longer wait mostly means that the holder has no processor.
+ *
+ * <p>Waiting threads poll, and nobody wakes them. In a queue, a virtual thread with no carrier
+ * would hold up those behind it, which may be the ones that have the carriers.
+ */
+final class Mutex {
+  private static final int SPINS = 200;
+  private static final int YIELDS = 20;
+  private static final long FIRST_NAP_NANOS = 50_000;
+  private static final long LONGEST_NAP_NANOS = 4_000_000;
+
+  /** How long a virtual thread spins to keep its carrier. Getting one back can take far longer. */
+  private static final long CARRIER_SPIN_NANOS = 2_000_000;
+
+  private final AtomicBoolean held = new AtomicBoolean();
+
+  /** Set once the network thread has waited long. It renews the lease, and so must not starve. */
+  private volatile boolean isReserved;
+
+  /** Set once that spin has been in vain. The holder may need a carrier, so no others spin. */
+  private volatile boolean isHeldLong;
+
+  void lock() {
+    if (!tryLock(false) && !(Carriers.unmountsInAnyWait() && spinOnCarrier())) {
+      await(false);
+      isHeldLong = false;
+    }
+  }
+
+  /** Takes the lock for the network thread, which after a long wait goes ahead of the others. */
+  void lockFirst() {
+    if (!tryLock(true)) {
+      try {
+        await(true);
+      } finally {
+        isReserved = false;
+      }
+    }
+  }
+
+  void unlock() {
+    held.setRelease(false);
+  }
+
+  private boolean spinOnCarrier() {
+    long start = System.nanoTime();
+    while (!isHeldLong) {
+      if (tryLock(false)) {
+        return true;
+      } else if (System.nanoTime() - start > CARRIER_SPIN_NANOS) {
+        isHeldLong = true;
+      }
+      Thread.onSpinWait();
+    }
+    return false;
+  }
+
+  private void await(boolean first) {
+    boolean interrupted = false;
+    boolean napped = false;
+    long napNanos = FIRST_NAP_NANOS;
+    for (long tries = 0; !tryLock(first); tries++) {
+      if (tries < SPINS) {
+        Thread.onSpinWait();
+      } else if (tries < SPINS + YIELDS) {
+        Carriers.giveWay();
+      } else {
+        if (first) {
+          isReserved = true;
+        }
+        Carriers.nap(napNanos);
+        napped = true;
+        napNanos = first ? napNanos : Math.min(2 * napNanos, LONGEST_NAP_NANOS);
+        interrupted |= Thread.interrupted();
+      }
+    }
+    if (napped) {
+      LockSupport.unpark(Thread.currentThread()); // A nap may have used up the program's permit.
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean tryLock(boolean first) {
+    return (first || !isReserved) && !held.get() && held.compareAndSet(false, true);
+  }
+}

@@ -1,5 +1,0 @@
-/** The node's grants of shared locks, and how its threads take turns with them. */
-@NullMarked
-package io.oneheap.node.locks;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,73 @@
+package io.oneheap.node.object;
+
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Handle} that decides how long it stays in the node's cache. */
+public abstract class CacheFields extends CopyFields {
+  /** Its place in the table of handles, or -1 while it has none. */
+  public int place = -1;
+
+  /** Counts the drafts, unacknowledged batches and fetches that forbid eviction. */
+  public int pins;
+
+  /** What the cache counts for this; 0 while it is not in the cache. */
+  public volatile long cachedBytes;
+
+  /** How often the cache has heard of a use, less the times that this has been spared for it. */
+  public byte uses;
+
+  /** How many uses in a row came soon after the one before, and the tick of the last. */
+  public byte closeUses;
+
+  public int usedAtTick;
+
+  /** Whether it is cached, and past its probation. */
+  public boolean isInMain;
+
+  /** Whether it has been spared at the end of this probation. */
+  public boolean isSpared;
+
+  /** Whether it came only for another node's section, whose uses earn it no place here. */
+  public boolean isBrought;
+
+  /** Whether it has been kept for so long that old objects may refer to it. */
+  public boolean isLasting;
+
+  /** While it is evicted, the handles that the JVM must collect together with it. */
+  public @Nullable Handle @Nullable [] group;
+
+  /** Held it after an eviction, and serves for the next. A new one would have to grow old too. */
+  public @Nullable WeakReference<Handle> weak;
+
+  /** The last of this node's reports in answer to which the stripe called it unreachable. */
+  public int unreachableIn;
+
+  /** The last of those reports that had begun when its creation was saved. */
+  public int savedIn;
+
+  /** Whether the program has attached something to its instance, which a new one would lack. */
+  public volatile boolean hasLocalState;
+
+  /**
+   * The copy that it had when it was found unreachable. If the program still holds this object, the
+   * instances of what it refers to then last too.
+   */
+  public @Nullable SoftReference<Slots> unlinkedCopy;
+
+  /** Whether its stripe has said, after the node rejoined, that the object is gone. */
+  public boolean isCollected;
+
+  /** For a map: one more than the node's count of expiries when it was last found to exist. */
+  public int foundIn;
+
+  CacheFields(long id, Creation creation) {
+    super(id, creation);
+  }
+
+  /** Returns whether the node's cache holds this now. The answer may be slightly out of date. */
+  public boolean isCached() {
+    return cachedBytes != 0;
+  }
+}

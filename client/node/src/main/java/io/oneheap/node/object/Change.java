@@ -1,0 +1,16 @@
+package io.oneheap.node.object;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to an object.
+ *
+ * @param time when this node heard of it
+ * @param batch null unless this node is known to have made it
+ * @param afterStamp with no batch, a stamp that the change came after
+ */
+public record Change(long time, @Nullable Batch batch, long afterStamp) {
+  public Change(long time, Batch batch) {
+    this(time, batch, 0);
+  }
+}

@@ -1,0 +1,111 @@
+package io.oneheap.node.object;
+
+import io.oneheap.protocol.Premises.Scope;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Handle} that has the object's copy, and this node's unsaved changes. */
+public abstract class CopyFields extends LockFreeFields {
+  public Creation creation;
+
+  /** The last batch that carried the creation, until that batch's result is known. */
+  public @Nullable Batch carrier;
+
+  /** The version of {@link #stamp} or, until the creation is saved, the first image. */
+  private @Nullable Slots copy;
+
+  /** If set, this has the copy's numbers, and {@link #copy} is an earlier version. */
+  private @Nullable MutableCopy mutable;
+
+  /** Whether readers want whole versions, which a mutable copy would have to build for them. */
+  public boolean isReadWhole;
+
+  public long stamp;
+
+  /** Once the copy is no longer followed, the latest moment that it is known to suit. */
+  public long goodThrough;
+
+  /** Whether the stripe will invalidate {@link #copy} when it changes, on this connection. */
+  public boolean followed;
+
+  /** Whether the stripe has been told that a thread sleeps until the followed copy changes. */
+  public boolean awaited;
+
+  /** Whether the object has been seen to change, which makes it worth bringing with a grant. */
+  public boolean changes;
+
+  /** How much of the object a write to one slot relies on. */
+  public Scope scope = Scope.FIELDS;
+
+  /** Whether this node has unacknowledged edits of the object. */
+  public boolean hasOverlays;
+
+  /** How many strands have a draft of the object. */
+  public int drafts;
+
+  CopyFields(long id, Creation creation) {
+    super(id);
+    this.creation = creation;
+  }
+
+  /** Says how much of a collection a write to one slot relies on. Call it before any write. */
+  public void scope(Scope reliedOn) {
+    scope = reliedOn;
+  }
+
+  /** Returns the copy, good or not. */
+  public @Nullable Slots copy() {
+    return mutable != null ? mutable.version() : copy;
+  }
+
+  /** Replaces the copy, and closes the handle if that is a change. */
+  public void copy(@Nullable Slots version) {
+    if (version != copy || mutable != null) {
+      closeForGood();
+      mutable = null;
+      copy = version;
+    }
+  }
+
+  /**
+   * Does {@link #copy(Slots)} in place, if only numbers change. Raise {@link #since} first. Returns
+   * whether it did.
+   */
+  public boolean copyInPlace(Slots version, RecentVersions recent) {
+    if (copy == null || version == copy || !MutableCopy.differInNumbers(copy, version)) {
+      return false;
+    }
+    close();
+    if (mutable == null) {
+      mutable = new MutableCopy(copy, recent);
+    }
+    mutable.become(version);
+    return true;
+  }
+
+  public boolean isMutable() {
+    return mutable != null;
+  }
+
+  /** Returns the copy, good or not, in the form in which it is kept. */
+  public @Nullable SlotSource source() {
+    return mutable != null ? mutable : copy;
+  }
+
+  public boolean hasCopy() {
+    return copy != null;
+  }
+
+  /** Returns the copy for a look at its length or references. Its numbers may be older. */
+  public @Nullable Slots shape() {
+    return copy;
+  }
+
+  public boolean hasGoodCopy() {
+    return copy != null && (followed || creation != Creation.SAVED);
+  }
+
+  /** Returns the copy if it is known to lack no change that this node has heard of. */
+  public @Nullable Slots goodCopy() {
+    return hasGoodCopy() ? copy() : null;
+  }
+}

@@ -1,0 +1,445 @@
+package io.oneheap.node.object;
+
+import io.oneheap.protocol.Exposures;
+import io.oneheap.protocol.Mode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shared lock on this node: its grant, its local holders and the threads that wait for it.
+ *
+ * <p>A lock soon belongs to the JVM's old generation, where each stored reference is work for the
+ * next young collection. So its modes are numbers, and its dependencies are in a table.
+ */
+public final class Lock {
+  /** A turn after a recall serves at most this many of the threads that were waiting... */
+  private static final int TURN_ENTRIES = 256;
+
+  /** ...and starts no further one after this long. */
+  private static final long TURN_NANOS = 5_000_000;
+
+  /** It lasts this much longer while calls wait here. Else their node would have to queue again. */
+  private static final long SERVED_TURN_NANOS = 200_000_000;
+
+  /** This many of a turn's next threads are kept awake. More only fight over the processors. */
+  private static final int AWAKE = 4;
+
+  /** A running thread may pass sleeping ones this often in a row, which avoids convoys. */
+  private static final int MAX_BYPASSES = 64;
+
+  private static final Mode[] MODES = Mode.values();
+
+  public final Handle handle;
+  public final byte stripe;
+  public long token;
+
+  /** At or above all that the lock's writers have seen or saved. */
+  private long stamp;
+
+  /** The same for its readers on this node. Other readers need not follow them. */
+  private long readersStamp;
+
+  /** Those that came with the grant, by its stripe's clock. */
+  public Exposures grantedExposures = Exposures.NONE;
+
+  /** Those of this node's blocks since, by the node's clock. */
+  private Exposures ownExposures = Exposures.NONE;
+
+  private long foundTakenAt = Exposures.NEVER;
+
+  private byte granted = code(Mode.NONE);
+  private byte requested = code(Mode.NONE);
+
+  /** The node's table of {@link #dependencies}, by lock. */
+  private final Long2ObjectMap<Dependencies> unsettled;
+
+  private boolean hasDependencies;
+
+  /** By this count of the node's changes, all else that was published under it was saved. */
+  public long handedOnAt;
+
+  /** Whether another node is likely to want a write grant next, so it should not lie idle. */
+  public boolean passesOn;
+
+  /** Whether this is a bucket that had no entry when its grant came. */
+  public boolean cameEmpty;
+
+  /** Counts the batches and calls that it must wait for. It neither leaves nor admits a thread. */
+  public int pins;
+
+  /** Counts the batches that its past readers wait for. It neither leaves nor admits a writer. */
+  public int readerPins;
+
+  /** Whether the stripe has queued this node for a thread that has yet to ask for the lock. */
+  public boolean isExpected;
+
+  /** What the stripe lets this node keep; WRITE while there is no recall. */
+  private byte keep = code(Mode.WRITE);
+
+  private boolean usedSinceGrant;
+
+  /** The turn belongs to this many threads at the head of the queue, in any order. */
+  private int turnEntries;
+
+  private long turnEndNanos;
+
+  /** The number of readers, or -1 for a writer. Never 0 while any strand holds the lock. */
+  private int holders;
+
+  /** The threads that have read under it with an unshared lock, and for which the grant stays. */
+  private @Nullable List<Waiter> keepers;
+
+  private int bypasses;
+  private @Nullable ArrayDeque<Waiter> queue;
+
+  /** Whether the queue may hold a strand that waits only for messages. */
+  private boolean probed;
+
+  public Lock(Handle handle, int stripe, Long2ObjectMap<Dependencies> unsettled) {
+    this.handle = handle;
+    this.stripe = (byte) stripe;
+    this.unsettled = unsettled;
+  }
+
+  public Mode granted() {
+    return MODES[granted];
+  }
+
+  public Mode requested() {
+    return MODES[requested];
+  }
+
+  public void requested(Mode mode) {
+    requested = code(mode);
+  }
+
+  private Mode keep() {
+    return MODES[keep];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The number never leaves this class.
+  private static byte code(Mode mode) {
+    return (byte) mode.ordinal();
+  }
+
+  /** Returns what the next holder will depend on. */
+  public Dependencies dependencies() {
+    return hasDependencies ? unsettled.get(handle.id()) : Dependencies.NONE;
+  }
+
+  /** Keeps the dependencies until they are all settled. Then {@link #handedOnAt} covers them. */
+  public void dependencies(Dependencies next) {
+    raiseStamp(Mode.WRITE, (next == Dependencies.NONE ? dependencies() : next).stamp());
+    Batch newest = next.newestUnsettled();
+    if (newest != null) {
+      unsettled.put(handle.id(), next);
+      newest.leftBehind(this);
+    } else if (hasDependencies) {
+      unsettled.remove(handle.id());
+    }
+    hasDependencies = newest != null;
+  }
+
+  /** Returns this node's exposed blocks, with those that are not saved yet. */
+  public Exposures ownExposures() {
+    return ownExposures.plus(dependencies().exposedAt(), Exposures.UNSAVED);
+  }
+
+  /** Notes a block that others could know of from this time on, and a stamp that covers it. */
+  public void expose(long time, long covering) {
+    ownExposures = ownExposures.plus(time, covering);
+  }
+
+  /** Notes that some thread is about to find the lock taken, which exposes a writer. */
+  public void foundTaken(long now) {
+    foundTakenAt = holders < 0 ? Math.min(foundTakenAt, now) : foundTakenAt;
+  }
+
+  /** Follows the release by a writer that may have been exposed, and have heard of a stamp. */
+  public void exposeWriter(long time, long heard) {
+    long first = Math.min(time, foundTakenAt);
+    if (first != Exposures.NEVER) {
+      foundTakenAt = Exposures.NEVER;
+      expose(first, Math.max(stamp, heard));
+      dependencies().expose(first);
+    }
+  }
+
+  /** Returns the floor of a thread that takes the lock, apart from what it will depend on. */
+  public long stampFor(Mode mode) {
+    return mode == Mode.WRITE ? Math.max(stamp, readersStamp) : stamp;
+  }
+
+  /** Notes what a holder in this mode has seen or saved. */
+  public void raiseStamp(Mode mode, long floor) {
+    if (mode == Mode.WRITE) {
+      stamp = Math.max(stamp, floor);
+    } else {
+      readersStamp = Math.max(readersStamp, floor);
+    }
+  }
+
+  /** Returns whether the node has no grant, and no use for one. */
+  public boolean isVacant() {
+    return granted() == Mode.NONE && !isInUse();
+  }
+
+  public boolean isHeld() {
+    return holders != 0;
+  }
+
+  public boolean isInUse() {
+    return isHeld() || isPinned() || queue != null || isKept() || requested() != Mode.NONE;
+  }
+
+  public boolean isKept() {
+    return keepers != null;
+  }
+
+  public boolean isKeptBy(Waiter waiter) {
+    return keepers != null && keepers.contains(waiter);
+  }
+
+  public List<Waiter> keepers() {
+    return keepers == null ? List.of() : List.copyOf(keepers);
+  }
+
+  public void keepFor(Waiter waiter) {
+    keepers = keepers == null ? new ArrayList<>(1) : keepers;
+    if (!keepers.contains(waiter)) {
+      keepers.add(waiter);
+    }
+  }
+
+  public void stopKeeping(Waiter waiter) {
+    if (keepers != null && keepers.remove(waiter) && keepers.isEmpty()) {
+      keepers = null;
+    }
+  }
+
+  /** Wakes the keepers that may pass the threads ahead of them. */
+  public void wakeKeepers() {
+    for (Waiter queued : waiters()) {
+      if (isKeptBy(queued) && mayEnter(queued, queued.queuedFor)) {
+        queued.wake();
+      }
+    }
+  }
+
+  public boolean isAwaitedBy(Waiter waiter, Mode mode) {
+    return waiter.queuedFor == mode && Objects.equals(waiter.awaited, handle);
+  }
+
+  private boolean isPinned() {
+    return pins > 0 || readerPins > 0;
+  }
+
+  public @Nullable Waiter next() {
+    return queue == null ? null : queue.peek();
+  }
+
+  public Iterable<Waiter> waiters() {
+    return queue == null ? List.of() : queue;
+  }
+
+  /**
+   * Returns whether a local thread that holds the lock, or is ahead in the queue, is in the way.
+   */
+  public boolean isUsedAgainst(Waiter waiter, Mode mode) {
+    if (mayEnter(waiter, mode)) {
+      return false;
+    }
+    for (Waiter ahead : waiters()) {
+      if (ahead == waiter) {
+        break;
+      } else if (mode == Mode.WRITE || ahead.queuedFor == Mode.WRITE) {
+        return true;
+      }
+    }
+    return isHeld() && (mode == Mode.WRITE || holders < 0 || isRecalled());
+  }
+
+  public boolean isAwaitedForWriting() {
+    return queue != null && queue.stream().anyMatch(queued -> queued.queuedFor == Mode.WRITE);
+  }
+
+  public void enqueue(Waiter waiter, Mode mode) {
+    if (waiter.queuedFor == Mode.NONE) {
+      if (queue == null) {
+        queue = new ArrayDeque<>(4);
+      }
+      waiter.queuedFor = mode;
+      queue.add(waiter);
+      probed |= waiter.probes;
+    }
+  }
+
+  public void dequeue(Waiter waiter) {
+    if (queue != null && waiter.queuedFor != Mode.NONE) {
+      turnEntries -= isAmongFirst(turnEntries, waiter) ? 1 : 0;
+      waiter.roused = false;
+      waiter.standsBy = false;
+      waiter.queuedFor = Mode.NONE;
+      queue.remove(waiter);
+      if (queue.isEmpty()) {
+        queue = null;
+        probed = false;
+      }
+    }
+  }
+
+  /** Wakes those that wait only for messages, if a local thread has since got in their way. */
+  public void wakeBlockedProbers() {
+    if (probed) {
+      for (Waiter queued : waiters()) {
+        if (queued.probes && isUsedAgainst(queued, queued.queuedFor)) {
+          queued.wake();
+        }
+      }
+    }
+  }
+
+  public boolean mayEnter(Waiter waiter, Mode mode) {
+    boolean closed = mode == Mode.WRITE ? holders != 0 || isPinned() : holders < 0 || pins > 0;
+    if (closed || !granted().covers(mode)) {
+      return false;
+    } else if (isKeptBy(waiter) && isRecalled()) {
+      return true; // The grant stays for this thread alone.
+    } else if (holders > 0 && handle.isOnlyTried) {
+      return true;
+    }
+    return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
+        && (!isRecalled() || isAmongFirst(turnEntries, waiter));
+  }
+
+  /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */
+  public boolean isAboutToServe(Waiter waiter) {
+    return granted().covers(waiter.queuedFor) && isAmongFirst(Math.min(AWAKE, turnEntries), waiter);
+  }
+
+  /** Returns whether threads, and not only unsaved batches, keep a recalled grant here. */
+  public boolean isKeptByThreads() {
+    return isRecalled() && (turnEntries > 0 || holders < 0 || (holders > 0 && keep() == Mode.NONE));
+  }
+
+  /** Returns whether more threads will use the lock before it leaves. */
+  public boolean isInMidTurn() {
+    return isRecalled() && turnEntries > 0;
+  }
+
+  /**
+   * Waking a thread takes far longer than most sections, so it starts ahead of time. A free lock is
+   * also offered to a thread that stands by, in case the first in the queue is still waking.
+   */
+  public void wakeAhead() {
+    if (queue == null || granted() == Mode.NONE) {
+      return;
+    }
+    boolean free = !isHeld();
+    int left = Math.min(AWAKE, turnEntries);
+    for (Waiter queued : queue) {
+      if (left-- == 0) {
+        break;
+      } else if (!queued.roused || (free && queued.standsBy)) {
+        free &= !queued.standsBy;
+        queued.roused = true;
+        queued.wake();
+      }
+    }
+  }
+
+  private boolean isAmongFirst(int count, Waiter waiter) {
+    int left = count;
+    for (Waiter queued : waiters()) {
+      if (left-- == 0 || queued == waiter) {
+        return left >= 0;
+      }
+    }
+    return false;
+  }
+
+  public void enter(Waiter waiter, Mode mode) {
+    bypasses = queue == null || waiter == next() ? 0 : bypasses + 1;
+    dequeue(waiter);
+    holders = mode == Mode.WRITE ? -1 : holders + 1;
+    usedSinceGrant = true;
+    isExpected = false;
+  }
+
+  /** Turns the writer into the only reader. */
+  public void downgrade() {
+    holders = 1;
+  }
+
+  public void exit() {
+    holders = Math.max(0, holders - 1);
+  }
+
+  public void grant(Mode mode, long newToken, long nowNanos) {
+    granted = code(mode);
+    token = newToken;
+    usedSinceGrant = false;
+    if (mode.covers(requested())) {
+      requested = code(Mode.NONE);
+    }
+    startTurn(nowNanos);
+  }
+
+  public void recall(Mode mode, long nowNanos) {
+    if (!isRecalled()) {
+      startTurn(nowNanos);
+    }
+    if (mode == Mode.WRITE || (!mode.covers(granted()) && keep().covers(mode))) {
+      keep = code(mode);
+    }
+  }
+
+  public boolean isRecalled() {
+    return keep() != Mode.WRITE;
+  }
+
+  /** Ends the turn if it is over. Returns what to keep if the grant must go back now. */
+  public @Nullable Mode dueBack(long nowNanos) {
+    Waiter next = next();
+    boolean inTime =
+        !usedSinceGrant || nowNanos - turnEndNanos < (handle.isServed ? SERVED_TURN_NANOS : 0);
+    if (next == null || !granted().covers(next.queuedFor) || !inTime) {
+      turnEntries = 0;
+    }
+    return !isPinned()
+            && !isKept()
+            && turnEntries == 0
+            && (holders == 0 || (holders > 0 && keep() == Mode.READ))
+        ? keep()
+        : null;
+  }
+
+  /** Returns whether the grant has done what it came for, and had better not await a recall. */
+  public boolean isSpent() {
+    return passesOn
+        && granted() == Mode.WRITE
+        && usedSinceGrant
+        && !isInUse()
+        && handle.lastCall == null;
+  }
+
+  /** Notes that the grant is now only {@code kept}. */
+  public void reduce(Mode kept) {
+    granted = code(kept);
+    passesOn = false;
+    keep = code(Mode.WRITE);
+    if (kept == Mode.NONE) {
+      dependencies(Dependencies.NONE);
+      ownExposures = Exposures.NONE;
+    }
+  }
+
+  private void startTurn(long nowNanos) {
+    turnEntries = queue == null ? 0 : Math.min(TURN_ENTRIES, queue.size());
+    turnEndNanos = nowNanos + TURN_NANOS;
+  }
+}

@@ -1,0 +1,72 @@
+package io.oneheap.node.object;
+
+import io.oneheap.protocol.Mode;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Handle} that makes it a shared lock. */
+public abstract class LockFields extends CacheFields {
+  /** After this many reads in a row with no write, a lock counts as only read. */
+  private static final byte READS_TO_FORGET = 16;
+
+  /** Null until the lock is first granted or requested, and again once the handle is evicted. */
+  public @Nullable Lock lock;
+
+  /** Scores how likely this node is to use the lock next. It outlasts the grant. */
+  public byte affinity;
+
+  /** Whether writers only try the lock, so that readers who join others can starve nobody. */
+  public boolean isOnlyTried;
+
+  /** Whether this node is serving calls on the lock. */
+  public boolean isServed;
+
+  /** Whether the last section that this node offered on the lock went to its holder. */
+  public boolean isShipped;
+
+  /** What must run before the next recall is answered. Any thread may set it. */
+  public volatile @Nullable Runnable lastCall;
+
+  /** The object whose guard this is, and whose copy should therefore come with the grant. */
+  public @Nullable Handle guarded;
+
+  /** Positive while a write is likely to follow a read under an unshared lock, and 0 if unknown. */
+  private byte updateScore;
+
+  LockFields(long id, Creation creation) {
+    super(id, creation);
+  }
+
+  /**
+   * Returns whether such a read had better ask for the write grant. It is a hint, for any thread.
+   */
+  public boolean isReadToUpdate() {
+    return updateScore > 0;
+  }
+
+  public boolean isOnlyRead() {
+    return updateScore < 0;
+  }
+
+  /** Guesses that a write will follow the first such read. */
+  public void guessUpdate() {
+    updateScore = updateScore == 0 ? 1 : updateScore;
+  }
+
+  public void noteUpdate() {
+    updateScore = READS_TO_FORGET;
+  }
+
+  public void noteOnlyRead() {
+    updateScore = (byte) (updateScore > 1 ? updateScore - 1 : -1);
+  }
+
+  /**
+   * Returns whether a thread had better take the lock than offer its section. Any thread may ask,
+   * and the answer is only a hint.
+   */
+  public boolean isIdleHere() {
+    Lock grant = lock;
+    return (grant != null && grant.granted() == Mode.WRITE && !grant.isRecalled() && !isServed)
+        || creation != Creation.SAVED;
+  }
+}

@@ -1,0 +1,460 @@
+package io.oneheap.node.object;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.Values;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of an object's slots. It is immutable, so any thread may read it with no lock.
+ *
+ * <p>It is a tree with 64 children to a branch, and versions share what they have in common. An
+ * object of up to 64 slots is one leaf. Changing one slot of a large one copies only the path to
+ * it. A leaf is an {@code Object[]} of values or, if the body is packed, a {@code byte[]}. A small
+ * object that came from the stripe is a {@link WireLeaf} instead, and a long one that has been
+ * spliced in the middle is {@link RaggedLeaves}.
+ */
+public final class Slots implements SlotSource {
+  private static final int BITS = 6;
+  private static final int FAN = 1 << BITS;
+  private static final int MASK = FAN - 1;
+  public static final Object[] NO_VALUES = {};
+
+  private static final VarHandle SHORTS = view(short[].class);
+  private static final VarHandle INTS = view(int[].class);
+  private static final VarHandle LONGS = view(long[].class);
+
+  /** Stands for the copy of an object that the stripe does not have. No thread is shown it. */
+  public static final Slots COLLECTED = of();
+
+  private final Object root;
+
+  /** The first leaf of a body of decoded values, which is all that a plain object has. */
+  private final @Nullable Object[] first;
+
+  private final int length;
+  private final byte shift;
+  private final byte width;
+  private final long weight;
+
+  /** See {@link #references}. Threads that race to fill it find equal, immutable lists. */
+  private @Nullable List<Handle> references;
+
+  private Slots(Object root, int length, int width, long weight) {
+    this.root = root;
+    this.length = length;
+    this.shift = (byte) shiftFor(length);
+    this.width = (byte) width;
+    this.weight = weight;
+    if (width == Body.VALUES && root instanceof Object[]) {
+      this.first = (Object[]) node(0, 0);
+    } else {
+      this.first = root instanceof RaggedLeaves ragged ? ragged.leading(FAN) : NO_VALUES;
+    }
+  }
+
+  /** Returns a body of these values. */
+  public static Slots of(@Nullable Object... values) {
+    return values(values.length, slot -> values[slot]);
+  }
+
+  /** Returns a body of values. Calls {@code value} once for each slot, in order. */
+  public static Slots values(int length, IntFunction<@Nullable Object> value) {
+    long[] weight = {0};
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              @Nullable Object[] leaf = new Object[count];
+              for (int i = 0; i < count; i++) {
+                leaf[i] = value.apply(start + i);
+                weight[0] += weigh(leaf[i]);
+              }
+              return leaf;
+            });
+    return new Slots(root, length, Body.VALUES, weight[0]);
+  }
+
+  /** Returns a packed body whose slots hold the low {@code width} bytes of {@code bits}. */
+  public static Slots packed(int width, int length, IntToLongFunction bits) {
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              byte[] leaf = new byte[count * width];
+              for (int i = 0; i < count; i++) {
+                putBits(leaf, i, width, bits.applyAsLong(start + i));
+              }
+              return leaf;
+            });
+    return new Slots(root, length, width, 0);
+  }
+
+  public static Slots read(Input in, LongFunction<Handle> handles) {
+    int width = Body.readWidth(in);
+    int length = Body.readLength(in);
+    if (width == Body.VALUES && length <= FAN && WireLeaf.suit(in)) {
+      return new Slots(new WireLeaf(in, length, handles), length, width, 0);
+    } else if (width == Body.VALUES) {
+      return values(length, slot -> Values.read(in, handles));
+    }
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              int at = in.skip((long) count * width);
+              return Arrays.copyOfRange(in.array(), at, at + count * width);
+            });
+    return new Slots(root, length, width, 0);
+  }
+
+  public void write(Output out) {
+    Body.writeHeader(out, width, length);
+    for (int slot = 0; slot < length; slot += width == Body.VALUES ? 1 : FAN) {
+      if (width == Body.VALUES) {
+        Values.write(out, get(slot));
+      } else {
+        byte[] leaf = (byte[]) node(0, slot);
+        out.writeBytes(leaf, 0, leaf.length);
+      }
+    }
+  }
+
+  /** Writes one slot as the body has it. Past the end it is null or zero. */
+  void write(Output out, int slot) {
+    if (width == Body.VALUES) {
+      Values.write(out, get(slot));
+      return;
+    }
+    long bits = slot < length ? bits(slot) : 0;
+    for (int i = 0; i < width; i++) {
+      out.writeByte((int) (bits >> (i * Byte.SIZE)));
+    }
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Returns the bytes in a packed slot, or {@link Body#VALUES}. */
+  public int width() {
+    return width;
+  }
+
+  @Override
+  public @Nullable Object get(int slot) {
+    return slot < first.length ? first[slot] : getPastFirst(slot);
+  }
+
+  private @Nullable Object getPastFirst(int slot) {
+    if (slot >= length) {
+      return null;
+    } else if (root instanceof WireLeaf leaf) {
+      return leaf.get(slot);
+    }
+    return root instanceof RaggedLeaves ragged
+        ? ragged.get(slot)
+        : ((Object[]) node(0, slot))[slot & MASK];
+  }
+
+  @Override
+  public void prefer(int slot, String read, String equal) {
+    replace(first, slot, read, equal);
+    if (root instanceof WireLeaf leaf) {
+      replace(leaf.decoded(), slot, read, equal);
+    } else if (root instanceof RaggedLeaves ragged) {
+      ragged.prefer(slot, read, equal);
+    } else if (slot < length) {
+      replace((Object[]) node(0, slot), slot & MASK, read, equal);
+    }
+  }
+
+  static void replace(@Nullable Object[] values, int index, Object present, Object equal) {
+    if (index < values.length && values[index] == present) {
+      values[index] = equal;
+    }
+  }
+
+  @Override
+  public @Nullable Object[] decodedValues() {
+    return first;
+  }
+
+  @Override
+  public List<Handle> references() {
+    List<Handle> known = references;
+    if (known == null) {
+      List<Handle> found = new ArrayList<>(0);
+      for (Object value : root instanceof WireLeaf leaf ? leaf.referringValues() : first) {
+        addReferences(value, found);
+      }
+      known = List.copyOf(found);
+      references = known;
+    }
+    return known;
+  }
+
+  private static void addReferences(@Nullable Object value, List<Handle> found) {
+    if (value instanceof Handle handle) {
+      found.add(handle);
+    } else if (value instanceof Composite composite) {
+      composite.parts().forEach(part -> addReferences(part, found));
+    }
+  }
+
+  /** Returns whether the first read of a string or a number decodes it. */
+  public boolean isEncoded() {
+    return root instanceof WireLeaf;
+  }
+
+  @Override
+  public long bits(int slot) {
+    byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
+    int low = (slot & MASK) * width;
+    return switch (width) {
+      case Byte.BYTES -> leaf[low];
+      case Short.BYTES -> (short) SHORTS.get(leaf, low);
+      case Integer.BYTES -> (int) INTS.get(leaf, low);
+      default -> (long) LONGS.get(leaf, low);
+    };
+  }
+
+  /**
+   * Reports, in order, each slot where two bodies of one width differ or that only one has. Its
+   * cost follows the parts that they do not share.
+   */
+  public void diff(Slots other, IntConsumer changed) {
+    diff(other, Math.max(shift, other.shift), 0, changed);
+  }
+
+  public boolean isSame(Slots other) {
+    boolean[] same = {true};
+    diff(other, changed -> same[0] = false);
+    return same[0];
+  }
+
+  private void diff(Slots other, int level, int start, IntConsumer changed) {
+    if (has(level, start)
+        && other.has(level, start)
+        && node(level, start) == other.node(level, start)) {
+      return;
+    }
+    long end = Math.min(Math.max(length, other.length), start + ((long) FAN << level));
+    for (int at = start; at < end; at += 1 << level) {
+      if (level > 0) {
+        diff(other, level - BITS, at, changed);
+      } else if (at >= length || at >= other.length || !isSameAt(at, other)) {
+        changed.accept(at);
+      }
+    }
+  }
+
+  /**
+   * Returns how many slots from here on are the same as those of another version from a slot of its
+   * own, as far as one part that the two share shows that. Both slots must exist.
+   */
+  public int sharedRun(int slot, Slots other, int otherSlot) {
+    if (root instanceof RaggedLeaves ragged && other.root instanceof RaggedLeaves others) {
+      return ragged.sharedRun(slot, others, otherSlot);
+    }
+    for (int level = shift; level >= 0 && slot == otherSlot; level -= BITS) {
+      if (has(level, slot)
+          && other.has(level, slot)
+          && node(level, slot) == other.node(level, slot)) {
+        long span = (long) FAN << level;
+        return (int) Math.min(length - slot, span - slot % span);
+      }
+    }
+    return 0;
+  }
+
+  public boolean isSameAt(int slot, Slots other) {
+    return width == Body.VALUES
+        ? Objects.equals(get(slot), other.get(slot))
+        : bits(slot) == other.bits(slot);
+  }
+
+  @Override
+  public long weightBytes() {
+    long slots = (long) length * (width == Body.VALUES ? 4 : width);
+    return 56 + (root instanceof WireLeaf leaf ? leaf.weightBytes() : slots + weight);
+  }
+
+  /** Returns an equal version that is not {@link #isEncoded encoded}. */
+  public Slots decoded() {
+    return isEncoded() ? values(length, this::get) : this;
+  }
+
+  /** Returns a new version of one leaf, with other numbers in the slots whose bits are set. */
+  Slots withNumbers(long slots, IntFunction<@Nullable Object> number) {
+    Slots plain = decoded();
+    @Nullable Object[] leaf = plain.first.clone();
+    for (long left = slots; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      leaf[slot] = number.apply(slot);
+    }
+    return new Slots(leaf, length, width, plain.weight);
+  }
+
+  /** Applies {@link io.oneheap.protocol.Changes.Visitor#set}. */
+  public Slots with(int slot, @Nullable Object value) {
+    if (isEncoded()) {
+      return decoded().with(slot, value);
+    } else if (slot >= length) {
+      return splice(length, 0, slot + 1 - length).with(slot, value);
+    }
+    Object old = width == Body.VALUES ? get(slot) : null;
+    long gained = width == Body.VALUES ? weigh(value) - weigh(old) : 0;
+    Object changed =
+        root instanceof RaggedLeaves ragged
+            ? ragged.with(slot, value)
+            : copyPath(root, shift, slot, value);
+    Slots next = new Slots(changed, length, width, weight + gained);
+    next.references = mayRefer(old) || mayRefer(value) ? null : references;
+    return next;
+  }
+
+  private static boolean mayRefer(@Nullable Object value) {
+    return value instanceof Ref || value instanceof Composite;
+  }
+
+  private Object copyPath(Object node, int level, int slot, @Nullable Object value) {
+    if (node instanceof byte[] packed) {
+      byte[] leaf = packed.clone();
+      putBits(leaf, slot & MASK, width, value instanceof Long bits ? bits : 0);
+      return leaf;
+    }
+    @Nullable Object[] copy = ((Object[]) node).clone();
+    int child = (slot >>> level) & MASK;
+    copy[child] =
+        level == 0 ? value : copyPath(((Object[]) node)[child], level - BITS, slot, value);
+    return copy;
+  }
+
+  /** Applies {@link io.oneheap.protocol.Changes.Visitor#splice}. */
+  public Slots splice(int wantedIndex, int wantedRemoved, int inserted) {
+    if (isEncoded()) {
+      return decoded().splice(wantedIndex, wantedRemoved, inserted);
+    }
+    int index = Math.min(wantedIndex, length);
+    int removed = Math.min(wantedRemoved, length - index);
+    long lost = 0;
+    for (int slot = index; width == Body.VALUES && slot < index + removed; slot++) {
+      lost += weigh(get(slot));
+    }
+    int newLength = length - removed + inserted;
+    int moved = length - index - removed;
+    if (root instanceof RaggedLeaves && newLength < RaggedLeaves.MIN_SLOTS) {
+      return values(
+          newLength,
+          slot ->
+              slot < index
+                  ? get(slot)
+                  : slot < index + inserted ? null : get(slot - inserted + removed));
+    } else if (root instanceof RaggedLeaves
+        || (width == Body.VALUES && moved >= RaggedLeaves.MIN_SLOTS)) {
+      RaggedLeaves ragged =
+          root instanceof RaggedLeaves already ? already : RaggedLeaves.of(length, this::get);
+      return new Slots(ragged.splice(index, removed, inserted), newLength, width, weight - lost);
+    }
+    LeafMaker leaves =
+        (start, count) -> {
+          Object leaf = width == Body.VALUES ? new Object[count] : new byte[count * width];
+          copySlots(start, Math.min(start + count, index) - start, leaf, 0);
+          int tail = Math.max(start, index + inserted);
+          copySlots(tail - inserted + removed, start + count - tail, leaf, tail - start);
+          return leaf;
+        };
+    Object newRoot = build(shiftFor(newLength), 0, newLength, leaves, this, index);
+    return new Slots(newRoot, newLength, width, weight - lost);
+  }
+
+  private void copySlots(int from, int count, Object leaf, int to) {
+    int unit = Math.max(1, width);
+    for (int done = 0; done < count; ) {
+      int offset = (from + done) & MASK;
+      int run = Math.min(count - done, FAN - offset);
+      System.arraycopy(node(0, from + done), offset * unit, leaf, (to + done) * unit, run * unit);
+      done += run;
+    }
+  }
+
+  private boolean has(int level, int slot) {
+    return level <= shift && slot < length && !(root instanceof RaggedLeaves || isEncoded());
+  }
+
+  /** Returns the branch, or at level 0 the leaf, that holds a slot. */
+  private Object node(int level, int slot) {
+    Object node = root;
+    for (int at = shift; at > level; at -= BITS) {
+      node = ((Object[]) node)[(slot >>> at) & MASK];
+    }
+    return node;
+  }
+
+  private interface LeafMaker {
+    Object make(int start, int count);
+  }
+
+  private static Object build(int length, LeafMaker leaves) {
+    return build(shiftFor(length), 0, length, leaves, null, 0);
+  }
+
+  /** Builds a subtree, reusing each full one of {@code old} that ends by slot {@code same}. */
+  private static Object build(
+      int level, int start, int length, LeafMaker leaves, @Nullable Slots old, int same) {
+    long fullEnd = start + ((long) FAN << level);
+    if (old != null && fullEnd <= same) {
+      return old.node(level, start);
+    }
+    int count = (int) Math.min(fullEnd, length) - start;
+    if (level == 0) {
+      return leaves.make(start, count);
+    }
+    Object[] children = new Object[((count - 1) >>> level) + 1];
+    for (int i = 0; i < children.length; i++) {
+      children[i] = build(level - BITS, start + (i << level), length, leaves, old, same);
+    }
+    return children;
+  }
+
+  private static VarHandle view(Class<?> array) {
+    return MethodHandles.byteArrayViewVarHandle(array, ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static int shiftFor(int length) {
+    return length <= FAN ? 0 : (31 - Integer.numberOfLeadingZeros(length - 1)) / BITS * BITS;
+  }
+
+  private static void putBits(byte[] leaf, int index, int width, long bits) {
+    for (int i = 0; i < width; i++) {
+      leaf[index * width + i] = (byte) (bits >> (i * Byte.SIZE));
+    }
+  }
+
+  /** A reference counts for its handle, and a value for its place in the runtime's table too. */
+  static long weigh(@Nullable Object value) {
+    if (value instanceof String text) {
+      return 44L + text.length();
+    } else if (value instanceof Ref) {
+      return Handle.WEIGHT_BYTES;
+    } else if (value instanceof Composite composite) {
+      return 192 + composite.parts().stream().mapToLong(Slots::weigh).sum();
+    }
+    return value == null ? 0 : 24;
+  }
+}

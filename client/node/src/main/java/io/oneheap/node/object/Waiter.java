@@ -1,0 +1,77 @@
+package io.oneheap.node.object;
+
+import io.oneheap.protocol.Mode;
+import org.jspecify.annotations.Nullable;
+
+/** What wakes one strand, and its place in the queue of the lock that it waits for. */
+public final class Waiter {
+  /** About twice what it takes to wake a sleeping thread. */
+  private static final long STAND_BY_NANOS = 100_000;
+
+  private final Runnable wake;
+
+  public Mode queuedFor = Mode.NONE;
+
+  /** Whether it has been woken ahead of its place in a turn. */
+  public boolean roused;
+
+  /** Set while the lock that it waits for is about to come free, and cleared by the wake-up. */
+  public volatile boolean standsBy;
+
+  /** Whether it waits for a lock only until it hears that another thread is using it. */
+  public boolean probes;
+
+  public int probeNumber;
+  public boolean heardBusy;
+
+  /** For how many ticks, outside any outage, its probe has had no answer. */
+  public int probeTicks;
+
+  /** When it last knew that a thread was using the lock that it waits for, or began to wait. */
+  public long holderSeenNanos;
+
+  /** The lock that it last queued for, and since when, for operators. */
+  public @Nullable Handle awaited;
+
+  public long awaitedSinceNanos;
+
+  /**
+   * Set from when it sends a call to the holder of {@link #awaited} until the call takes effect or
+   * fails. After a decline it stays set until the strand asks for the lock itself.
+   */
+  public boolean hasCalled;
+
+  public Waiter(Runnable wake) {
+    this.wake = wake;
+  }
+
+  public boolean awaitsLock() {
+    return queuedFor != Mode.NONE || hasCalled;
+  }
+
+  public void endProbe() {
+    probes = false;
+    probeNumber = 0;
+    heardBusy = false;
+    probeTicks = 0;
+  }
+
+  /** Spins for a wake-up that is about to come. Returns false if the thread should sleep for it. */
+  public boolean standBy() {
+    if (!standsBy) {
+      return false;
+    }
+    long startNanos = System.nanoTime();
+    while (standsBy && System.nanoTime() - startNanos < STAND_BY_NANOS) {
+      Thread.onSpinWait();
+    }
+    return !standsBy;
+  }
+
+  public void wake() {
+    if (standsBy) {
+      standsBy = false;
+    }
+    wake.run();
+  }
+}

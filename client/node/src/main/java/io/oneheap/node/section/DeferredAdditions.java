@@ -1,0 +1,78 @@
+package io.oneheap.node.section;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.object.Handle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The additions to atomics and queues that a section has put off, since each would save the writes
+ * before it. They hold no lock meanwhile. Only the strand's own thread uses this, outside the core.
+ */
+public final class DeferredAdditions {
+  /** A call that takes no lock but the one named. */
+  public record Addition(Handle lock, Runnable call) {}
+
+  private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Counts the strands that have any. A thread needs to see only its own changes to this. */
+  private static int strands;
+
+  private @Nullable List<Addition> additions;
+  private @Nullable Consumer<List<Addition>> maker;
+  private long sinceNanos;
+
+  /** Returns false if it is sure that the current thread has none. */
+  public static boolean mayExist() {
+    return strands != 0;
+  }
+
+  private static synchronized void count(int change) {
+    strands += change;
+  }
+
+  public boolean isEmpty() {
+    return additions == null;
+  }
+
+  /** Puts one off, until {@code maker} is given them all. */
+  public void add(Addition addition, Consumer<List<Addition>> maker, long nowNanos) {
+    if (additions == null) {
+      this.maker = maker;
+      additions = new ArrayList<>(2);
+      sinceNanos = nowNanos;
+      count(1);
+    }
+    additions.add(addition);
+  }
+
+  /** Returns how much longer they may wait. */
+  public long nanosLeft(long nowNanos) {
+    return additions == null ? LIMIT_NANOS : LIMIT_NANOS - (nowNanos - sinceNanos);
+  }
+
+  /** Makes them, and saves them in one batch with the strand's drafts. */
+  public void save() {
+    List<Addition> due = additions;
+    if (due != null) {
+      additions = null;
+      count(-1);
+      requireNonNull(maker).accept(due);
+    }
+  }
+
+  /** Does {@link #save} where an exception would skip an unlock. */
+  @SuppressWarnings("EmptyCatch")
+  public void saveBeforeUnlock() {
+    try {
+      save();
+    } catch (HeapException e) {
+      // The section has failed, so its release throws this.
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.oneheap.node.section;
+
+import io.oneheap.node.engine.link.StripeTime;
+import io.oneheap.node.object.Lock;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says whether a rendering is <i>sealed</i>: its moment has all that was saved before it began, and
+ * it has run no code that could tell it of a later change. Its locks and volatile reads may then
+ * count as made at that moment, since the program cannot tell otherwise.
+ *
+ * <p>This refers to nothing in the heap, and so may outlive its strand.
+ */
+public final class Seal {
+  /** A rendering that makes more reads of locked state than this may be waiting for a change. */
+  private static final int MAX_USES = 10_000_000;
+
+  /** Spares the renderings that begin with one type of object their round trip, if none locks. */
+  public static final class Habit {
+    private static final int TRIALS = 1000;
+
+    private int renderings;
+    private volatile boolean hasLocked;
+  }
+
+  private enum State {
+    BEGUN,
+    ASKING_STRIPES,
+    SEALED,
+    BROKEN
+  }
+
+  /** Whether the lock that the program is taking has a body that is known only to read. */
+  public boolean bodyOnlyReads;
+
+  /** No earlier than the rendering began, by the node's clock and by each stripe's. */
+  private long beganAt;
+
+  private StripeTime.@Nullable Reading[] beganOn = {};
+
+  private final boolean[] inRendering;
+  private State state = State.BROKEN;
+  private int uses;
+  private @Nullable Habit habit;
+
+  /** A test that most renderings never need, since they take no lock. */
+  private @Nullable BooleanSupplier condition;
+
+  Seal(boolean[] inRendering) {
+    this.inRendering = inRendering;
+  }
+
+  void begin(boolean mayBeSealed) {
+    state = mayBeSealed ? State.BEGUN : State.BROKEN;
+    bodyOnlyReads = false;
+    uses = 0;
+    habit = null;
+    condition = null;
+  }
+
+  /** Has the seal count only if a test passes, which {@link #check} runs once. */
+  public void require(BooleanSupplier test) {
+    condition = test;
+  }
+
+  /** Returns whether the thread is in a rendering that is sealed, or may yet be. */
+  public boolean isUnbroken() {
+    return inRendering[0] && state != State.BROKEN;
+  }
+
+  /** Has the rendering's later locks show every saved change. */
+  public void breakOpen() {
+    state = State.BROKEN;
+  }
+
+  /** Returns whether the node must see the next read or lock, to ask the stripes before it. */
+  public boolean isOpening() {
+    return isUnbroken() && state != State.SEALED;
+  }
+
+  /** Returns whether a rendering that is opening is likely to lock. If not, it goes unsealed. */
+  public boolean isWorthAsking(Habit ofFirstObject) {
+    if (state == State.BEGUN) {
+      habit = ofFirstObject;
+      habit.renderings = Math.min(Habit.TRIALS, habit.renderings + 1);
+      boolean mayLock = habit.hasLocked || habit.renderings < Habit.TRIALS;
+      state = mayLock ? State.ASKING_STRIPES : State.BROKEN;
+    }
+    return state == State.ASKING_STRIPES;
+  }
+
+  /** Follows a lock that may have told the rendering of a change. It asks the stripes anew. */
+  void beginAgain() {
+    state = State.ASKING_STRIPES;
+  }
+
+  /** Follows the round trip. A stripe that was away may have saved anything. */
+  public void heard(Moment sounding, boolean fromEveryStripe) {
+    state = fromEveryStripe ? State.SEALED : State.BROKEN;
+    beganAt = sounding.askedAt;
+    beganOn = sounding.answeredAt;
+  }
+
+  /** Returns a stamp that covers the blocks under a lock that may have set this rendering off. */
+  public long stampOwedTo(Lock lock, StripeTime time) {
+    return Math.max(
+        lock.ownExposures().stampAt(beganAt),
+        lock.grantedExposures.stampAt(time.latestAt(beganOn[lock.stripe])));
+  }
+
+  /** Notes that the thread takes a lock, or reads volatile state. */
+  public void noteLock() {
+    if (inRendering[0]) {
+      if (habit != null && !habit.hasLocked) {
+        habit.hasLocked = true;
+      }
+      if (++uses > MAX_USES) {
+        breakOpen();
+      }
+    }
+  }
+
+  /** Settles {@link #isIntact}, and returns it. Call it outside the node's mutex. */
+  public boolean check() {
+    BooleanSupplier test = condition;
+    if (test != null && isUnbroken()) {
+      condition = null;
+      if (!test.getAsBoolean()) {
+        breakOpen();
+      }
+    }
+    return isIntact();
+  }
+
+  /** Returns whether the thread is in a rendering that is known to be sealed. */
+  public boolean isIntact() {
+    return inRendering[0] && state == State.SEALED && condition == null;
+  }
+}

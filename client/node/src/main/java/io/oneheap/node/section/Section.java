@@ -1,0 +1,64 @@
+package io.oneheap.node.section;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.object.Dependencies;
+import io.oneheap.node.object.Handle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** How one strand's work stands, from taking its first lock to releasing its last. */
+public final class Section {
+  /**
+   * What may refuse an atomic body as it ends. The check takes the lock, which then stays until the
+   * body has published. So checks run in the order of their locks.
+   */
+  public record LastCheck(Handle lock, Runnable check) {}
+
+  /** Those of the atomic body that is running. */
+  public final List<LastCheck> lastChecks = new ArrayList<>(0);
+
+  /** The node's count of expiries when the section was last known to have all its locks. */
+  public long expiries;
+
+  /** Once set, everything up to and including the section's last release throws this. */
+  public @Nullable Supplier<HeapException> failure;
+
+  /** The batches that the strand gave up waiting for. It goes no further until they are settled. */
+  public @Nullable Dependencies owed;
+
+  /** Whether the release that is being repeated has only its result to wait for. */
+  public boolean awaitingResult;
+
+  /** Whether that release published a batch of the strand's own. */
+  public boolean published;
+
+  /** Whether any of the section's work is saved, or a task's may be. See {@link Failures#in}. */
+  public boolean hasSaved;
+
+  /** Whether it has queued an item for a worker. Nothing marks the end of that work. */
+  public volatile boolean hasQueued;
+
+  /** Set while the section has tasks. */
+  volatile @Nullable UnfinishedTasks tasks;
+
+  /** What must leave the section in place of its cause, which says that nothing is saved. */
+  public @Nullable HeapException correction;
+
+  /** Whether the read under way is part of an update, and so never goes round a writer. */
+  public boolean readsToUpdate;
+
+  /** Adds up the declines of the section that the strand is offering. */
+  public int declines;
+
+  // The last section that the strand offered and then ran in place, until it leaves that lock.
+  public long inPlaceLock;
+  public @Nullable CallSite inPlaceSite;
+
+  /** Returns whether repeating the section could do some of its work twice. */
+  public boolean maySave() {
+    UnfinishedTasks all = tasks;
+    return (all != null && all.any()) || hasQueued || hasSaved; // A task saves before it finishes.
+  }
+}

@@ -1,0 +1,149 @@
+package io.oneheap.node.section;
+
+import io.oneheap.HeapException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Dependencies;
+import io.oneheap.node.object.Handle;
+import io.oneheap.protocol.Refusal;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** Decides whether a strand may go on, and fails its section if not. */
+public final class SectionChecks {
+  private final Memberships memberships;
+  private final Stalls stalls;
+  private final Duration timeLimit;
+
+  public SectionChecks(Memberships memberships, Stalls stalls, Duration timeLimit) {
+    this.memberships = memberships;
+    this.stalls = stalls;
+    this.timeLimit = timeLimit;
+  }
+
+  /** Returns whether the strand may rely on the grants of its locks now. */
+  public boolean mayGoOn(Strand strand) {
+    return mayGoOn(strand, 0);
+  }
+
+  /** Also checks that it may rely on this object's copy or grant. */
+  public boolean mayGoOn(Strand strand, Handle next) {
+    return mayGoOn(strand, memberships.of(next.id()).bit());
+  }
+
+  /**
+   * Also checks that the object's stripe is in touch. The last invalidations may have been lost
+   * with a connection, so a good lease alone does not make a copy current.
+   */
+  public boolean mayRead(Strand strand, Handle object) {
+    return mayGoOn(strand, object)
+        && (object.creation != Creation.SAVED || memberships.of(object.id()).isInTouch());
+  }
+
+  /** Also checks the leases of a set of stripes. */
+  public boolean mayGoOn(Strand strand, long stripes) {
+    throwIfFailed(strand);
+    Dependencies owed = strand.section.owed;
+    Batch awaited = owed == null ? null : owed.newestUnsettled();
+    if (awaited != null) {
+      awaited.wakeWhenSettled(strand.waiter);
+      return false;
+    } else if (owed != null) {
+      strand.section.owed = null;
+      strand.readView().raiseFloor(owed.stamp());
+      strand.restartMoment();
+    }
+    long needed = stripes | strand.holds.stripes();
+    return needed == 0 ? memberships.hasAnyLease() : memberships.hasLeases(needed);
+  }
+
+  /**
+   * Returns whether the lease behind a held lock is good now, and throws if the lock is lost. A
+   * section that has failed for another reason still has its locks.
+   */
+  public boolean isStillHeld(Strand strand, Handle lock) {
+    long stripe = memberships.of(lock.id()).bit();
+    if (!memberships.hasExpiredSince(strand.section.expiries, stripe & strand.holds.stripes())
+        && memberships.hasLeases(stripe)) {
+      return true;
+    }
+    throwIfFailed(strand);
+    return false;
+  }
+
+  public void throwIfFailed(Strand strand) {
+    if (strand.section.failure != null) {
+      throw fail(strand, strand.section.failure);
+    } else if (memberships.isLeaving()) {
+      throw fail(strand, Failures.unavailable(why()));
+    } else if (memberships.hasExpiredSince(strand.section.expiries, strand.holds.stripes())) {
+      throw fail(strand, Failures.EXPIRED);
+    }
+    strand.section.expiries = memberships.expiries();
+    Supplier<HeapException> inherited = strand.dependencies.failure();
+    if (inherited != null) {
+      throw fail(strand, dependencyFailed(inherited));
+    }
+  }
+
+  /** The body of a delegated method that waited for another lock would hold up every caller. */
+  public void requireMayTake(Strand strand, Handle handle) {
+    if (!strand.mayTake(handle)) {
+      throw fail(strand, Failures.lockInBody(Objects.requireNonNull(strand.body())));
+    } else if (Objects.equals(handle, strand.barredLock)) {
+      throw fail(strand, Failures.LOCK_IN_INITIALISER);
+    }
+  }
+
+  /** Ends a call that is done, or lets it wait within the time limit. */
+  public boolean finish(Strand strand, boolean done) {
+    if (done) {
+      stalls.done(strand);
+    } else if (stalls.givesUp(strand)) {
+      throw stalls.giveUp(strand);
+    } else if (!stalls.mayWait(strand)) {
+      throw fail(strand, Failures.unavailable(why()));
+    }
+    return done;
+  }
+
+  /**
+   * Fails the call and the rest of its section. Otherwise the releases that the exception unwinds
+   * would publish half of the thread's work, or hide this failure behind one of their own.
+   */
+  public HeapException fail(Strand strand, Supplier<HeapException> failure) {
+    stalls.done(strand);
+    strand.waiter.hasCalled = false;
+    if (strand.holds.count() > 0) {
+      strand.section.failure = failure;
+    } else if (strand.dependencies.failure() != null) {
+      // Only a task has dependencies with no lock. It is told once.
+      strand.dependencies = Dependencies.NONE;
+    }
+    HeapException thrown = failure.get();
+    if (thrown instanceof OutcomeUnknownException) {
+      strand.warnParents();
+    }
+    return Failures.in(strand.section, thrown);
+  }
+
+  /** Another thread's batch failed. This thread's own outcome is known: nothing is saved. */
+  public static Supplier<HeapException> dependencyFailed(Supplier<HeapException> cause) {
+    boolean leaseLost = cause == Failures.EXPIRED || cause == Failures.FORGOTTEN;
+    return leaseLost ? Failures.EXPIRED : Failures.refused(Refusal.DEPENDS_ON_REFUSED);
+  }
+
+  /** Says why a call cannot be served. */
+  public String why() {
+    return memberships.isLeaving()
+        ? "This node has left the heap."
+        : "No server has served this node for "
+            + timeLimit.toMillis()
+            + " ms ("
+            + memberships.describe()
+            + "). Service returns by itself when enough servers do.";
+  }
+}

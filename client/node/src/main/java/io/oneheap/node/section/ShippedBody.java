@@ -1,0 +1,98 @@
+package io.oneheap.node.section;
+
+import io.oneheap.node.object.Handle;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Shipment.HeldLock;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Another thread's section, while a strand runs it. The strand may hold more locks than the body
+ * has taken, and the body counts its caller's as held, so it keeps its own account of them. Only
+ * the thread that runs it uses this.
+ */
+public final class ShippedBody {
+  public final long startNanos;
+
+  /** The objects that it had to wait for. */
+  public final List<Handle> fetched = new ArrayList<>(0);
+
+  /** Why it cannot go on here. The first cause sticks. */
+  public @Nullable String trap;
+
+  /** What it is trapped for, if a later try may succeed: a lock, or with no mode a copy. */
+  public @Nullable Handle missing;
+
+  public Mode missingMode = Mode.NONE;
+
+  private final Handle hotLock;
+  private final List<HeldLock> callersLocks;
+
+  /** Each lock, as many times as the body is inside it. */
+  private final List<Handle> taken = new ArrayList<>(2);
+
+  public ShippedBody(Handle hotLock, List<HeldLock> callersLocks, long startNanos) {
+    this.hotLock = hotLock;
+    this.callersLocks = callersLocks;
+    this.startNanos = startNanos;
+  }
+
+  public void lacks(Handle lockOrCopy, Mode mode, String cause) {
+    if (trap == null) {
+      trap = cause;
+      missing = lockOrCopy;
+      missingMode = mode;
+    }
+  }
+
+  /** Takes a lock that is the body's from the start, and returns whether it is one. */
+  public boolean reenter(Handle lock, Mode mode) {
+    boolean own = lock.equals(hotLock) || callersMode(lock).covers(mode);
+    if (own) {
+      taken.add(lock);
+    }
+    return own;
+  }
+
+  public void took(Handle lock) {
+    taken.add(lock);
+  }
+
+  /** Returns false if the body is not inside the lock. */
+  public boolean left(Handle lock) {
+    return taken.remove(lock);
+  }
+
+  public boolean isInside(Handle lock) {
+    return taken.contains(lock);
+  }
+
+  public boolean isInsideAny() {
+    return !taken.isEmpty();
+  }
+
+  public Mode callersMode(Handle lock) {
+    HeldLock held = callers(lock);
+    return held == null ? Mode.NONE : held.mode();
+  }
+
+  boolean holds(Handle lock) {
+    return lock.equals(hotLock) || depth(lock) > 0;
+  }
+
+  int depth(Handle lock) {
+    HeldLock held = callers(lock);
+    return Collections.frequency(taken, lock) + (held == null ? 0 : held.depth());
+  }
+
+  private @Nullable HeldLock callers(Handle lock) {
+    for (int i = 0; i < callersLocks.size(); i++) {
+      if (callersLocks.get(i).id() == lock.id()) {
+        return callersLocks.get(i);
+      }
+    }
+    return null;
+  }
+}

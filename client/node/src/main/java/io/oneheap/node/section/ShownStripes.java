@@ -1,0 +1,87 @@
+package io.oneheap.node.section;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stripes whose objects a moment has shown, and for each a stamp through which those objects
+ * are known not to have changed. The moment may take any stamp up to the lowest of these.
+ */
+public final class ShownStripes {
+  private static final int MAX_OBJECTS = 100_000;
+
+  private long stripes;
+  private long[] unchangedThrough;
+  private long lowest = Long.MAX_VALUE;
+
+  /** The ids of all that was shown, or null if only its bits are known. */
+  private @Nullable LongSet objects;
+
+  ShownStripes(int count) {
+    unchangedThrough = new long[count];
+  }
+
+  /** Returns the set of them. */
+  public long stripes() {
+    return stripes;
+  }
+
+  public long unchangedThrough(int stripe) {
+    return unchangedThrough[stripe];
+  }
+
+  /** Returns the latest stamp that suits all that was shown, or the greatest number. */
+  public long lowest() {
+    return lowest;
+  }
+
+  /** Notes a read of a copy that was loaded after its stripe had reached {@code through}. */
+  void add(int stripe, long through) {
+    if ((stripes >>> stripe & 1) == 0) {
+      if (stripe >= unchangedThrough.length) { // The strand is older than the node's first join.
+        unchangedThrough = Arrays.copyOf(unchangedThrough, stripe + 1);
+      }
+      unchangedThrough[stripe] = through;
+      stripes |= 1L << stripe;
+      lowest = Math.min(lowest, through);
+    }
+  }
+
+  /** Notes that what a stripe has shown is still the same at a later stamp. */
+  public void extend(int stripe, long through) {
+    unchangedThrough[stripe] = through;
+    lowest = Long.MAX_VALUE;
+    for (long left = stripes; left != 0; left &= left - 1) {
+      lowest = Math.min(lowest, unchangedThrough[Long.numberOfTrailingZeros(left)]);
+    }
+  }
+
+  /**
+   * Precedes the first read of a moment that must be able to reach a signalled write. Known only by
+   * its bits, it could be pinned by a change to an object that it has not shown.
+   */
+  void listObjects() {
+    objects = new LongOpenHashSet();
+  }
+
+  void addObject(long id) {
+    if (objects != null && objects.add(id) && objects.size() > MAX_OBJECTS) {
+      objects = null;
+    }
+  }
+
+  /** Returns false if the moment is known not to have shown an object. */
+  public boolean mayInclude(long id) {
+    return objects == null || objects.contains(id);
+  }
+
+  void clear() {
+    if (objects != null) {
+      objects = null;
+    }
+    stripes = 0;
+    lowest = Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,134 @@
+package io.oneheap.node.section;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.engine.link.Lease;
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Waiter;
+import io.oneheap.protocol.Mode;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * The strands whose calls are waiting. Waiting for a lock that another thread holds has no limit.
+ * Only time spent waiting with a lapsed lease counts towards the time limit. Any stripe's lease
+ * counts, since a call may be waiting for a batch that needs that stripe. But while a thread is
+ * seen to use the lock that a strand is queued for, only the stripes of the strand's own locks do.
+ */
+public final class Stalls {
+  private static final int TICKS_BETWEEN_LOOKS = 4;
+
+  private final Set<Strand> stalled = new LinkedHashSet<>();
+  private final Memberships memberships;
+  private final LongSupplier clock;
+  private final long limitNanos;
+  private long outageTicks;
+
+  public Stalls(Memberships memberships, LongSupplier clock, long limitNanos) {
+    this.memberships = memberships;
+    this.clock = clock;
+    this.limitNanos = limitNanos;
+  }
+
+  /** Notes that a call must wait, and returns whether it may go on waiting. */
+  public boolean mayWait(Strand strand) {
+    if (!strand.stall.waiting) {
+      strand.stall.waiting = true;
+      strand.stall.sinceNanos = clock.getAsLong();
+      strand.waiter.holderSeenNanos = strand.stall.sinceNanos;
+      stalled.add(strand);
+      return true;
+    }
+    return !isOverdue(strand);
+  }
+
+  public void done(Strand strand) {
+    if (strand.stall.waiting) {
+      strand.stall.waiting = false;
+      strand.stall.endsWithService = false;
+      stalled.remove(strand);
+    }
+  }
+
+  public void wakeAll() {
+    stalled.forEach(Strand::wake);
+  }
+
+  /** In an outage, wakes the calls that must end, and looks into why the queued ones wait. */
+  public void tick(Consumer<Waiter> lookForHolder) {
+    if (!memberships.areServing(memberships.everyStripe())) {
+      stalled.stream().filter(each -> each.stall.endsWithService).forEach(Strand::wake);
+    }
+    if (!memberships.hasLeases(memberships.everyStripe()) || isAnyAway(memberships.everyStripe())) {
+      if (memberships.isStriped() && outageTicks++ % TICKS_BETWEEN_LOOKS == 0) {
+        stalled.stream()
+            .filter(Stalls::isQueued)
+            .forEach(each -> lookForHolder.accept(each.waiter));
+      }
+      stalled.stream().filter(each -> isOverdue(each) || givesUp(each)).forEach(Strand::wake);
+    }
+  }
+
+  /**
+   * Returns whether a call's {@link Patience} has ended. Its limit counts only in an outage, so
+   * that what is free is taken however short the limit is. Another stripe's outage is no reason to
+   * say that a queue is empty, or that a free lock is in use.
+   */
+  public boolean givesUp(Strand strand) {
+    Patience patience = strand.stall.patience;
+    if (patience == null || patience.hasWritten()) {
+      return false;
+    }
+    long now = clock.getAsLong();
+    boolean isStuck = strand.stall.waiting && now - strand.stall.sinceNanos >= Lease.AWAY_NANOS;
+    boolean isBehindUser = patience.triesLock && isStuck && isQueued(strand);
+    boolean inOutage = isAnyAway(isBehindUser ? memberships.everyStripe() : patience.stripes);
+    return patience.isInterrupted() || (inOutage && patience.isPastLimit(now));
+  }
+
+  /** Ends a call that {@link #givesUp}. Returns what to throw. */
+  public HeapException giveUp(Strand strand) {
+    done(strand);
+    return new Patience.Ended();
+  }
+
+  private boolean isAnyAway(long stripes) {
+    for (int stripe = 0; stripe < memberships.count(); stripe++) {
+      if ((stripes & memberships.get(stripe).bit()) != 0
+          && memberships.get(stripe).lease.isAway()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isOverdue(Strand strand) {
+    if (!isQueued(strand)) {
+      return isOverdue(strand.stall.sinceNanos);
+    }
+    long own =
+        strand.holds.stripes() | memberships.of(requireNonNull(strand.waiter.awaited).id()).bit();
+    return isOverdue(strand.stall.sinceNanos, own) || isOverdue(strand.waiter.holderSeenNanos);
+  }
+
+  private static boolean isQueued(Strand strand) {
+    return strand.waiter.queuedFor != Mode.NONE && strand.waiter.awaited != null;
+  }
+
+  /** Returns whether a wait that began at this time has reached the limit. */
+  public boolean isOverdue(long sinceNanos) {
+    return isOverdue(sinceNanos, memberships.everyStripe());
+  }
+
+  private boolean isOverdue(long sinceNanos, long stripes) {
+    return hasLasted(sinceNanos) && hasLasted(memberships.firstLeaseEndNanos(stripes));
+  }
+
+  /** Returns whether the time limit has passed since then, in an outage or not. */
+  public boolean hasLasted(long sinceNanos) {
+    return clock.getAsLong() - sinceNanos >= limitNanos;
+  }
+}

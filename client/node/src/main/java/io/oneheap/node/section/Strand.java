@@ -1,0 +1,304 @@
+package io.oneheap.node.section;
+
+import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Dependencies;
+import io.oneheap.node.object.Edit;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.NotedUses;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.object.Waiter;
+import io.oneheap.protocol.CallersReads;
+import io.oneheap.protocol.Mode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread as the heap sees it: its locks, its drafts and the unsaved batches that it depends on.
+ * Its <i>section</i> runs from taking its first lock to releasing its last. Each feature keeps its
+ * state in a part of its own.
+ *
+ * <p>One thread uses a strand. It may ask about its own locks, drafts and read view without the
+ * node's mutex.
+ */
+public final class Strand {
+  public final Waiter waiter;
+  public final Stall stall = new Stall();
+  public final Holds holds = new Holds();
+  public final Section section = new Section();
+  public final Reads reads;
+  public final Drafts drafts = new Drafts();
+  public final DeferredAdditions additions = new DeferredAdditions();
+  public final Parents parents = new Parents(this);
+  public final ReceivedSignals signals;
+  public final Borrowings borrowings = new Borrowings();
+  public final Inheritance inherited = new Inheritance();
+  private final Writes writes = new Writes();
+  private final ReadView readView;
+  private final Memberships memberships;
+
+  /** The unsaved batches that the strand is ordered after. */
+  public Dependencies dependencies = Dependencies.NONE;
+
+  /** Set from when the section first hands over a task. */
+  public volatile @Nullable Parent asParent;
+
+  /** Set while a read is waiting for another thread's writes. */
+  public @Nullable DraftWait draftWait;
+
+  /** The object that a read is waiting for, until that read is repeated. Otherwise 0. */
+  public long fetchingId;
+
+  /** The version that has come for that read. */
+  public @Nullable Slots fetched;
+
+  /** The thread that runs the strand now. One that serves delegated calls has none between runs. */
+  public @Nullable Thread thread;
+
+  /** Set while the strand takes a lock of the program's, under which it may well only read. */
+  public boolean mayOnlyRead;
+
+  /** Counts its requests for write locks and for the program's read locks. */
+  public long lockRequests;
+
+  /** Never read: storing it keeps the JIT from dropping the loads that warm an object. */
+  public int touched;
+
+  /** Set while the strand runs a section that was shipped to it. */
+  public @Nullable ShippedBody shipped;
+
+  /** Set once a delegated body relies on not holding a lock, which its caller may well hold. */
+  public boolean askedAboutOtherLock;
+
+  /** For a static initialiser inside another node's call: the lock that its thread has for that. */
+  public @Nullable Handle barredLock;
+
+  /** The delegated method whose body the strand is in, and the only lock that it may enter. */
+  private @Nullable String body;
+
+  private @Nullable Handle bodyLock;
+
+  public Strand(Runnable wake, Memberships memberships, NotedUses uses) {
+    this.memberships = memberships;
+    this.waiter = new Waiter(wake);
+    this.reads = new Reads(memberships.stamps);
+    this.readView = new ReadView(memberships, uses, reads, holds, section);
+    this.signals = new ReceivedSignals(readView);
+  }
+
+  /** Ends {@link #mayOnlyRead}, and forgets what was known of the lock's body. */
+  public void tookProgramsLock() {
+    mayOnlyRead = false;
+    readView.seal.bodyOnlyReads = false;
+  }
+
+  public boolean holdsWriteLock() {
+    return holds.writeCount() > 0;
+  }
+
+  public void noteRequest(Mode mode) {
+    lockRequests += mode == Mode.WRITE || mayOnlyRead ? 1 : 0;
+  }
+
+  public Writes writes() {
+    return writes;
+  }
+
+  public boolean hasDrafts() {
+    return !drafts.isEmpty();
+  }
+
+  public boolean hasUnpublishedWork() {
+    return hasDrafts() || !additions.isEmpty();
+  }
+
+  /** Returns whether releasing a lock once would publish a batch. */
+  public boolean wouldPublish(Handle handle) {
+    Hold hold = shipped == null ? holds.on(handle) : null;
+    return hold != null && hold.depth == 1 && !isAtomic() && hasDrafts() && hasWrittenUnder(hold);
+  }
+
+  /** The last lock answers for all the drafts, whenever it was taken. */
+  public boolean hasWrittenUnder(Hold hold) {
+    return hold.mode == Mode.WRITE
+        && (writes.count() != hold.writesBefore || holds.writeCount() == 1);
+  }
+
+  public boolean holds(Handle handle) {
+    return shipped != null ? shipped.holds(handle) : holdOn(handle) != null;
+  }
+
+  /** Returns how many times over the strand holds a lock, and so must release it. */
+  public int depth(Handle handle) {
+    if (shipped != null) {
+      return shipped.depth(handle);
+    }
+    Hold hold = holdOn(handle);
+    return hold == null ? 0 : hold.depth - (holds.kept.contains(handle) ? 1 : 0);
+  }
+
+  private @Nullable Hold holdOn(Handle handle) {
+    Hold hold = holds.on(handle);
+    if (hold == null && body != null) {
+      askedAboutOtherLock = true;
+    }
+    return hold;
+  }
+
+  public boolean isAtomic() {
+    return drafts.markCount() > 0;
+  }
+
+  /**
+   * Precedes anything that could tell another thread that this one is inside its locks, or what it
+   * has seen there. A rendering that begins from now on shows this block under those locks.
+   */
+  public void expose() {
+    if (reads.noted.hasUnexposedHold) {
+      long now = memberships.nowMicros();
+      holds.noticed(now);
+      dependencies.expose(now);
+      reads.noted.hasUnexposedHold = false;
+    }
+  }
+
+  /** Notes a save. Repeating a section that has handed this work over would repeat it too. */
+  public void noteSaved() {
+    section.hasSaved |= holds.count() > 0;
+    warnParents();
+  }
+
+  /** Tells the sections whose task this is that its work is saved, or may be. */
+  public void warnParents() {
+    parents.strands().forEach(parent -> parent.section.hasSaved |= parent.holds.count() > 0);
+  }
+
+  /** Returns whether the strand may be reading another's drafts. */
+  public boolean isTask() {
+    return parents.any(parent -> true);
+  }
+
+  public ReadView readView() {
+    return readView;
+  }
+
+  public boolean isInSnapshot() {
+    return readView.inSnapshot;
+  }
+
+  /** Returns whether the strand runs a snapshot's body or one of its forks, and so cannot write. */
+  public boolean worksForSnapshot() {
+    return readView.inSnapshot || readView.forks.isOfSnapshot;
+  }
+
+  /** Until {@link #endBody}, taking any other lock throws, naming {@code method}. */
+  public void beginBody(Handle lock, String method) {
+    bodyLock = lock;
+    body = method;
+  }
+
+  public void endBody() {
+    bodyLock = null;
+    body = null;
+  }
+
+  /** Returns the name of the delegated method that the strand is in, or null. */
+  public @Nullable String body() {
+    return body;
+  }
+
+  /**
+   * Drafts a write to the object that the strand wrote last, which involves nobody else. Returns
+   * false if the write has to go through the core.
+   */
+  public boolean setAgain(Handle handle, int slot, @Nullable Object value) {
+    Edit draft = drafts.ifLast(handle);
+    if (draft == null
+        || section.failure != null
+        || worksForSnapshot()
+        || drafts.signalled != null // Other threads look at the draft.
+        || reads.early.locks.any()
+        || !holdsWriteLock()) {
+      return false;
+    }
+    boolean within = slot < draft.length();
+    if (within) {
+      draft.set(slot, value);
+      writes.add();
+    }
+    return within;
+  }
+
+  /** Returns whether nothing about the strand itself stands in the way of taking a lock. */
+  public boolean isUntroubled() {
+    return section.failure == null
+        && section.owed == null
+        && !isInSnapshot()
+        && body == null
+        && barredLock == null
+        && shipped == null;
+  }
+
+  /** Returns whether a section on this lock could run elsewhere, with the strand's drafts. */
+  public boolean mayOffer(Handle lock) {
+    return isUntroubled() && !holds(lock) && mayCallElsewhere();
+  }
+
+  /** Returns whether a call, shipped or delegated, would see elsewhere all that it sees here. */
+  public boolean mayCallElsewhere() {
+    return body == null
+        && barredLock == null
+        && shipped == null
+        && !isAtomic()
+        && !readView.keepsItsMoment()
+        && !worksForSnapshot()
+        && writes.refusal() == null
+        && asParent == null
+        && !isTask()
+        && !(hasSavedUnderReadLock() && mayHaveTooManyReadsToList());
+  }
+
+  /** Returns whether the section has saved anything, and its outermost lock is a read lock. */
+  public boolean hasSavedUnderReadLock() {
+    return section.hasSaved && holds.count() > 0 && holds.all().get(0).mode == Mode.READ;
+  }
+
+  /** A call lists such a section's read up to four times. With no list, its own writes conflict. */
+  private boolean mayHaveTooManyReadsToList() {
+    return 2 * reads.own.size() + 4 * reads.shippedReads.all().size() > CallersReads.MAX_LISTED;
+  }
+
+  /** Returns whether the strand is in no delegated body, or this is that body's lock. */
+  boolean mayTake(Handle lock) {
+    return body == null || Objects.equals(lock, bodyLock);
+  }
+
+  /** Returns whether the strand is in a rendering that has stayed in its moment across a lock. */
+  public boolean isBehindLock() {
+    return readView.shownBatches != null && readView.isInMoment();
+  }
+
+  /** Returns the unsaved batches that the strand's reads show. */
+  public Dependencies shownBatches() {
+    Dependencies shown = readView.shownBatches;
+    if (shown == null || !readView.isInMoment()) {
+      return dependencies;
+    }
+    for (Strand parent : parents.strands()) {
+      shown = shown.plus(parent.dependencies);
+    }
+    return shown;
+  }
+
+  /** Has the next read open a moment that holds all the strand has been ordered after. */
+  public void restartMoment() {
+    if (!isInSnapshot()) {
+      readView.restart();
+      readView.raiseFloor(inherited.highestStamp());
+      inherited.clear();
+    }
+  }
+
+  public void wake() {
+    waiter.wake();
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * What the node knows of each shared object: its handle, its versions, its unsaved edits and their
- * batches, and its lock. These are data structures, which send nothing.
- */
-@NullMarked
-package io.oneheap.node.state;
-
-import org.jspecify.annotations.NullMarked;

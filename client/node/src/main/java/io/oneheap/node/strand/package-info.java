@@ -1,5 +1,0 @@
-/** What the node knows of each thread, and the checks on whether that thread may go on. */
-@NullMarked
-package io.oneheap.node.strand;
-
-import org.jspecify.annotations.NullMarked;

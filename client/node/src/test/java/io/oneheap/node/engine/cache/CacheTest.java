@@ -1,0 +1,201 @@
+package io.oneheap.node.engine.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.node.engine.garbage.JvmCollector;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.protocol.Output;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CacheTest {
+  private static final long CAPACITY = 1_000L * Handle.WEIGHT_BYTES;
+
+  private final Cache cache = new Cache(CAPACITY, new JvmCollector());
+
+  @Test
+  void aScanTenTimesTheCacheLeavesTheHotSetInPlace() {
+    for (int round = 0; round < 3; round++) {
+      LongStream.rangeClosed(1, 520).forEach(this::use);
+    }
+    for (long id = 1_000; id < 11_000; id++) {
+      use(id);
+      use(id); // The reads that follow a load are no sign of reuse.
+      assertThat(cache.bytes()).isLessThanOrEqualTo(CAPACITY);
+    }
+    assertThat(LongStream.rangeClosed(1, 500)).allMatch(id -> cache.peek(id) != null);
+  }
+
+  @Test
+  void usesThatThreadsNoteWithNoLockKeepTheHotSetInPlace() {
+    List<Handle> hot = LongStream.rangeClosed(1, 300).mapToObj(cache::handle).toList();
+    for (long id = 1_000; id < 11_000; id++) {
+      if (id % 50 == 0) {
+        hot.parallelStream().forEach(cache.noted::note);
+      }
+      for (int uses = 0; uses < 3; uses++) {
+        use(id - 30 * uses);
+      }
+    }
+    assertThat(hot).allMatch(Handle::isCached);
+  }
+
+  @Test
+  void aUseThatIsNotedAsItsHandleIsEvictedDoesNotBringItBack() {
+    Handle handle = cache.handle(1);
+    cache.noted.note(handle);
+    cache.pass().advance(10, any -> true);
+    cache.trim(any -> true);
+
+    assertThat(handle.isCached()).isFalse();
+    assertThat(cache.bytes()).isZero();
+  }
+
+  @Test
+  void aNewHotSetDisplacesAnOldOne() {
+    for (int round = 0; round < 3; round++) {
+      LongStream.rangeClosed(1, 800).forEach(this::use);
+    }
+    for (int round = 0; round < 20; round++) {
+      LongStream.rangeClosed(2_001, 2_700).forEach(this::use);
+    }
+    assertThat(LongStream.rangeClosed(2_001, 2_700)).allMatch(id -> cache.peek(id) != null);
+  }
+
+  @Test
+  void evictionKeepsIdentityAndSparesWhatIsPinned() {
+    Handle pinned = cache.handle(1);
+    pinned.pins++;
+    Handle idle = cache.handle(2);
+    for (long id = 10; id < 10_000; id++) {
+      for (int uses = 0; uses < 3; uses++) {
+        use(id);
+        cache.tick();
+        cache.tick();
+      }
+    }
+
+    assertThat(pinned.isCached()).isTrue();
+    assertThat(idle.isCached()).isFalse();
+    assertThat(cache.handle(2)).isSameAs(idle);
+  }
+
+  @Test
+  void aCacheThatIsFarPastItsBoundIsTrimmedALittleAtEachTick() {
+    int handles = 300_000;
+    LongStream.rangeClosed(1, handles).forEach(cache::handle);
+    int[] asked = {0};
+    for (int flush = 0; flush < 10; flush++) {
+      cache.trim(inUse -> ++asked[0] < 0);
+    }
+    assertThat(asked[0]).isBetween(1, handles / 4);
+
+    for (int tick = 0; tick < 20; tick++) {
+      cache.tick();
+      cache.trim(idle -> true);
+    }
+    assertThat(cache.bytes()).isLessThanOrEqualTo(CAPACITY);
+  }
+
+  @Test
+  void whatIsUsedInBurstsIsSoonFetchedOnlyOnce() {
+    LongStream.range(100_000, 101_000).forEach(this::use);
+    int misses = 0;
+    for (long id = 1_000; id < 21_000; id++) {
+      misses = id == 20_000 ? 0 : misses;
+      for (long lag : new long[] {0, 110, 220}) { // Further apart than the shortest probation.
+        misses += cache.peek(id - lag) == null ? 1 : 0;
+        use(id - lag);
+      }
+    }
+
+    assertThat(misses).isBetween(1_000, 1_100);
+  }
+
+  @Test
+  void aSkewedLoadHitsNearlyAsOftenAsTheBestFixedChoice() {
+    double[] cumulative = new double[10_000];
+    Arrays.setAll(cumulative, rank -> Math.pow(rank + 1, -0.99));
+    Arrays.parallelPrefix(cumulative, Double::sum);
+    Random random = new Random(1);
+    int hits = 0;
+    for (int read = -200_000; read < 100_000; read++) {
+      long id = Math.abs(Arrays.binarySearch(cumulative, random.nextDouble(cumulative[9_999])));
+      hits += read >= 0 && cache.peek(id) != null ? 1 : 0;
+      use(id);
+    }
+
+    assertThat(hits / 100_000.0).isGreaterThan(cumulative[999] / cumulative[9_999] - 0.05);
+  }
+
+  @Test
+  void objectsThatAreAllRarelyUsedHardlyDisplaceOneAnother() {
+    Cache large = new Cache(100 * CAPACITY, new JvmCollector());
+    Random random = new Random(1);
+    Set<Long> lasting = new HashSet<>();
+    for (int use = -1_000_000; use < 500_000; use++) {
+      Handle handle = large.handle(1 + random.nextInt(700_000));
+      large.use(handle);
+      large.trim(any -> true);
+      if (use % 500 == 0) {
+        large.tick();
+      }
+      if (use == 0) {
+        large.forEach(cached -> lasting.add(cached.id()));
+      }
+    }
+
+    large.forEach(cached -> lasting.remove(cached.id()));
+    assertThat(lasting.size()).as("evicted, from probation too").isLessThan(2_500);
+  }
+
+  @Test
+  void aCopyIsDecodedOnlyIfItsUsesComeCloseTogether() {
+    Handle handle = cache.handle(1);
+    Output body = new Output();
+    Slots.of("x".repeat(100)).write(body);
+    cache.store(handle, Slots.read(body.toInput(), cache::handle));
+
+    useEvery(handle, 200);
+    assertThat(handle.copy().isEncoded()).isTrue();
+    useEvery(handle, 40);
+    assertThat(handle.copy().isEncoded()).isFalse();
+  }
+
+  @Test
+  void aLastingCopyChangesInPlaceUntilItIsReadWhole() {
+    Handle handle = cache.handle(1);
+    cache.store(handle, Slots.of(1L));
+    LongStream.range(2, 500).forEach(this::use);
+
+    cache.store(handle, Slots.of(2L));
+    assertThat(handle.isMutable()).isTrue();
+    cache.keepWhole(handle);
+    Slots seen = handle.copy();
+    cache.tick();
+    assertThat(handle.copy()).as("what a waiter compares").isSameAs(seen);
+    cache.store(handle, Slots.of(3L));
+
+    assertThat(handle.isMutable()).isFalse();
+    assertThat(seen.get(0)).isEqualTo(2L);
+  }
+
+  private void useEvery(Handle handle, int ticks) {
+    for (int uses = 0; uses < 10; uses++) {
+      cache.use(handle);
+      IntStream.range(0, ticks).forEach(tick -> cache.tick());
+    }
+  }
+
+  private void use(long id) {
+    cache.use(cache.handle(id));
+    cache.trim(handle -> true);
+  }
+}

@@ -1,0 +1,74 @@
+package io.oneheap.node.object;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Output;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MutableCopyTest {
+  private static final String TEXT = "x".repeat(100);
+
+  private final Handle handle = Handle.create(1, 1);
+  private final RecentVersions recent = new RecentVersions();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyKindOfNumberChangesInPlaceAndEarlierVersionsDoNot(boolean encoded) {
+    Object[] before = {TEXT, 1L, 1, (short) 1, (byte) 1, 'a', false, 0f, 0d, null, handle};
+    Object[] after = {
+      TEXT, Long.MIN_VALUE, -2, (short) -3, (byte) -4, '\uffff', true, -0f, -0d, null, handle
+    };
+    Slots first = encoded ? fromBytes(Slots.of(before)) : Slots.of(before);
+    handle.copy(first);
+
+    assertThat(handle.copyInPlace(fromBytes(Slots.of(after)), recent)).isTrue();
+    recent.clear();
+    Slots second = handle.copy();
+    assertThat(contents(handle.source())).containsExactly(after);
+
+    assertThat(handle.copyInPlace(Slots.of(before), recent)).isTrue();
+    recent.clear();
+    assertThat(contents(handle.copy())).containsExactly(before);
+    assertThat(handle.copy()).as("so that a waiter sees a change").isNotSameAs(first);
+    assertThat(contents(second)).containsExactly(after);
+    assertThat(contents(first)).containsExactly(before);
+  }
+
+  @Test
+  void aPackedArrayChangesInPlace() {
+    handle.copy(Slots.packed(Short.BYTES, 64, slot -> slot));
+
+    assertThat(handle.copyInPlace(handle.copy().with(63, -7L), recent)).isTrue();
+    recent.clear();
+
+    assertThat(handle.source().bits(63)).isEqualTo(-7);
+    assertThat(handle.copy().bits(63)).isEqualTo(-7);
+    assertThat(handle.copy().bits(62)).isEqualTo(62);
+  }
+
+  @Test
+  void anyOtherChangeNeedsANewVersion() {
+    Slots first = Slots.of("a", 1L, null);
+    handle.copy(first);
+
+    assertThat(handle.copyInPlace(Slots.of("b", 2L, null), recent)).isFalse();
+    assertThat(handle.copyInPlace(Slots.of("a", 2, null), recent)).isFalse();
+    assertThat(handle.copyInPlace(Slots.of("a", null, null), recent)).isFalse();
+    assertThat(handle.copyInPlace(Slots.of("a", 2L, 3L), recent)).isFalse();
+    assertThat(handle.copyInPlace(Slots.of("a", 2L), recent)).isFalse();
+    assertThat(handle.source()).isSameAs(first);
+  }
+
+  private Slots fromBytes(Slots version) {
+    Output out = new Output();
+    version.write(out);
+    return Slots.read(out.toInput(), id -> handle);
+  }
+
+  private static Object[] contents(SlotSource source) {
+    return IntStream.range(0, 11).mapToObj(source::get).toArray();
+  }
+}

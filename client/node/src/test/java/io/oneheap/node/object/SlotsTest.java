@@ -1,0 +1,162 @@
+package io.oneheap.node.object;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises.Scope;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlotsTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 4, 8})
+  void randomStepsMatchAPlainListAndLeaveOldVersionsAlone(int width) {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      int scale = new int[] {3, 70, 5_000}[seed % 3];
+      Slots slots = width == 0 ? Slots.of() : Slots.packed(width, 0, slot -> 0);
+      List<Long> twin = new ArrayList<>();
+      Long blank = width == 0 ? null : 0L;
+      for (int step = 0; step < 60; step++) {
+        Slots before = slots;
+        List<Long> twinBefore = new ArrayList<>(twin);
+        int index = random.nextInt(twin.size() + scale);
+        if (random.nextBoolean()) {
+          long value = random.nextLong() >> (width == 0 ? 0 : Long.SIZE - Byte.SIZE * width);
+          slots = slots.with(index, value);
+          twin.addAll(Collections.nCopies(Math.max(0, index + 1 - twin.size()), blank));
+          twin.set(index, value);
+        } else {
+          int removed = random.nextInt(2 * scale);
+          int inserted = random.nextInt(scale);
+          slots = slots.splice(index, removed, inserted);
+          int at = Math.min(index, twin.size());
+          twin.subList(at, Math.min(twin.size(), at + removed)).clear();
+          twin.addAll(at, Collections.nCopies(inserted, blank));
+        }
+        assertThat(contents(slots)).isEqualTo(twin);
+        assertThat(contents(before)).isEqualTo(twinBefore);
+        if (width == 0) {
+          assertThat(diff(before, slots)).isEqualTo(differences(twinBefore, twin));
+        }
+      }
+      Output out = new Output();
+      slots.write(out);
+      Slots decoded = Slots.read(out.toInput(), id -> Handle.create(id, 1));
+      assertThat(contents(decoded)).isEqualTo(twin);
+      assertThat(decoded.splice(0, 0, 0).weightBytes()).isEqualTo(slots.weightBytes());
+    }
+  }
+
+  /** Each round drains the front and grows at one place, so leaves both merge and split. */
+  @Test
+  void manySmallSplicesInALongBodyMatchAPlainList() {
+    Random random = new Random(1);
+    List<Long> twin = new ArrayList<>(LongStream.range(0, 6_000).boxed().toList());
+    Slots slots = Slots.values(twin.size(), twin::get);
+    for (int round = 0; round < 12; round++) {
+      double place = round % 3 == 0 ? 1 : random.nextDouble();
+      for (long step = 0; step < 700; step++) {
+        int gone = round % 2 == 0 ? 0 : twin.size() - 2;
+        int index = (int) (place * (twin.size() - 2));
+        slots = slots.splice(gone, 2, 0).splice(index, 0, 1).with(index, -step);
+        twin.subList(gone, gone + 2).clear();
+        twin.add(index, -step);
+        if (twin.size() < 1_000) {
+          break;
+        }
+      }
+      assertThat(contents(slots)).isEqualTo(twin);
+      assertThat(slots.weightBytes()).isEqualTo(Slots.values(twin.size(), twin::get).weightBytes());
+    }
+  }
+
+  @Test
+  void anEncodedVersionHasTheSameValuesAndHandlesAsADecodedOne() {
+    Handle child = Handle.create(7, 1);
+    Object[] values = {
+      "x".repeat(100),
+      1L << 40,
+      child,
+      new Composite(3, "part", child),
+      "é".repeat(200),
+      "\u20ac",
+      Long.MIN_VALUE,
+      null
+    };
+    Output out = new Output();
+    Slots.of(values).write(out);
+    Slots slots = Slots.read(out.toInput(), id -> child);
+
+    assertThat(slots.references()).containsExactly(child, child);
+    assertThat(contents(slots)).containsExactly(values);
+    assertThat(slots.isEncoded()).isTrue();
+    assertThat(slots.get(2)).isSameAs(child);
+    assertThat(slots.get(3)).isSameAs(slots.get(3));
+    assertThat(contents(slots.decoded())).containsExactly(values);
+    assertThat(slots.get(0)).isSameAs(slots.get(0));
+    assertThat(slots.weightBytes()).isGreaterThan(slots.decoded().weightBytes());
+    assertThat(slots.with(1, 2L).references()).containsExactly(child, child);
+    assertThat(slots.with(2, null).references()).containsExactly(child);
+  }
+
+  @Test
+  void appendingGrowsThroughEveryLevel() {
+    Slots slots = Slots.of();
+    for (long i = 0; i < 270_000; i++) {
+      slots = slots.with(slots.length(), i);
+    }
+    assertThat(contents(slots))
+        .isEqualTo(IntStream.range(0, 270_000).mapToObj(i -> (long) i).toList());
+    assertThat(slots.get(270_000)).isNull();
+  }
+
+  @Test
+  void anEditShipsOnlyTheLastValueOfEachSlotAndReplaysOverANewVersion() {
+    Edit edit = new Edit(Slots.values(100, slot -> 0L), Scope.ELEMENTS);
+    for (long round = 0; round < 1_000; round++) {
+      for (int slot = 0; slot < 20; slot++) {
+        edit.set(slot, round);
+      }
+    }
+    edit.splice(0, 1, 0);
+    edit.set(0, -1L);
+
+    List<Object> stored = new ArrayList<>();
+    edit.write(new Output(), stored::add);
+    assertThat(stored).hasSize(21);
+    Slots replayed = edit.over(Slots.values(30, slot -> 7L));
+    assertThat(contents(replayed)).hasSize(29).startsWith(-1L, 999L).endsWith(7L);
+  }
+
+  private static List<Object> contents(Slots slots) {
+    List<Object> contents = new ArrayList<>();
+    for (int slot = 0; slot < slots.length(); slot++) {
+      contents.add(slots.width() == 0 ? slots.get(slot) : (Object) slots.bits(slot));
+    }
+    return contents;
+  }
+
+  private static List<Integer> diff(Slots one, Slots other) {
+    List<Integer> changed = new ArrayList<>();
+    one.diff(other, changed::add);
+    return changed;
+  }
+
+  private static List<Integer> differences(List<Long> one, List<Long> other) {
+    int common = Math.min(one.size(), other.size());
+    return IntStream.range(0, Math.max(one.size(), other.size()))
+        .filter(i -> i >= common || !Objects.equals(one.get(i), other.get(i)))
+        .boxed()
+        .toList();
+  }
+}
