@@ -31,6 +31,11 @@ final class CounterChecks {
       if (!call.failed()) {
         (adds ? counter.maybeAdded : counter.maybeTaken).add(call.start, 0);
       }
+      verdicts.reach(
+          "refused counts in a purse",
+          call.failed()
+              && call.key().matches("tally\\d+")
+              && call.answer.word(4).equals("refused"));
       if (!call.ok()) {
         continue;
       }
@@ -53,8 +58,14 @@ final class CounterChecks {
           read.number(4),
           read);
     }
+    Set<String> missing = new HashSet<>(counters.keySet());
+    missing.removeIf(name -> !name.startsWith("tally"));
     for (Line total : record.all("total")) {
       between(checkFor(total.word(1)), total.word(1), total.number(2), NEVER, NEVER, total);
+      missing.remove(total.word(1));
+    }
+    for (String purse : missing) {
+      between("counted", purse, 0, NEVER, NEVER, "the final heap lacks it");
     }
     for (Call call : calls) {
       if (call.ok()) {
@@ -98,6 +109,6 @@ final class CounterChecks {
     if (name.startsWith("ticket")) {
       return "new-objects";
     }
-    return name.startsWith("sheet") ? "fresh" : name.equals("tally") ? "counted" : "counters";
+    return name.startsWith("sheet") ? "fresh" : name.startsWith("tally") ? "counted" : "counters";
   }
 }

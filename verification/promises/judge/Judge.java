@@ -28,7 +28,8 @@ public final class Judge {
     Ledgers ledgers = new Ledgers(record, verdicts, holds);
     CounterChecks counters = new CounterChecks(record, verdicts, holds);
     new ReadChecks(record, verdicts, ledgers, holds).check();
-    new MomentChecks(record, verdicts, ledgers, counters).check();
+    new MomentChecks(record, verdicts, ledgers, counters, new Seals(record), new Exposures(record))
+        .check();
     new ContainerChecks(record, verdicts).check();
     new ExceptionChecks(record, verdicts).check();
     new SectionChecks(record, verdicts).check();
@@ -36,6 +37,9 @@ public final class Judge {
     new BlockChecks(record, verdicts).check();
     new FairnessChecks(record, verdicts).check();
     new ConstantChecks(record, verdicts).check();
+    new WebChecks(record, verdicts).check();
+    new DiskChecks(record, verdicts).check();
+    new Handovers(record, verdicts).count(ledgers.byKey);
     for (Call turn : record.callsOn("fair-lock")) {
       if (turn.ok()) {
         holds.add(turn.key(), turn.answer, turn.result(), turn.answer.number(5), true, 0);
@@ -43,7 +47,7 @@ public final class Judge {
     }
     holds.check(verdicts);
     Verdicts.Score shipped = verdicts.scores.get("shipped");
-    if (statistic(record, 4) == 0 && shipped.broken == 0) {
+    if (statistics(record).get("sectionsShipped") == 0 && shipped.broken == 0) {
       shipped.cases = 0;
     }
     return verdicts;
@@ -152,12 +156,17 @@ public final class Judge {
     return stalled ? where + ", the machine stalled" : where;
   }
 
-  private static long statistic(Record record, int word) {
-    Map<Long, Long> last = new HashMap<>();
-    for (Line line : record.all("statistics")) {
-      last.put(line.node(), line.number(word));
+  /** The sums of the nodes' last counts. */
+  private static Map<String, Long> statistics(Record record) {
+    Map<Long, Line> last = new HashMap<>();
+    record.all("statistics").forEach(line -> last.put(line.node(), line));
+    Map<String, Long> sums = new TreeMap<>();
+    for (Line line : last.values()) {
+      for (int i = 1; i < line.words().length; i += 2) {
+        sums.merge(line.word(i), line.number(i + 1), Long::sum);
+      }
     }
-    return last.values().stream().mapToLong(Long::longValue).sum();
+    return sums;
   }
 
   private static void printFacts(Record record) {
@@ -175,12 +184,8 @@ public final class Judge {
         failed,
         record.calls.size() - ok - failed,
         reads);
-    System.out.printf(
-        "%,d grants, %,d evictions, %,d sections shipped, %,d parts on the busiest server%n",
-        statistic(record, 2),
-        statistic(record, 3),
-        statistic(record, 4),
-        record.all("parts").get(0).number(1));
+    System.out.println("Nodes' statistics: " + statistics(record));
+    System.out.printf("%,d parts on the busiest server%n", record.all("parts").get(0).number(1));
     System.out.println(
         "Exceptions: "
             + record.all("threw").stream()

@@ -5,6 +5,7 @@ import static promises.judge.Call.NEVER;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Compares the calls that wrote to cells with the order that the final heap gives them. */
 final class Ledgers {
@@ -21,6 +22,8 @@ final class Ledgers {
     final Timeline saved = new Timeline(), seen = new Timeline();
   }
 
+  private static final Pattern MADE_UNDER_LOAD = Pattern.compile("(booking|cart)\\d+");
+
   final Map<String, Ledger> byKey = new HashMap<>();
   private final Record record;
   private final Verdicts verdicts;
@@ -30,7 +33,11 @@ final class Ledgers {
     this.verdicts = verdicts;
     record.all("ledger").forEach(this::load);
     List<Call> writes =
-        record.calls.values().stream().filter(call -> byKey.containsKey(call.key())).toList();
+        record.calls.values().stream()
+            .filter(
+                call ->
+                    byKey.containsKey(call.key()) || MADE_UNDER_LOAD.matcher(call.key()).matches())
+            .toList();
     for (Call call : writes) {
       checkOutcome(call);
       if (call.ok()) {
@@ -41,7 +48,7 @@ final class Ledgers {
       if (read.word(1).equals("unlocked")) {
         continue;
       }
-      byKey.get(read.word(2)).seen.add(read.number(6), read.number(3));
+      of(read.word(2)).seen.add(read.number(6), read.number(3));
       if (read.number(7) != 0) {
         holds.add(
             read.word(2), read, read.number(7), read.number(8), read.word(1).equals("lock"), 0);
@@ -52,10 +59,18 @@ final class Ledgers {
           (key, place) ->
               verdicts.that(
                   "fresh",
-                  place > byKey.get(key).seen.maxBefore(call.start),
+                  place > of(key).seen.maxBefore(call.start),
                   "ordered before a call that had already returned",
                   call));
     }
+  }
+
+  /** A booking or a cart that the final heap lacks has an empty ledger. */
+  Ledger of(String key) {
+    if (!byKey.containsKey(key)) {
+      load(new Line(0, new String[] {"ledger", key, "true", "0"}));
+    }
+    return byKey.get(key);
   }
 
   private void load(Line line) {
@@ -121,7 +136,9 @@ final class Ledgers {
                 "overflow",
                 "sound",
                 "addition",
-                "additions")
+                "additions",
+                "web",
+                "web-saved")
             .get(call.kind);
     boolean right = inOrder && (call.ok() ? all : call.failed() ? none : none || all);
     if (own != null) {
@@ -136,7 +153,7 @@ final class Ledgers {
       long count = Long.parseLong(result[1]),
           entered = Long.parseLong(result[2]),
           token = Long.parseLong(result[4]);
-      Ledger ledger = byKey.get(key);
+      Ledger ledger = of(key);
       verdicts.that(
           "fresh",
           call.places.getOrDefault(key, (int) count) == count,

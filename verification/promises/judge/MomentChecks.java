@@ -8,10 +8,17 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import promises.judge.Ledgers.Ledger;
 
 /** Reads of many cells as one moment: calls, renderings, snapshots and backups. */
-record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterChecks counters) {
+record MomentChecks(
+    Record record,
+    Verdicts verdicts,
+    Ledgers ledgers,
+    CounterChecks counters,
+    Seals seals,
+    Exposures exposures) {
   /** What is wrong with a cut. Each is null if nothing is. */
   private static final class Flaws {
     String torn, stale, old, outOfOrder, neverExisted;
@@ -31,7 +38,11 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
     }
     long start = line.number(2);
     long end = line.number(3);
-    Flaws flaws = mayBeUnsealed(line) ? inspectInOrder(cut, start, end) : inspect(cut, start, end);
+    boolean rendering = line.word(1).equals("rendering");
+    Flaws flaws =
+        rendering
+            ? inspectInOrder(cut, newMoments(line, cut.keySet()), start, end)
+            : inspect(cut, start, end);
     if (line.word(4).contains("false")) {
       flaws.torn = "a cell disagrees with itself";
     }
@@ -45,7 +56,7 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
       expectNone("moment-existed", line, start, flaws.neverExisted);
     }
     expectNone("recent", line, start, flaws.old);
-    if (line.word(1).equals("rendering")) {
+    if (rendering) {
       expectNone("fresh-in-rendering", line, start, flaws.stale);
     }
   }
@@ -60,23 +71,29 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
             counters.between("backup", line.word(1), line.number(2), start, end, backup);
         case "holds" -> verdicts.that("backup", line.flag(2), start, "in " + backup, line);
         case "ledger" -> {
-          Ledger ledger = ledgers.byKey.get(line.word(1));
+          Ledger ledger = ledgers.of(line.word(1));
           long[] ids = line.numbersFrom(4);
           cut.put(line.word(1), ids.length);
           boolean prefix =
               line.flag(2) && Arrays.equals(ids, Arrays.copyOf(ledger.ids, ids.length));
           verdicts.that(
               "backup", prefix, start, line.word(1) + " is no prefix of the final one", backup);
-          verdicts.that(
-              "restored-tokens",
-              line.number(3) > ledger.token,
-              start,
-              "a token fell",
-              line.word(1));
+          if (ledger.token != 0) {
+            verdicts.that(
+                "restored-tokens",
+                line.number(3) > ledger.token,
+                start,
+                "a token fell",
+                line.word(1));
+          }
         }
         default -> {}
       }
     }
+    // A booking that it lacks has no writes there. Carts are not read from backups.
+    ledgers.byKey.keySet().stream()
+        .filter(key -> !key.startsWith("cart"))
+        .forEach(key -> cut.putIfAbsent(key, 0));
     Flaws flaws = inspect(cut, start, end);
     expectNone("backup", backup, start, flaws.torn, flaws.stale, flaws.neverExisted);
   }
@@ -86,23 +103,32 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
     verdicts.that(check, flaw.isEmpty(), time, () -> flaw.get() + ": " + line);
   }
 
-  /** A rendering has no seal if a stripe is away as it begins. A mere failover is no excuse. */
-  private boolean mayBeUnsealed(Line cut) {
-    long start = cut.number(2);
-    return cut.word(1).equals("rendering")
-        && Window.away(record).stream()
-            .anyMatch(w -> w.excuses(cut.node(), Window.ALL, start, start + LEASE));
+  /** The cells at whose locks a rendering may start a new moment. */
+  private Set<String> newMoments(Line rendering, Set<String> cells) {
+    long start = rendering.number(2), end = rendering.number(3);
+    boolean unsealed = seals.mayBeMissing(rendering.node(), start, end);
+    Set<String> excused = unsealed ? cells : exposures.atStart(cells, start, end);
+    verdicts.reach("renderings that may lack a seal", unsealed);
+    verdicts.reach(
+        "renderings that began beside an exposed block", !unsealed && !excused.isEmpty());
+    verdicts.reach("renderings with no excuse", excused.isEmpty());
+    return excused;
   }
 
-  /** Each cell may be newer than those that were read before it, but never older. */
-  private Flaws inspectInOrder(Map<String, Integer> cut, long start, long end) {
+  /** Each of these cells starts a moment that may be later than the one before, but not earlier. */
+  private Flaws inspectInOrder(Map<String, Integer> cut, Set<String> firsts, long start, long end) {
     Flaws flaws = new Flaws();
-    Map<String, Integer> soFar = new HashMap<>();
+    Map<String, Integer> soFar = new HashMap<>(), moment = new HashMap<>();
     cut.forEach(
         (key, count) -> {
+          if (firsts.contains(key)) {
+            compare(moment, soFar, start, end, flaws);
+            moment.clear();
+          }
+          moment.put(key, count);
           soFar.put(key, count);
-          compare(Map.of(key, count), soFar, start, end, flaws);
         });
+    compare(moment, soFar, start, end, flaws);
     return flaws;
   }
 
@@ -119,7 +145,7 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
         new HashMap<>(); // For each node, the first to return of the calls that it lacks.
     cells.forEach(
         (key, count) -> {
-          Ledger ledger = ledgers.byKey.get(key);
+          Ledger ledger = ledgers.of(key);
           if (count > ledger.ids.length || ledger.begun[count] > end) {
             flaws.torn = key + " has a write that was never saved";
             return;
@@ -155,7 +181,7 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
   private void findLater(Map<String, Integer> cut, Call lacking, Flaws flaws) {
     cut.forEach(
         (key, count) -> {
-          Ledger ledger = ledgers.byKey.get(key);
+          Ledger ledger = ledgers.of(key);
           for (int i = Math.min(count, ledger.ids.length);
               ledger.begun[i] > lacking.acknowledged();
               i--) {

@@ -24,7 +24,7 @@ record ReadChecks(Record record, Verdicts verdicts, Ledgers ledgers, Holds holds
 
   private void check(Line read, List<Window> outages) {
     String key = read.word(2);
-    Ledger ledger = ledgers.byKey.get(key);
+    Ledger ledger = ledgers.of(key);
     boolean unlocked = read.word(1).equals("unlocked");
     long last = read.number(4), start = read.number(5), end = read.number(6);
     int count = unlocked ? placeOf(last, key) : (int) read.number(3);

@@ -35,6 +35,9 @@ import java.util.stream.Stream;
  *   hash NAME VALUE TIME                  final KEY RIGHT START END
  *   holds CHECK TRUE START END TEXT       what one thread, or the run, could judge by itself
  *   stalled FROM TO                       the process was not run, or the disk forced nothing
+ *   inside KEY FROM                       outside KEY FROM TO        an exposed block
+ *   statistics NAME COUNT...              every count of NodeStatistics
+ *   http PATH 200|failed START END        a request to a web node, whose visitors write its file
  * An audit, of the final heap or a restored one:
  *   ledger KEY COHERENT TOKEN ID...       total NAME VALUE       left KEY VALUE
  * The run, with -1 for every node or stripe:
@@ -44,6 +47,8 @@ import java.util.stream.Stream;
  *   silent NODE FROM TO                   no server heard it
  *   apart, full, gentle FROM TO           stripes cut apart; a full store; planned work only
  *   evicted NODE FROM TO DONE             backup NUMBER FROM TO       restored NUMBER
+ *   two-copies -1 STRIPE FROM TO          only two servers took writes, and one was then damaged
+ *   revoked NODE -1 FROM TO               no server trusted its certificate
  * </pre>
  */
 final class Record {

@@ -93,11 +93,12 @@ public final class SelfTest {
           new Lie("clean", "node", "(read unlocked own0 -1) \\d+", "$1 7"),
           new Lie("recent", "node", "(read unlocked own0 -1) \\d+", "$1 0"),
           new Lie("moment", "node", "(cut call .*hot0):\\d+", "$1:1"),
+          // After its node's last answer a rendering has no seal, and still must not go back.
           new Lie(
               "moment",
               "node",
-              "(cut rendering (\\d+) (\\d+) .*group1):\\d+(.*)",
-              "$1:0$4\naway -1 -1 $2 $3 down"),
+              "cut rendering \\d+ \\d+ (.*group1):\\d+",
+              "cut rendering 99999999999999 99999999999999 $1:0"),
           new Lie("moment-existed", "node", "(cut call .*solo0.9):\\d+", "$1:1"),
           new Lie("snapshot", "node", "(cut snapshot .*hot0):\\d+", "$1:1"),
           new Lie("ordered", "node", "(gate gate0 false \\w+) \\d+", "$1 0"),
@@ -116,8 +117,8 @@ public final class SelfTest {
           new Lie("woken", "node", "rang (\\d+) \\d+", "rang $1 1"),
           new Lie(
               "trylock", "node", "tried (tried\\d) true \\d+ \\d+ try", "tried $1 false 1 2 try"),
-          new Lie("downgrade", "node", "holds downgrade true", "holds downgrade false"),
-          new Lie("unlocks", "node", "holds unlocks true", "holds unlocks false"),
+          denial("downgrade", "node"),
+          denial("unlocks", "node"),
           new Lie("intact", "node", "threw LeaseExpiredException", "threw CollectedException"),
           new Lie("quiet", "node", "(threw LeaseExpiredException) \\d+ \\d+", "$1 1 1"),
           new Lie("timeout", "node", "(threw HeapUnavailableException) \\d+ \\d+", "$1 1 1"),
@@ -129,24 +130,81 @@ public final class SelfTest {
               "refuse -1 $1 1 99999999999999"),
           new Lie("expires", "run", "silent \\d+ .*", "silent 99 1 99999999999999"),
           new Lie("failover", "run", "away -1 .*", "fault made-up 1 99999999999999 0"),
-          new Lie("spared", "run", "away -1 .*", "apart 1 99999999999999"),
-          new Lie("spared-beside-writers", "run", "away -1 .*", "apart 1 99999999999999"),
-          new Lie("spared-while-waiting", "run", "away -1 .*", "apart 1 99999999999999"),
+          unspared("spared", "bystander", "solo0.4"),
+          unspared("spared-beside-writers", "bystander", "solo0.0"),
+          unspared("spared-while-waiting", "slow", "solo0.8"),
           new Lie("recovering", "node", "ended write0 true", "ended write0 false"),
           new Lie("switchover", "run", "gentle .*", "gentle 1 99999999999999"),
           new Lie("evict", "run", "evicted \\d+", "evicted 99"),
-          new Lie("stops", "run", "holds stops true", "holds stops false"),
-          new Lie("freed", "run", "holds freed true", "holds freed false"),
+          denial("stops", "run"),
+          denial("freed", "run"),
           new Lie("backup", "restored", "(ledger own0 true \\d+ \\d+) .*", "$1"),
           new Lie("restored-tokens", "restored", "(ledger own0 true) \\d+", "$1 1"),
-          new Lie("deltas", "free", "holds deltas true", "holds deltas false"),
-          new Lie("greedy", "free", "holds greedy true", "holds greedy false"));
+          denial("deltas", "free"),
+          denial("greedy", "free"),
+          // A fault beside a rendering excuses nothing while the stripes answer its node.
+          new Lie(
+              "moment",
+              "node",
+              "(cut rendering (\\d+) (\\d+) shown0):\\d+(.*)",
+              "$1:0$4\naway -1 -1 $2 $3 down"),
+          // Nor does a block that begins after it, or an exposed one for going back.
+          new Lie(
+              "moment",
+              "node",
+              "(cut rendering (\\d+) (\\d+) shown0):\\d+(.*)",
+              "$1:0$4\ninside shown1 $39\noutside shown1 $39 $39"),
+          new Lie(
+              "moment",
+              "node",
+              "(cut rendering (\\d+) (\\d+) .*shown3):\\d+",
+              "$1:0\ninside shown3 $2\noutside shown3 $2 $3"),
+          // Bookings and purses.
+          new Lie("saved", "final", "ledger booking\\d+ true 0 \\d.*", "lost"),
+          new Lie("saved", "final", "(ledger stamp\\d+ true 0 \\d.*) \\d+$", "$1"),
+          new Lie("whole", "node", "(read lock booking.*) true", "$1 false"),
+          new Lie("moment", "node", "(cut call-locked .*stamp\\d+):[1-9]\\d*", "$1:0"),
+          new Lie("snapshot", "node", "(cut snapshot.*booking\\d+):\\d\\d+", "$1:0"),
+          new Lie("ordered", "node", "(gate of-booking\\d+ false stamps) \\d\\d+", "$1 0"),
+          new Lie("counted", "final", "total tally\\d+ [1-9].*", "lost"),
+          new Lie("backup", "restored", "ledger booking\\d+ true 0 \\d.*", "lost"),
+          // Web sessions, TLS and disks.
+          new Lie("web-saved", "carts", "(ledger cart.*)( \\d+){3}$", "$1"),
+          new Lie("web-saved", "carts", "ledger cart.*", "lost"),
+          new Lie("fresh", "node", "(read fresh cart\\d+) \\d\\d+ \\d+", "$1 0 0"),
+          new Lie("exclusive", "node", "(done \\d+ ok \\d+ cart\\d+:\\d\\d+):\\d+", "$1:1"),
+          new Lie("web-served", "node", "(http /look) 200 .*", "$1 failed 1 2"),
+          denial("web-kept", "node"),
+          denial("web-ended", "run"),
+          denial("tls-only", "run"),
+          denial("rotated", "run"),
+          denial("keys-private", "run"),
+          new Lie("revoked", "run", "(revoked \\d+ -1) \\d+", "$1 1"),
+          denial("damaged-disks", "run"),
+          new Lie(
+              "damaged-disks",
+              "run",
+              "two-copies -1 (\\d) (\\d+) (\\d+)",
+              "two-copies -1 $1 1 $3\ncall 7 bystander $2 solo$1.0 0\ndone 7 ok $2 solo$1.0:1:0:0:0"));
+
+  /** A call fails while only the stripes are cut from one another. */
+  private static Lie unspared(String check, String kind, String key) {
+    return new Lie(
+        check, "node", LAST, "call 7 " + kind + " 1 " + key + " 0\ndone 7 failed 2 why\napart 1 2");
+  }
+
+  /** What one thread, or the run, judged by itself turns out false. */
+  private static Lie denial(String check, String file) {
+    return new Lie(check, file, "holds " + check + " true", "holds " + check + " false");
+  }
 
   /** A waiter whose node has saved five times since, and a later one that gets the lock first. */
   private static String overtakenWaiter() {
     StringBuilder lines = new StringBuilder();
     for (int id = 1000; id < 1000 + 5 * 64; id++) {
-      lines.append("call %d bystander 2 solo%d.0 0\ndone %1$d ok 3\n".formatted(id, id % 64));
+      lines.append(
+          "call %d bystander 2 solo%d.0 0\ndone %1$d ok 3 solo%2$d.0:1:3:3:0\n"
+              .formatted(id, id % 64));
     }
     return lines
         + "call 7 turn 1 fair-lock 0\ndone 7 ok 5000000 4000000 4000001\n"

@@ -40,6 +40,7 @@ final class ServiceChecks {
     record.all("silent").forEach(this::checkExpiry);
     Window.plain(record, "gentle", 1).forEach(this::checkGentle);
     record.all("evicted").forEach(this::checkEviction);
+    Window.scoped(record, "revoked").forEach(this::checkRevoked);
     record.all("rang").forEach(this::checkWaking);
     for (Line thread : record.all("ended")) {
       verdicts.that(
@@ -190,6 +191,17 @@ final class ServiceChecks {
         evicted.number(2),
         "it failed, or no thread was told",
         evicted);
+  }
+
+  private void checkRevoked(Window window) {
+    List<Call> served =
+        ended.stream()
+            .filter(
+                call -> call.node == window.node() && call.ok() && call.kind.equals("bystander"))
+            .filter(call -> window.surrounds(call.start, call.end))
+            .limit(1)
+            .toList();
+    verdicts.that("revoked", served.isEmpty(), window.from(), "saved during " + window, served);
   }
 
   /** Time inside faults does not count here. A wait that outlasts its fault breaks "recovering". */

@@ -10,6 +10,7 @@ import static promises.load.Load.stripes;
 import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,14 @@ import promises.load.World.Sheet;
 import promises.load.World.Shelf;
 import promises.load.World.Tally;
 
-/** What the short-lived nodes do: read the whole heap, fill the store, and remove the root. */
+/**
+ * What the short-lived nodes do: read the whole heap, fill the store or a log, and remove roots.
+ */
 final class Audit {
+  static final class Ballast {
+    byte[] bytes;
+  }
+
   static String words(Collection<Long> ids) {
     return ids.stream().map(String::valueOf).collect(Collectors.joining(" "));
   }
@@ -40,6 +47,9 @@ final class Audit {
     for (String key : Keys.all(stripes)) {
       reads.add(pool.submit(() -> readCell(key)));
     }
+    for (Booking booking : Bookings.all().values()) {
+      reads.add(pool.submit(() -> Bookings.audit(booking)));
+    }
     for (Future<?> read : reads) {
       read.get();
     }
@@ -47,6 +57,7 @@ final class Audit {
       log("total", name, Tallies.read(World.thing("counters"), name));
     }
     Additions.audit();
+    Purses.audit();
     log("total", FairTurns.PERMITS, World.<Semaphore>thing(FairTurns.PERMITS).availablePermits());
     for (int i = 0; i < Bells.RUNG; i++) {
       log("asked", 0, World.<Bell>thing("bell" + i).asked);
@@ -138,10 +149,24 @@ final class Audit {
     }
   }
 
+  /** Adds 72 MB to a stripe's log, so that its servers take snapshots. */
+  static void churn(String stripe) {
+    World.index(heap.root("world", World::new));
+    Ballast ballast = World.thing("ballast" + stripe);
+    synchronized (ballast) {
+      ballast.bytes = new byte[200_000];
+    }
+    for (int round = 1; round <= 360; round++) {
+      synchronized (ballast) {
+        Arrays.fill(ballast.bytes, (byte) round);
+      }
+    }
+  }
+
   /**
-   * Changes one number of a 320 KB array under a lock that stays here, and then removes the root.
+   * Changes one number of a 320 KB array under a lock that stays here, and then removes the roots.
    */
-  static void measureAndFree() {
+  static void measureAndFree(String[] roots) {
     World.index(heap.root("world", World::new));
     Sheet sheet = World.thing("sheet" + Setup.LARGE);
     NodeStatistics before = null;
@@ -165,6 +190,8 @@ final class Audit {
         now(),
         bytes + " bytes for each change of one number");
     log("holds", "greedy", grants == 0, start, now(), grants + " grants for 100 uses of one lock");
-    heap.removeRoot("world");
+    for (String root : roots) {
+      heap.removeRoot(root);
+    }
   }
 }

@@ -25,7 +25,12 @@ final class Cell {
 
   record Page(long[] ids, Page earlier) {}
 
-  record Look(long count, long last, boolean coherent) {}
+  record Look(long count, long last, boolean coherent) {
+    /** Gives key:count:coherent. */
+    String describe(String key) {
+      return key + ":" + count + ":" + coherent;
+    }
+  }
 
   /** The program's own exception. */
   static final class Boom extends RuntimeException {
@@ -124,10 +129,8 @@ final class Cell {
     return look();
   }
 
-  /** Gives key:count:coherent. */
   String describe() {
-    Look look = look();
-    return key + ":" + look.count + ":" + look.coherent;
+    return look().describe(key);
   }
 
   @Override

@@ -116,13 +116,7 @@ final class HotSections {
         outer,
         token -> {
           long count = mine.append(id);
-          long[] counts;
-          try {
-            counts = twoLocks(first, second, id);
-          } catch (io.oneheap.HeapException e) {
-            unknown(id, e); // The innermost release may have returned.
-            throw e;
-          }
+          long[] counts = twoLocks(first, second, id);
           saved(
               id,
               result(outer, count)
@@ -134,7 +128,16 @@ final class HotSections {
         });
   }
 
-  private static long[] twoLocks(Cell first, Cell second, long id) {
+  static long[] twoLocks(Cell first, Cell second, long id) {
+    try {
+      return nest(first, second, id);
+    } catch (io.oneheap.HeapException e) {
+      unknown(id, e); // The innermost release may have returned.
+      throw e;
+    }
+  }
+
+  private static long[] nest(Cell first, Cell second, long id) {
     synchronized (first) {
       long count = first.append(id);
       synchronized (second) {

@@ -28,6 +28,8 @@ final class Keys {
               Map.entry("volatile", 2),
               Map.entry("banked", Additions.BANKS),
               Map.entry("drafted", WRITERS),
+              Map.entry("desk", 3),
+              Map.entry("shown", 4),
               Map.entry("deep", 2)));
   static final List<String> SELDOM_KINDS = List.of("roam", "map", "volatile", "rw");
 

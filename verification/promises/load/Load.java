@@ -6,6 +6,7 @@ import static promises.load.Journal.threw;
 
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
@@ -52,13 +54,10 @@ public final class Load {
     LockSupport.parkNanos(millis * 1_000_000);
   }
 
-  /**
-   * Ends early if the run does, since a slow pace can make it longer than the wait for a thread.
-   */
-  private static void pause(int millis) {
-    for (int left = millis; left > 0 && !stopping; left -= 1000) {
-      sleep(Math.min(left, 1000));
-    }
+  /** A slow pace stretches no mean past a second, since each fault waits for every loop. */
+  private static void pause(int meanMillis) {
+    int paced = Math.min(meanMillis * pace / 100, Math.max(meanMillis, 1000));
+    sleep(1 + random(1 + 2 * paced));
   }
 
   /** Runs the step and records what it throws. */
@@ -93,7 +92,7 @@ public final class Load {
                 }
                 Handoffs.passOn();
                 if (pauseMillis > 0) {
-                  pause(1 + random(1 + 2 * pauseMillis * pace / 100));
+                  pause(pauseMillis);
                 }
               }
             });
@@ -139,6 +138,7 @@ public final class Load {
     Reads.start();
     HotSections.start();
     Moments.start();
+    Renderings.start();
     Locks.start();
     Handoffs.start();
     Tasks.start();
@@ -151,6 +151,8 @@ public final class Load {
     FairTurns.start();
     Polls.start();
     Clears.start();
+    BookingRequests.start();
+    Purses.start();
   }
 
   /** Tells the run how far the threads have come, and records this process's own pauses. */
@@ -169,19 +171,21 @@ public final class Load {
       if (round % 50 == 0) {
         System.gc();
       }
-      if (round % 20 != 0) {
-        continue;
+      if (round % 20 == 0) {
+        logStatistics();
       }
-      NodeStatistics counts = heap.statistics();
-      log(
-          "statistics",
-          counts.batches(),
-          counts.grants(),
-          counts.evictions(),
-          counts.sectionsShipped(),
-          counts.callsSent(),
-          counts.catchUps());
     }
+  }
+
+  private static void logStatistics() throws ReflectiveOperationException {
+    NodeStatistics statistics = heap.statistics();
+    StringJoiner counts = new StringJoiner(" ");
+    for (RecordComponent count : NodeStatistics.class.getRecordComponents()) {
+      if (count.getType() == long.class) {
+        counts.add(count.getName() + " " + count.getAccessor().invoke(statistics));
+      }
+    }
+    log("statistics", counts);
   }
 
   private static void finish(Path record) throws Exception {
@@ -213,7 +217,8 @@ public final class Load {
       case "homes" -> Setup.makeHomes();
       case "setup" -> Setup.build(args[5].split(","));
       case "hog" -> Audit.fillStore();
-      case "free" -> Audit.measureAndFree();
+      case "free" -> Audit.measureAndFree(args[5].split(","));
+      case "churn" -> Audit.churn(args[5]);
       case "audit" -> Audit.readEverything();
       default -> {
         number = Integer.parseInt(args[0]);

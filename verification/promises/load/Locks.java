@@ -61,7 +61,7 @@ final class Locks {
       String inner = pick("own", "own", "rw", "map");
       boolean reading = random(2) == 0, writing = random(3) == 0;
       try {
-        Reads.underReadLock(
+        Reads.under(
             reading ? both.readLock() : write,
             () -> {
               if (writing) {
@@ -94,7 +94,7 @@ final class Locks {
           long start = now(), count = cell(outer).count;
           boolean reading = random(2) == 0;
           try {
-            Reads.underReadLock(reading ? both.readLock() : both.writeLock(), () -> count);
+            Reads.under(reading ? both.readLock() : both.writeLock(), () -> count);
           } finally {
             log(
                 "tried",
@@ -203,7 +203,7 @@ final class Locks {
     Cell cell = cell(key);
     boolean reading = random(2) == 0, innerLock = random(3) == 0;
     long[] seen =
-        Reads.underReadLock(
+        Reads.under(
             reading ? gate.readLock() : gate.writeLock(),
             () -> {
               long entered = now(),

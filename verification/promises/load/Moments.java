@@ -26,7 +26,7 @@ final class Moments {
   private static final Semaphore latecomers = new Semaphore(30);
 
   static void start() {
-    World.Group wide = World.thing("wide"), rendered = World.thing("rendered");
+    World.Group wide = World.thing("wide");
     int size = wide.cells.size();
     loop("call", 40, () -> cut("call", () -> wide.read(shuffled(size))));
     loop(
@@ -38,14 +38,6 @@ final class Moments {
                 () ->
                     heap.snapshot(
                         () -> random(3) == 0 ? inParallel(wide) : wide.read(shuffled(size)))));
-    loop(
-        "rendering",
-        150,
-        () -> {
-          long start = now();
-          String text = rendered.cells.toString(); // Each element's toString is synchronized.
-          log("cut", "rendering", start, now(), text.replaceAll("[\\[\\] ]", ""));
-        });
     loop("latecomer", 300, Moments::latecomer);
     loop("sheet", 15, () -> advance(random(10) == 0 ? random(Keys.WRITERS) : slot));
     loop("sheet-reader", 40, () -> readSheet(random(Keys.WRITERS)));
@@ -68,7 +60,7 @@ final class Moments {
     return group.cells.parallelStream().map(Cell::describe).collect(Collectors.joining(","));
   }
 
-  private static int[] shuffled(int size) {
+  static int[] shuffled(int size) {
     List<Integer> order = new ArrayList<>(IntStream.range(0, size).boxed().toList());
     Collections.shuffle(order, new Random(random(1 << 30)));
     return order.stream().mapToInt(i -> i).toArray();

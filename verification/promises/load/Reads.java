@@ -86,7 +86,7 @@ final class Reads {
     return new Found(mode, look, entered, now(), cause);
   }
 
-  static <T> T underReadLock(Lock lock, Supplier<T> body) {
+  static <T> T under(Lock lock, Supplier<T> body) {
     return Section.around(() -> hold(lock, body));
   }
 
@@ -104,7 +104,7 @@ final class Reads {
     return switch (Keys.kind(key)) {
       case "map" -> bare(World.<Map<String, Long>>thing("counts").get(key));
       case "volatile" -> bare(cell.published);
-      case "rw" -> underReadLock(cell.readWrite.readLock(), () -> inspect("read-lock", cell));
+      case "rw" -> under(cell.readWrite.readLock(), () -> inspect("read-lock", cell));
       default -> Writes.under(key, token -> inspect("lock", cell));
     };
   }
@@ -149,7 +149,7 @@ final class Reads {
     Cell cell = cell(outer);
     long start = now();
     Found[] found = {null, null};
-    underReadLock(
+    under(
         cell.readWrite.readLock(),
         () -> {
           if (random(2) == 0 && !inner.equals("hot0")) {

@@ -42,6 +42,7 @@ final class Setup {
     setup.others();
     setup.banks();
     setup.waitingPlaces();
+    setup.bookings();
     heap.root("world", () -> setup.world);
     for (int i = 0; i < CANDIDATE_HOMES; i++) {
       heap.removeRoot("home" + i);
@@ -123,7 +124,8 @@ final class Setup {
             "roam1",
             "rw0",
             "explicit0"));
-    group("rendered", List.of("roam2", "group0", "group1", "own6"));
+    group("rendered", Renderings.MIXED);
+    group("shown", Renderings.SHOWN);
     for (int first = 0; first < homes.size(); first++) {
       World.Group solos = new World.Group();
       for (int stripe = 0; stripe < homes.size(); stripe++) {
@@ -182,6 +184,12 @@ final class Setup {
     }
   }
 
+  private void bookings() {
+    world.things.put("born", Journal.now());
+    add("bookings", nextStripe(), new ConcurrentHashMap<Integer, Booking>());
+    add("purses", nextStripe(), new ConcurrentHashMap<Integer, Purses.Purse>());
+  }
+
   private void others() {
     add("cache", nextStripe(), new ConcurrentHashMap<Integer, Long>());
     add("version", nextStripe(), new AtomicLong());
@@ -189,6 +197,9 @@ final class Setup {
     add("tally", nextStripe(), new World.Tally());
     add("entries", nextStripe(), new ConcurrentHashMap<String, Long>());
     add("members", nextStripe(), new ConcurrentHashMap<Long, Long>());
+    for (int i = 0; i < homes.size(); i++) {
+      add("ballast" + i, i, new Audit.Ballast());
+    }
     add("queue0", 0, new LinkedBlockingQueue<World.Parcel>(20));
     add("queue1", 1, new ArrayBlockingQueue<World.Parcel>(3));
     for (int i = 0; i < GATES; i++) {
@@ -201,7 +212,7 @@ final class Setup {
       add("bell" + i, nextStripe(), new World.Bell());
     }
     for (int node = 0; node < Keys.WRITERS; node++) {
-      for (int i = 0; i < 2; i++) {
+      for (int i = 0; i < 3; i++) {
         add("wrong" + node + i, node + i, new Object());
       }
       for (int i = 0; i < homes.size(); i++) {

@@ -22,7 +22,7 @@ final class Tallies {
     loop("counters", 15, Tallies::any);
     for (int i = 0; i < 2; i++) {
       Object lock = World.thing("wrong" + slot + i);
-      loop("wrong" + i, 80, () -> incrementUnder(lock));
+      loop("wrong" + i, 80, () -> incrementUnder(lock, World.thing("tally"), "tally"));
     }
   }
 
@@ -76,9 +76,8 @@ final class Tallies {
     }
   }
 
-  private static void incrementUnder(Object lock) {
-    Tally tally = World.thing("tally");
-    long id = begin("add", "tally"), count;
+  static void incrementUnder(Object lock, Tally tally, String name) {
+    long id = begin("add", name), count;
     try {
       synchronized (lock) {
         count = tally.count + 1;

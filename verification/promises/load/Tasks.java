@@ -40,7 +40,7 @@ final class Tasks {
   }
 
   /** The task must see its parent's unpublished write. */
-  private static void withReadingTask(String key) {
+  static void withReadingTask(String key) {
     Cell cell = cell(key);
     long start = now(), id = begin("write", key);
     long[] seen = {0};

@@ -64,7 +64,17 @@ final class Writes {
    * Runs the body under the cell's lock, with its fencing token. Asking for that keeps it in place.
    */
   static <T> T under(String key, LongFunction<T> body) {
-    return Section.around(() -> hold(key, body));
+    long[] entered = {0};
+    LongFunction<T> noted =
+        token -> {
+          entered[0] = Renderings.enter(key);
+          return body.apply(token);
+        };
+    try {
+      return Section.around(() -> hold(key, noted));
+    } finally {
+      Renderings.leave(key, entered[0]);
+    }
   }
 
   private static <T> T hold(String key, LongFunction<T> body) {
@@ -182,6 +192,7 @@ final class Writes {
     boolean undo = random(4) == 0, wide = random(3) == 0;
     List<Cell> both = List.of(cell(from), cell(to));
     long id = begin("atomically", from + "," + to + (wide ? "," + entry + ",hot2" : ""));
+    long enteredFrom = Renderings.enter(from), enteredTo = Renderings.enter(to);
     try {
       saved(
           id,
@@ -203,6 +214,9 @@ final class Writes {
               }));
     } catch (Cell.Boom e) {
       failed(id, "undone");
+    } finally {
+      Renderings.leave(from, enteredFrom);
+      Renderings.leave(to, enteredTo);
     }
   }
 

@@ -23,7 +23,12 @@ final class Cluster {
     for (int i = 0; i < 3 * stripes; i++) {
       servers.add(new Server(i / 3, i % 3));
     }
-    must("./oneheap", "init", "--stripes", stripes, "--dir", servers.get(0).home());
+    List<Object> layout =
+        Credentials.USED ? List.of("--servers", layout()) : List.of("--stripes", stripes);
+    must("./oneheap", "init", layout, "--dir", servers.get(0).home());
+    if (Credentials.USED) {
+      Credentials.adopt();
+    }
   }
 
   static List<Server> stripe(int stripe) {
@@ -48,7 +53,9 @@ final class Cluster {
   }
 
   static Result command(Object... words) throws Exception {
-    return run("./oneheap", List.of(words), "--servers", layout());
+    List<Object> tls =
+        Credentials.USED ? List.of("--credentials", Credentials.master()) : List.of();
+    return run("./oneheap", List.of(words), "--servers", layout(), tls);
   }
 
   static Optional<Server> activeOf(int stripe) {

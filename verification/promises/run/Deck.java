@@ -20,7 +20,14 @@ final class Deck {
     LinkFaults.addAll();
     NodeFaults.addAll();
     OperatorFaults.addAll();
+    DiskFaults.addAll();
     StripeFaults.addOutages();
+    if (!WebNode.all().isEmpty()) {
+      NodeFaults.addForWebNodes();
+    }
+    if (Credentials.USED) {
+      TlsFaults.addAll();
+    }
     if (Cluster.stripes > 1) {
       StripeFaults.addAll();
     }

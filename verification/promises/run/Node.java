@@ -13,12 +13,15 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A slot in which nodes run, one after another. Slot 4 has only bystanders, and 5 the short-lived.
+ * A slot in which nodes run, one after another. Slot 4 has only bystanders, 5 the short-lived, and
+ * the rest are {@link WebNode}s.
  */
-final class Node extends Party {
+class Node extends Party {
   static final int WRITERS = 4, LOADED = 5;
   static final List<Node> all = new ArrayList<>();
-  private static final String[] CACHES = {"100m", "100m", "1m", "300k", "100m", "100m"};
+  private static final String[] CACHES = {
+    "100m", "100m", "1m", "300k", "100m", "100m", "100m", "1m"
+  };
   private static int generation;
 
   final int slot;
@@ -33,34 +36,27 @@ final class Node extends Party {
     return all.subList(0, WRITERS);
   }
 
-  void start() throws IOException {
-    number = ++generation * 10 + slot;
-    launch("" + number, "node" + number, Cluster.layout(), "");
+  @Override
+  String role() {
+    return "application";
   }
 
-  private void launch(String role, String file, String servers, String argument)
+  void renumber() {
+    number = ++generation * 10 + slot;
+  }
+
+  void start() throws Exception {
+    renumber();
+    launchLoad("" + number, "node" + number, Cluster.layout(), "");
+  }
+
+  private void launchLoad(String role, String file, String servers, String argument)
       throws IOException {
-    String java = System.getProperty("java.home");
-    if (slot % 2 == 1) {
-      java = setting("NODE_JAVA_HOME", java);
-    }
-    process =
-        Shell.start(
-            dir.resolve(file + ".log"),
-            Map.of("XDG_CACHE_HOME", dir + "/cache"),
-            underGroup(),
-            java + "/bin/java",
-            "-Xmx500m",
-            "-XX:+UseSerialGC",
-            "-XX:-UsePerfData",
-            "-XX:ActiveProcessorCount=3",
-            "-XX:TieredStopAtLevel=" + (slot == 0 ? 4 : 1),
+    launch(
+        file,
+        servers,
+        List.of(
             "-javaagent:lib/oneheap-agent.jar=packages=promises.load",
-            "-Doneheap.servers=" + servers,
-            "-Doneheap.node.name=" + file,
-            "-Doneheap.timeout=8s",
-            "-Doneheap.connect.timeout=60s",
-            "-Doneheap.cache.size=" + CACHES[slot],
             "-cp",
             "classes:lib/oneheap-agent.jar",
             "promises.load.Load",
@@ -69,13 +65,52 @@ final class Node extends Party {
             Run.seed,
             Cluster.stripes,
             setting("PACE", "100"),
-            argument);
+            argument));
+  }
+
+  void launch(String name, String servers, List<Object> program) throws IOException {
+    String java = System.getProperty("java.home");
+    if (slot % 2 == 1) {
+      java = setting("NODE_JAVA_HOME", java);
+    }
+    boolean tls = Credentials.USED && servers.equals(Cluster.layout()); // A restored heap has none.
+    log = dir.resolve(name + ".log");
+    process =
+        Shell.start(
+            log,
+            Map.of("XDG_CACHE_HOME", dir + "/cache"),
+            underGroup(),
+            java + "/bin/java",
+            "-Xmx500m",
+            "-XX:+UseSerialGC",
+            "-XX:-UsePerfData",
+            "-XX:ActiveProcessorCount=3",
+            "-XX:TieredStopAtLevel=" + (slot == 0 ? 4 : 1),
+            "-Doneheap.servers=" + servers,
+            "-Doneheap.node.name=" + name,
+            "-Doneheap.timeout=8s",
+            "-Doneheap.connect.timeout=60s",
+            "-Doneheap.cache.size=" + CACHES[slot],
+            tls ? List.of("-Doneheap.credentials=" + Credentials.handTo(this)) : List.of(),
+            program);
+  }
+
+  /** Whether its threads have ended, since the run told them to. */
+  boolean hasFinished() {
+    return Files.exists(record.resolve("finished" + number));
+  }
+
+  /** Waits for it to exit, once the run is over. */
+  void end() throws Exception {
+    if (!process.waitFor(15, TimeUnit.SECONDS)) {
+      kill();
+    }
   }
 
   /** Starts a short-lived node. */
   static Node begin(String role, String file, String servers, String argument) throws IOException {
     Node node = new Node(LOADED);
-    node.launch(role, file, servers, argument);
+    node.launchLoad(role, file, servers, argument);
     return node;
   }
 

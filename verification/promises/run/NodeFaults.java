@@ -53,6 +53,23 @@ final class NodeFaults {
         s -> cut(s, new Network().cut(List.of(s.node), Cluster.servers), 5500, true));
   }
 
+  /** Plays some of the same faults on a web node. */
+  static void addForWebNodes() {
+    for (String name :
+        List.of(
+            "kill-node",
+            "kill-node-and-active",
+            "kill-node-mid-batch",
+            "freeze-node-mid-batch",
+            "cut-node",
+            "mute-node")) {
+      Deck.Fault fault = Deck.faults.get(name);
+      add(
+          name.replace("node", "web-node"),
+          s -> fault.play(new Scene(s.random, s.stripe, WebNode.all())));
+    }
+  }
+
   /**
    * For an instant one stripe gets nothing from the node, so that its batches are half delivered.
    */

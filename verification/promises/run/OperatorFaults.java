@@ -62,8 +62,8 @@ final class OperatorFaults {
         });
   }
 
-  private static void switchTo(Server next) throws Exception {
-    Cluster.command("switchover", "--to", next.address());
+  static boolean switchTo(Server next) throws Exception {
+    return Cluster.command("switchover", "--to", next.address()).ok();
   }
 
   private static boolean backUp() throws Exception {

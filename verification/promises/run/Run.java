@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import promises.judge.Judge;
 import promises.judge.SelfTest;
 
@@ -50,7 +51,7 @@ public final class Run {
       System.out.println("INCONCLUSIVE: " + trouble + "; see " + dir);
       System.exit(2);
     }
-    run("bash", "-c", "rm -rf server-? backup? restored? cache record/progress*");
+    run("bash", "-c", "rm -rf server-? backup? restored? cache web-lib record/progress*");
     int code = setting("SELF_TEST", "").isEmpty() ? Judge.judge(dir) : SelfTest.test(dir);
     if (code == 0 && setting("KEEP", "").isEmpty()) {
       new ProcessBuilder("rm", "-rf", "" + dir).start().waitFor();
@@ -65,6 +66,10 @@ public final class Run {
     for (int slot = 0; slot < Node.LOADED; slot++) {
       Node.all.add(new Node(slot));
     }
+    boolean web = !"web".matches(setting("WITHOUT", ""));
+    for (int i = 0; web && i < WebNode.COUNT; i++) {
+      Node.all.add(new WebNode(WebNode.FIRST_SLOT + i));
+    }
     Network.create();
     Cluster.startAll();
     if (!Cluster.settle()) {
@@ -74,9 +79,10 @@ public final class Run {
         || !Node.begin("setup", "setup", Cluster.layout(), homes()).succeeds()) {
       throw new IOException("the world could not be built");
     }
-    for (Node node : Node.all) {
-      node.start();
+    for (int slot = Node.all.size() - 1; slot >= 0; slot--) { // Web nodes first, on idle cores.
+      Node.all.get(slot).start();
     }
+    WebNode.all().forEach(Visitor::start);
     if (!within(180, () -> Node.allUnserved(1).isEmpty())) {
       throw new IOException("the load did not start: " + Node.allUnserved(1));
     }
@@ -163,23 +169,26 @@ public final class Run {
     note("parts", Cluster.most("parts_prepared_total"));
     note("stopped", now());
     Files.createFile(record.resolve("stop"));
+    Visitor.stopping = true;
     for (Node node : Node.all) {
       long start = now();
-      within(45, () -> !node.isAlive() || Files.exists(record.resolve("finished" + node.number)));
+      within(45, () -> !node.isAlive() || node.hasFinished());
       holds("recovering", node.isAlive(), start, "node" + node.number + " ended by itself");
+      holds("recovering", node.hasFinished(), start, "node" + node.number + " did not finish");
     }
     Files.createFile(record.resolve("exit"));
     for (Node node : Node.all) {
-      if (!within(15, () -> !node.isAlive())) {
-        node.kill();
-      }
+      node.end();
     }
     Cluster.startAll();
     if (!Node.begin("audit", "final", Cluster.layout(), "").succeeds()) {
       throw new IOException("the final heap could not be read");
     }
+    if (!WebNode.all().isEmpty()) {
+      Visitor.audit();
+    }
     long start = now(), before = Cluster.most("objects");
-    Node.begin("free", "free", Cluster.layout(), "").succeeds();
+    Node.begin("free", "free", Cluster.layout(), roots()).succeeds();
     OperatorFaults.restoreBackups();
     boolean freed = within(90, () -> Cluster.most("objects") < 200);
     holds(
@@ -187,6 +196,18 @@ public final class Run {
         freed,
         start,
         "a server kept " + Cluster.most("objects") + " of " + before + " objects");
+    if (Credentials.USED) {
+      Credentials.searchLogs();
+    }
+  }
+
+  /** The load's root, and those of the web sessions. */
+  private static String roots() throws Exception {
+    return Pattern.compile("\"(world|[^\"]*" + WebNode.NAMESPACE + "[^\"]*)\"")
+        .matcher(Cluster.command("roots", "--json").output())
+        .results()
+        .map(root -> root.group(1))
+        .collect(Collectors.joining(","));
   }
 
   private static void endProcesses() {

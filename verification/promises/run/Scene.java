@@ -22,6 +22,10 @@ final class Scene {
   final long start;
 
   Scene(Random random, int stripe) throws Exception {
+    this(random, stripe, Node.writers());
+  }
+
+  Scene(Random random, int stripe, List<? extends Node> nodes) throws Exception {
     this.random = random;
     this.stripe = stripe;
     servers = Cluster.byRole(stripe);
@@ -29,7 +33,7 @@ final class Scene {
     active = servers.get(0);
     mirror = servers.get(1 + which);
     other = servers.get(2 - which);
-    node = Node.all.get(random.nextInt(Node.WRITERS));
+    node = nodes.get(random.nextInt(nodes.size()));
     start = now();
   }
 
@@ -45,7 +49,11 @@ final class Scene {
    * Notes that, from the fault's start until now, this node may have been kept from this stripe.
    */
   void away(int node, int stripe, String why) {
-    note("away", node, stripe, start, now(), why);
+    away(node, stripe, start, why);
+  }
+
+  static void away(int node, int stripe, long from, String why) {
+    note("away", node, stripe, from, now(), why);
   }
 
   /** Notes that it certainly was, for all the time from then until now. */

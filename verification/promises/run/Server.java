@@ -10,7 +10,10 @@ import java.net.Proxy;
 import java.net.URL;
 import java.net.URLConnection;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 
 final class Server extends Party {
   private static final String JVM =
@@ -27,6 +30,11 @@ final class Server extends Party {
     this.stripe = stripe;
     this.index = index;
     port = 20000 + 3 * stripe + index;
+  }
+
+  @Override
+  String role() {
+    return "server";
   }
 
   String address() {
@@ -49,7 +57,7 @@ final class Server extends Party {
       holds("recovering", false, now(), this + " ended by itself, with " + process.exitValue());
     }
     ended = false;
-    Path log = dir.resolve("server-" + stripe + "-" + index + ".log");
+    log = dir.resolve("server-" + stripe + "-" + index + ".log");
     process =
         Shell.start(
             log,
@@ -68,7 +76,8 @@ final class Server extends Party {
             "--capacity",
             "64m",
             "--http",
-            "127.0.0.1:" + (port + 300));
+            "127.0.0.1:" + (port + 300),
+            Credentials.USED ? List.of("--credentials", Credentials.handTo(this)) : List.of());
   }
 
   @Override
@@ -79,9 +88,18 @@ final class Server extends Party {
 
   /** The page's text, or null if it is not served with status 200. */
   String page(String path) {
+    return page(path, Credentials.operator);
+  }
+
+  /** The same for this caller, or in plain text if that is null. */
+  String page(String path, SSLSocketFactory caller) {
     try {
       URLConnection connection =
-          new URL("http://127.0.0.1:" + (port + 300) + path).openConnection(Proxy.NO_PROXY);
+          new URL(caller == null ? "http" : "https", "127.0.0.1", port + 300, path)
+              .openConnection(Proxy.NO_PROXY);
+      if (connection instanceof HttpsURLConnection secure) {
+        secure.setSSLSocketFactory(caller);
+      }
       connection.setConnectTimeout(1500);
       connection.setReadTimeout(1500);
       try (InputStream in = connection.getInputStream()) {

@@ -6,7 +6,6 @@ import static promises.run.Scene.freeze;
 import static promises.run.Scene.kill;
 import static promises.run.Scene.thaw;
 import static promises.run.Scene.wipe;
-import static promises.run.Shell.dir;
 import static promises.run.Shell.holds;
 import static promises.run.Shell.must;
 import static promises.run.Shell.note;
@@ -15,7 +14,6 @@ import static promises.run.Shell.sleep;
 import static promises.run.Shell.within;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -90,14 +88,21 @@ final class ServerFaults {
 
   /** Kills these servers. The active comes back on an old copy of its disk. */
   private static void rollBack(Scene s, List<Server> victims) throws Exception {
-    Path old = dir.resolve("old-disk");
-    freeze(s.active);
-    must("cp", "-a", s.active.disk(), old);
-    thaw(s.active);
+    copyDisk(s.active);
     sleep(2500);
     kill(victims.toArray(Party[]::new));
-    wipe(s.active);
-    must("mv", old, s.active.disk());
+    putBackDisk(s.active);
+  }
+
+  static void copyDisk(Server server) throws Exception {
+    freeze(server);
+    must("cp", "-a", server.disk(), "old-disk");
+    thaw(server);
+  }
+
+  static void putBackDisk(Server server) throws Exception {
+    wipe(server);
+    must("mv", "old-disk", server.disk());
   }
 
   /** The successor is killed as soon as the old active is back. */

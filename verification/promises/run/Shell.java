@@ -39,8 +39,12 @@ final class Shell {
     return System.getenv().getOrDefault(name, otherwise);
   }
 
+  static String line(Object... words) {
+    return String.join(" ", strings(words));
+  }
+
   static void note(Object... words) {
-    notes.println(String.join(" ", strings(words)));
+    notes.println(line(words));
   }
 
   /** Notes a verdict that needs nothing else from the record. */
@@ -85,14 +89,7 @@ final class Shell {
     }
     String output = Files.readString(out);
     Files.delete(out);
-    String entry =
-        now()
-            + " "
-            + String.join(" ", strings(words))
-            + " -> "
-            + process.exitValue()
-            + "\n"
-            + output;
+    String entry = now() + " " + line(words) + " -> " + process.exitValue() + "\n" + output;
     Files.writeString(dir.resolve("commands.log"), entry, CREATE, APPEND);
     return new Result(process.exitValue() == 0, output);
   }
