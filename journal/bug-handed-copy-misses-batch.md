@@ -47,4 +47,4 @@ So does a block on a copy that is outdated or that the node has let go, whose ch
 ## What is left
 
 A change inside a library or the JDK that no hooked call names: a `Formatter` on a copied builder, `drainTo` into a copied list, or `setValue` on an entry of a library's `HashMap`.
-It is not proved to have no fix. Hooks on libraries' calls took 6% of an uncached start when the barrier had them, and still missed the JDK's own writes.
+That has [its own entry](bug-library-changes-copy-unseen.md).

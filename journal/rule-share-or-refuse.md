@@ -97,6 +97,6 @@ for the same reason. So there are two limits.
 ## What is left
 
 - **A limit.** A copy that is changed in place after its response, with no `setAttribute`, can lose that change. Nothing confirmed it, and no hook sees it.
-- A change that a library's code makes to a copy, without the session's lock, [can be saved apart from its block](bug-handed-copy-misses-batch.md#what-is-left).
+- **A limit.** A change by a library that reaches a copy by itself, without the session's lock, [can be saved apart from its block](bug-library-changes-copy-unseen.md#the-limit).
 - A request that changes a copy during its task's block, and then holds the session for 250 ms, is refused with that block. It looks the same as a block that made the change.
 - A new part that cannot be copied at all, such as a `PriorityQueue`, is shared by the next save. That ends its iterators, as any sharing does. Refusing it would stop the many programs that do not walk it then.

@@ -8,10 +8,12 @@ import io.oneheap.Heap;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.http.HttpSession;
 import java.io.Serializable;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Date;
+import java.util.Formatter;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.concurrent.Semaphore;
 import org.springframework.security.authentication.UsernamePasswordAuthenticationToken;
 import org.springframework.security.core.context.SecurityContext;
 import org.springframework.security.core.context.SecurityContextImpl;
+import org.springframework.util.CollectionUtils;
 import org.springframework.util.function.ThrowingSupplier;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -44,10 +47,11 @@ class HandedPages {
     final List<Object> list = new ArrayList<>(List.of("a", "b"));
     final Map<String, String> map = new HashMap<>(Map.of("k", "v"));
     final Date date = new Date(0);
+    final StringBuilder text = new StringBuilder();
 
     @Override
     public String toString() {
-      return count + Arrays.toString(numbers) + list + map + date.getTime();
+      return count + Arrays.toString(numbers) + list + map + date.getTime() + text;
     }
   }
 
@@ -143,6 +147,9 @@ class HandedPages {
       case "view" -> parts.map.keySet().remove("k");
       case "entry" -> parts.map.entrySet().iterator().next().setValue("w");
       case "drain" -> new LinkedBlockingQueue<>(List.of("c")).drainTo(parts.list);
+      case "format" -> new Formatter(parts.text).format("%d", 3);
+      case "library" -> CollectionUtils.mergeArrayIntoCollection(new String[] {"c"}, parts.list);
+      case "buffer" -> IntBuffer.wrap(parts.numbers).put(new int[] {7});
       case "date" -> parts.date.setTime(5);
       case "principal" -> member.points++;
       case "login" -> login.setAuthentication(null);
@@ -238,6 +245,56 @@ class HandedPages {
           }
         });
     changed.acquireUninterruptibly();
+  }
+
+  /** The worker waits before its block, and after it. */
+  @GetMapping("/handed/call")
+  CompletableFuture<Void> call(HttpSession session, String gate, String how) {
+    Parts parts = (Parts) Trip.of(session).extra;
+    IntBuffer kept = IntBuffer.wrap(parts.numbers);
+    Train train = Trip.train(session);
+    var done = new CompletableFuture<Void>();
+    Runnable body =
+        () -> {
+          train.free--;
+          if (how.equals("kept")) {
+            kept.put(new int[] {7});
+          } else {
+            new LinkedBlockingQueue<>(List.of("c")).drainTo(parts.list);
+            throw new IllegalStateException("The card was declined");
+          }
+        };
+    hand(
+        gate,
+        () -> {
+          pause(gate);
+          try {
+            heap.atomically(List.of(train), body);
+          } finally {
+            pause(gate);
+            done.complete(null);
+          }
+        });
+    return done;
+  }
+
+  /** The request changes the copy and ends, while a block that has only read it is still open. */
+  @GetMapping("/handed/read")
+  void read(HttpSession session, String gate) {
+    Parts parts = (Parts) Trip.of(session).extra;
+    Train train = Trip.train(session);
+    Semaphore read = new Semaphore(0);
+    hand(
+        gate,
+        () -> {
+          synchronized (train) {
+            train.free -= Collections.frequency(parts.list, "a");
+            read.release();
+            pause(gate);
+          }
+        });
+    read.acquireUninterruptibly();
+    parts.list.add("c");
   }
 
   @GetMapping("/handed/free")

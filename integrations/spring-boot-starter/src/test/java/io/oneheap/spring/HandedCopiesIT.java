@@ -2,11 +2,11 @@ package io.oneheap.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block's change to a copy is saved with that block or not at all, whoever handed it over. */
 class HandedCopiesIT extends OnTripSite {
@@ -29,6 +29,10 @@ class HandedCopiesIT extends OnTripSite {
           iterator  | 9 0[2, 1][b]{k=v}0 0
           view      | 9 0[2, 1][a, b]{}0 0
           entry     | 9 0[2, 1][a, b]{k=w}0 0
+          drain     | 9 0[2, 1][a, b, c]{k=v}0 0
+          format    | 9 0[2, 1][a, b]{k=v}03 0
+          library   | 9 0[2, 1][a, b, c]{k=v}0 0
+          buffer    | 9 0[7, 1][a, b]{k=v}0 0
           date      | 9 0[2, 1][a, b]{k=v}5 0
           principal | 9 0[2, 1][a, b]{k=v}0 1
           login     | 9 0[2, 1][a, b]{k=v}0 nobody
@@ -46,11 +50,34 @@ class HandedCopiesIT extends OnTripSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "library-changes-copy-unseen: no hook sees the JDK's own call of add",
-      withExceptions = AssertionError.class)
-  void aChangeThatTheJdkMakesSharesItsBlocksFate() {
-    eachKindOfChangeSharesItsBlocksFate("drain", "9 0[2, 1][a, b, c]{k=v}0 0");
+  void aChangeThatTheJdkMakesIsDroppedWithItsBlock() {
+    assertThat(savedAroundCall("throw", 500)).containsOnly("10 0[2, 1][a, b]{k=v}0 0");
+  }
+
+  /** A limit: the block hands nothing over, and the JDK writes with no hook. */
+  @Test
+  void aChangeThroughWhatTheJdkHasKeptIsSavedAfterItsBlock() {
+    assertThat(savedAroundCall("kept", 200))
+        .containsExactly("9 0[2, 1][a, b]{k=v}0 0", "9 0[7, 1][a, b]{k=v}0 0");
+  }
+
+  /** Returns what is saved after the block, and after the response. */
+  private List<String> savedAroundCall(String how, int status) {
+    user.get(b, "/handed/fill");
+    var request = paused("/handed/call?how=" + how);
+    a.get("/release?gate=" + gate);
+    await(() -> a.events("at " + gate) == 2);
+    String afterBlock = a.get("/handed/saved?id=" + id);
+    assertThat(resume(request).statusCode()).isEqualTo(status);
+    return List.of(afterBlock, a.get("/handed/saved?id=" + id));
+  }
+
+  @Test
+  void aBlockThatOnlyLetsTheJdkReadACopyHoldsUpNoSave() {
+    user.get(b, "/handed/fill");
+    assertThat(paused("/handed/read").join().statusCode()).isEqualTo(200);
+    assertThat(outcome()).isEqualTo("saved");
+    assertThat(a.get("/handed/saved?id=" + id)).isEqualTo("9 0[2, 1][a, b, c]{k=v}0 0");
   }
 
   @Test

@@ -28,7 +28,7 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Has an application with web sessions tell {@link WatchedWrites} of each write to a field or an
  * array, and of each call that changes an object of the JDK or a library. Such a call is known by
- * its name.
+ * its name. Any other call of their code may change what it is given, so that is told too.
  */
 public final class ChangeWeaver {
   /** An application that lacks this class has no copies, and gets no hooks. */
@@ -48,6 +48,12 @@ public final class ChangeWeaver {
       Pattern.compile(
           "java/util/(Collections|Arrays)\\.(addAll|copy|fill|replaceAll|reverse|rotate|shuffle"
               + "|sort|swap|parallel(Prefix|SetAll|Sort))");
+
+  /** Types that lead to nothing changeable. */
+  private static final Pattern VALUES =
+      Pattern.compile(
+          "java/lang/(String|Boolean|Byte|Character|Short|Integer|Long|Float|Double|Class|Enum)"
+              + "|java/(math|time)/.*");
 
   /** The hooks that {@link ArrayWeaver} has put in, and which operand each writes to. */
   private static final Map<String, Integer> ARRAY_HOOKS =
@@ -70,6 +76,11 @@ public final class ChangeWeaver {
       method.maxLocals = locals; // The variables of one hook serve the next.
       if (instruction instanceof MethodInsnNode call) {
         weaveCall(method, call, hierarchy);
+        if (!call.owner.startsWith("io/oneheap/") && leavesApplication(call, hierarchy)) {
+          mostLocals = Math.max(mostLocals, method.maxLocals);
+          method.maxLocals = locals;
+          hookOperands(method, call);
+        }
       } else if (instruction instanceof FieldInsnNode write
           && write.getOpcode() == PUTFIELD
           && !method.name.equals("<init>")
@@ -119,10 +130,43 @@ public final class ChangeWeaver {
     method.instructions.insertBefore(change, before);
   }
 
-  private static boolean mayRunUnwoven(MethodInsnNode call, Hierarchy hierarchy) {
-    if (call.owner.startsWith("java/")) {
-      return COPIED_JDK_TYPES.matcher(call.owner).matches();
+  private static void hookOperands(MethodNode method, MethodInsnNode call) {
+    List<Type> types = operandsAfter(call, 0);
+    boolean hasReceiver =
+        call.getOpcode() != INVOKESTATIC
+            && !call.name.equals("<init>")
+            && mayLeadToCopy(Type.getObjectType(call.owner));
+    if (!hasReceiver && types.stream().noneMatch(ChangeWeaver::mayLeadToCopy)) {
+      return;
     }
+    List<Temporary> kept = types.stream().map(type -> Temporary.in(method, type)).toList();
+    InsnList before = new InsnList();
+    kept.forEach(operand -> before.insert(operand.store()));
+    if (hasReceiver) {
+      before.add(new InsnNode(DUP));
+      before.add(Code.hook(WatchedWrites.class, "handing", Type.VOID_TYPE, Code.OBJECT));
+    }
+    for (int i = 0; i < types.size(); i++) {
+      if (mayLeadToCopy(types.get(i))) {
+        before.add(kept.get(i).load());
+        before.add(Code.hook(WatchedWrites.class, "handing", Type.VOID_TYPE, Code.OBJECT));
+      }
+    }
+    kept.forEach(operand -> before.add(operand.take()));
+    method.instructions.insertBefore(call, before);
+  }
+
+  private static boolean mayLeadToCopy(Type type) {
+    return Code.isReference(type) && !VALUES.matcher(type.getInternalName()).matches();
+  }
+
+  private static boolean mayRunUnwoven(MethodInsnNode call, Hierarchy hierarchy) {
+    return call.owner.startsWith("java/")
+        ? COPIED_JDK_TYPES.matcher(call.owner).matches()
+        : leavesApplication(call, hierarchy);
+  }
+
+  private static boolean leavesApplication(MethodInsnNode call, Hierarchy hierarchy) {
     return !hierarchy.isNamed(call.owner)
         || hierarchy
             .findSupertype(call.owner, each -> each.methods().containsKey(call.name + call.desc))

@@ -57,6 +57,8 @@ public final class WatchedWrites {
   public static void writing(@Nullable Object object, @Nullable Object stored) {
     if (inUse && object != null && !HashHeaders.isUnhashed(object)) {
       tell(object, stored);
+    } else if (inUse && object instanceof Object[]) {
+      handing(stored); // The array may be a call's variable arguments.
     }
   }
 
@@ -64,6 +66,16 @@ public final class WatchedWrites {
   public static void changing(@Nullable Object object, @Nullable Object stored) {
     if (inUse && object != null) {
       changingThrough(object, stored);
+    }
+  }
+
+  /** Precedes a call that gives an object to a library or the JDK. */
+  public static void handing(@Nullable Object object) {
+    if (inUse && object != null && !HashHeaders.isUnhashed(object)) {
+      Watcher watcher = watcherOf(object);
+      if (watcher != null) {
+        watcher.handing(object);
+      }
     }
   }
 

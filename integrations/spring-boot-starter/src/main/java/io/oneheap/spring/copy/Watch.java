@@ -75,12 +75,32 @@ public final class Watch {
     return false;
   }
 
+  public boolean hasChanged(Object object) {
+    Seen seen = byObject.get(object);
+    return seen != null && mayHaveChanged(seen);
+  }
+
   private static boolean mayHaveChanged(Seen seen) {
     try {
       return seen.hasChanged();
     } catch (ConcurrentModificationException | IndexOutOfBoundsException changingNow) {
       return true;
     }
+  }
+
+  /** Returns the objects that can change, and those that lead to one. */
+  public Set<Object> leadingToChange() {
+    Set<Object> found = Collections.newSetFromMap(new IdentityHashMap<>());
+    int before;
+    do {
+      before = found.size();
+      for (Seen seen : objects) {
+        if (seen.shape.canChange() || Arrays.stream(seen.parts).anyMatch(found::contains)) {
+          found.add(seen.object);
+        }
+      }
+    } while (found.size() > before);
+    return found;
   }
 
   public Stream<Object> changeable() {

@@ -38,6 +38,8 @@ final class BlockCopies {
   /** Spares other threads' releases the look-up. */
   private final AtomicInteger claimants = new AtomicInteger();
 
+  private final Contacts contacts = new Contacts();
+
   BlockCopies(Visits visits, FrameworkHooks hooks) {
     this.visits = visits;
     this.hooks = hooks;
@@ -45,6 +47,11 @@ final class BlockCopies {
 
   /** This thread is about to change an object of that copy. */
   void writing(CopyWatcher copy, Object object) {
+    for (Contact contact : copy.origin.contacts) {
+      if (contact.isOthers()) {
+        contact.name(object);
+      }
+    }
     Claim claim = copy.origin.claim.get();
     if (claim == null || !claim.thread.equals(Thread.currentThread())) {
       if (!isInBlock() || hasAsDispatcher(copy)) {
@@ -56,6 +63,18 @@ final class BlockCopies {
       claim = claim(copy);
     }
     claim.add(object);
+    markBodies();
+  }
+
+  /** This thread is about to give an object of that copy to code whose writes run no hook. */
+  void handing(CopyWatcher copy, Object object) {
+    if (isInBlock() && !hasAsDispatcher(copy)) {
+      contacts.handing(copy, object);
+      markBodies();
+    }
+  }
+
+  private void markBodies() {
     for (Body each = body.get(); each != null; each = each.outer) {
       each.hasClaimed = true;
     }
@@ -116,12 +135,19 @@ final class BlockCopies {
 
   /** Writes this thread's claimed copies, and then runs {@code rest}, all for one batch. */
   void publishing(Runnable rest) {
+    for (Contact contact : contacts.own()) {
+      Claim claim = contact.watcher.origin.claim.get();
+      if ((claim == null || !claim.thread.equals(contact.thread)) && contact.hasChanged()) {
+        claim(contact.watcher);
+      }
+    }
     List<Claim> own = own();
     if (own.isEmpty()) {
       rest.run();
       return;
     }
     write(own.stream().filter(Claim::hasUnsaved).toList(), rest);
+    contacts.own().forEach(Contact::lookAgain);
     own.forEach(Claim::end);
   }
 
@@ -162,22 +188,29 @@ final class BlockCopies {
 
   /** The heap has dropped this thread's writes. */
   void failed() {
+    contacts.dropChanged();
     own().forEach(Claim::drop);
   }
 
   /** A block that has published nothing leaves its change to whoever saves the copy next. */
   void left() {
-    List<Claim> own = own();
-    if (!own.isEmpty() && body.get() == null && !isInBlock()) {
-      own.forEach(Claim::end);
-      claims.remove();
-      claimants.decrementAndGet();
+    if (hasAny() && body.get() == null && !isInBlock()) {
+      contacts.end();
+      if (!own().isEmpty()) {
+        own().forEach(Claim::end);
+        claims.remove();
+        claimants.decrementAndGet();
+      }
     }
+  }
+
+  private boolean hasAny() {
+    return !own().isEmpty() || !contacts.own().isEmpty();
   }
 
   /** Any lock that this thread has lost without a release took its writes with it. */
   void entering() {
-    if (!own().isEmpty() && hooks.situation().locks() == 0) {
+    if (hasAny() && hooks.situation().locks() == 0) {
       failed();
       left();
     }
@@ -211,6 +244,7 @@ final class BlockCopies {
     @Override
     public void close() {
       if (hasClaimed && !hasReturned) {
+        contacts.dropChanged();
         own().stream().filter(Claim::hasUnsaved).forEach(Claim::drop);
       }
       body.set(outer);

@@ -31,7 +31,7 @@ final class CopyWatcher implements Watcher {
     if (!first.equals(watcher.loan()) || first.watched != graph) {
       watcher.loan = new WeakReference<>(first);
       first.watched = graph;
-      graph.watch().changeable().forEach(object -> store.hooks().watchWrites(object, watcher));
+      graph.watch().leadingToChange().forEach(object -> store.hooks().watchWrites(object, watcher));
     }
   }
 
@@ -55,6 +55,13 @@ final class CopyWatcher implements Watcher {
       if (stored != null && now != null) {
         new NewParts(now.graph).watchFrom(stored);
       }
+    }
+  }
+
+  @Override
+  public void handing(Object object) {
+    if (!store.hooks().isShared(object)) {
+      store.visits().blocks().handing(this, object);
     }
   }
 
@@ -97,6 +104,13 @@ final class CopyWatcher implements Watcher {
     public void writing(Object object, @Nullable Object stored) {
       if (isInForce()) {
         CopyWatcher.this.writing(object, stored);
+      }
+    }
+
+    @Override
+    public void handing(Object object) {
+      if (isInForce()) {
+        CopyWatcher.this.handing(object);
       }
     }
   }

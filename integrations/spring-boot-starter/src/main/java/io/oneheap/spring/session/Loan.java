@@ -87,7 +87,19 @@ final class Loan {
   /** Returns whether it has a change to save, which is mixed with another thread's block's. */
   boolean clashes() {
     Claim claim = othersClaim();
-    return claim != null && differs() && !claim.covers(graph);
+    return claim == null ? hasOthersCallChanged() : differs() && !claim.covers(graph);
+  }
+
+  /** Returns whether a library may have changed it for another thread's block. */
+  boolean hasOthersCallChanged() {
+    for (Loan member : graph.loans) {
+      for (Contact contact : member.origin.contacts) {
+        if (contact.isOthers() && contact.hasChanged()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** An early version must be packed again, to share what can be shared. */
