@@ -176,7 +176,7 @@ public final class Survey {
       boolean callsBackLocked = (found & CALLS_BACK) != 0 && (found & LOCKS_ITSELF) != 0;
       found = callsBackLocked ? found | HOOKED : found & ~(CALLS_BACK | LOCKS_ITSELF);
       if (isAnyOf(reader, reader.getItem(u2(at + 2)), INITIALIZER)
-          && (LibraryConstants.mayBeMadeBy(reader))) {
+          && LibraryConstants.mayBeMadeBy(reader)) {
         found |= MAKES_CONSTANTS;
       }
       needs[i] = (found & ARRAYS) == ARRAYS ? found : found & ~ARRAYS;
