@@ -251,6 +251,7 @@ class HandedPages {
   @GetMapping("/handed/call")
   CompletableFuture<Void> call(HttpSession session, String gate, String how) {
     Parts parts = (Parts) Trip.of(session).extra;
+    String id = session.getId();
     IntBuffer kept = IntBuffer.wrap(parts.numbers);
     Train train = Trip.train(session);
     var done = new CompletableFuture<Void>();
@@ -267,6 +268,7 @@ class HandedPages {
     hand(
         gate,
         () -> {
+          sessions.withLock(id, any -> id); // Until then, the dispatch's end could save the copy.
           pause(gate);
           try {
             heap.atomically(List.of(train), body);
