@@ -87,7 +87,7 @@
     </subpackage>
   </subpackage>
   <!-- spi < jvm < types < sharing < calls, arrays, monitors < fields < shipping
-       < collections, atomics < coordination < boot -->
+       < collections, atomics < coordination < stored < executor < boot -->
   <subpackage name="runtime">
     <disallow pkg="io.oneheap.runtime"/>
     <subpackage name="spi">
@@ -153,6 +153,12 @@
     </subpackage>
     <subpackage name="quartz">
       <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|fields|collections|coordination|quartz)" regex="true"/>
+    </subpackage>
+    <subpackage name="stored">
+      <allow pkg="io\.oneheap\.runtime\.(sharing|monitors|coordination|stored)" regex="true"/>
+    </subpackage>
+    <subpackage name="executor">
+      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|monitors|collections|coordination|stored|executor)" regex="true"/>
     </subpackage>
     <subpackage name="boot">
       <allow pkg="io.oneheap.runtime"/>

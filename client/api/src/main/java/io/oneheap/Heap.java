@@ -2,6 +2,7 @@ package io.oneheap;
 
 import java.util.Collection;
 import java.util.ServiceLoader;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,6 +44,16 @@ public interface Heap {
    * may be any number of names. All the conditions of one name wake together.
    */
   Lock lock(String name);
+
+  /**
+   * Returns the shared executor of this name, and has this node run its tasks from now on. A task
+   * is a shareable object, and is saved with the caller's writes. Each run is a body of {@link
+   * #atomically}, which another node repeats after a death, so it takes effect in the heap exactly
+   * once. A future can be shared too. Shutting down stops only this node, until it asks again.
+   *
+   * @throws IllegalArgumentException if the name is empty
+   */
+  ScheduledExecutorService executor(String name);
 
   /**
    * Runs {@code body} with all its reads at one moment: the heap as it is saved when the call

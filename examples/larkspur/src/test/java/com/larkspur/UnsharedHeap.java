@@ -3,6 +3,7 @@ package com.larkspur;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import java.util.Collection;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -31,6 +32,11 @@ public final class UnsharedHeap implements Heap {
 
   @Override
   public Lock lock(String name) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public ScheduledExecutorService executor(String name) {
     throw new UnsupportedOperationException();
   }
 

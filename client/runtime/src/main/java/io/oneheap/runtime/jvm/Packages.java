@@ -37,6 +37,9 @@ public final class Packages {
   /** The Spring starter's shared classes. Their fields are private, so no mention matters. */
   private static final String WEB_SESSIONS = API + "spring/stored/";
 
+  /** The runtime's own shared classes, which are woven as a program's are. The same goes. */
+  private static final String STORED = API + "runtime/stored/";
+
   private final List<String> prefixes;
 
   private Packages(List<String> prefixes) {
@@ -77,7 +80,7 @@ public final class Packages {
   /** Tells whether a class is the JDK's or OneHeap's, and so is never woven. */
   public static boolean isReserved(String className) {
     return startsWithAny(className, JDK)
-        || startsWithAny(className, INTERNAL)
+        || (startsWithAny(className, INTERNAL) && !className.startsWith(STORED))
         || (className.startsWith(API) && className.indexOf('/', API.length()) < 0);
   }
 
@@ -87,12 +90,13 @@ public final class Packages {
 
   public boolean contain(String className) {
     return (startsWithAny(className, prefixes) && !isReserved(className))
-        || className.startsWith(WEB_SESSIONS);
+        || className.startsWith(WEB_SESSIONS)
+        || className.startsWith(STORED);
   }
 
   /** Returns the packages as directories. */
   public List<String> prefixes() {
-    return Stream.concat(prefixes.stream(), Stream.of(WEB_SESSIONS)).toList();
+    return Stream.concat(prefixes.stream(), Stream.of(WEB_SESSIONS, STORED)).toList();
   }
 
   public boolean areMentionedIn(String classFile) {

@@ -17,6 +17,7 @@ public final class Checker {
     new CountCheck(evidence, verdicts).run();
     new EntryCheck(evidence, verdicts).run();
     new QueueCheck(evidence, verdicts).run();
+    new ChoreCheck(history, verdicts).run();
     new SparedCheck(evidence, verdicts).run();
     new FaultCheck(history, verdicts).run();
   }

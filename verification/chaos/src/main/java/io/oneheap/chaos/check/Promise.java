@@ -15,6 +15,7 @@ public enum Promise {
   FENCED("a fencing token rises when its lock moves"),
   ENTRIES("what is put in a concurrent map comes out exactly once"),
   QUEUED("what is put in a queue comes out once, in order"),
+  SCHEDULED("a task takes effect exactly once unless it is cancelled, and never early"),
   WOKEN("a signal wakes its waiter"),
   INTACT("an object that only a node holds stays whole"),
   FREED("what nothing reaches or holds is freed"),

@@ -15,13 +15,15 @@ import java.util.Map;
  * @param entries by key, the id of the call whose put is still there
  * @param queue the ids of the parcels that are still in the queue
  * @param count what the increments under the wrong lock came to
+ * @param chores what became of the executor's tasks
  */
 public record FinalHeap(
     List<List<Long>> ledgers,
     Map<Integer, Long> balances,
     Map<Integer, Long> entries,
     List<Long> queue,
-    long count) {
+    long count,
+    Chores chores) {
   private static final String FILE = "final-heap.json";
 
   public static FinalHeap read(Path directory) throws IOException {

@@ -27,13 +27,20 @@ public enum Kind {
   /** Takes a parcel from the queue, and sees its id. */
   TAKE,
   /** Looks into a parcel that was taken a while ago, and sees its id if all of it is there. */
-  OPEN;
+  OPEN,
+  /** Schedules a task with its id, in a body of {@code Heap.atomically} that also notes it. */
+  SCHEDULE,
+  /** Tries to cancel a task, and sees its id if that succeeds. */
+  CANCEL;
 
   /** A wait looks again after this long. No fault lasts half as long. */
   public static final Duration WAIT_LIMIT = Duration.ofSeconds(60);
 
   public boolean usesLedgers() {
-    return !usesEntries() && this != OFFER && this != TAKE && this != OPEN && this != INCREMENT;
+    return switch (this) {
+      case WRITE, READ, WATCH, MOMENT, SNAPSHOT, WAIT -> true;
+      default -> false;
+    };
   }
 
   public boolean usesEntries() {

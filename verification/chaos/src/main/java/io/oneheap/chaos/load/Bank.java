@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * All that the load shares. Accounts are the first ledgers, in groups within which money moves: one
@@ -31,6 +32,7 @@ final class Bank {
   static final int MERCHANT = ACCOUNTS - 2;
 
   static final int MAP_KEYS = 32;
+  private static final int DESKS = 16;
 
   final Account[] accounts = new Account[ACCOUNTS];
 
@@ -39,6 +41,8 @@ final class Bank {
 
   /** By key, the id of the call that put it. */
   final Map<Integer, Long> entries = new ConcurrentHashMap<>();
+
+  final List<Desk> desks = Stream.generate(Desk::new).limit(DESKS).toList();
 
   final Annex annex;
 
@@ -90,6 +94,7 @@ final class Bank {
     annex.audit(ledgers);
     Placement.given().tills().mapToObj(accountsIn(heap)).forEach(add);
     List<Long> queue = annex.queue.stream().map(parcel -> parcel.id).toList();
-    return new FinalHeap(ledgers, balances, remaining, queue, annex.counter.count);
+    return new FinalHeap(
+        ledgers, balances, remaining, queue, annex.counter.count, Desk.audit(heap, desks));
   }
 }

@@ -58,7 +58,13 @@ public final class LoadMain {
               1,
               READER_PAUSE,
               (heap, recorder, random, seat) -> new Courier(heap, recorder, random),
-              Courier::work));
+              Courier::work),
+          new Job<>(
+              "planner",
+              1,
+              CASHIER_PAUSE,
+              (heap, recorder, random, seat) -> new Planner(heap, recorder, random),
+              Planner::work));
 
   /** Makes the object through which one thread works. */
   private interface Hire<T> {

@@ -21,6 +21,7 @@ public final class RemovalMain {
       heap.removeRoot(Branch.root(placement, stripe));
     }
     heap.removeRoot(Bank.ROOT);
+    heap.removeRoot("oneheap/executor/" + Desk.EXECUTOR);
     parent.send("removed");
   }
 }

@@ -32,6 +32,7 @@ class CheckerTest {
     Step offer = story.offer(1);
     story.take(2, offer);
     story.open(2, offer.in(0));
+    story.schedule(1);
     story.await(3, Duration.ofSeconds(1));
     story.blackOut(1);
     story.write(1, A).ending(Outcome.LEASE_EXPIRED).undone();

@@ -1,6 +1,7 @@
 package io.oneheap.chaos.check;
 
 import io.oneheap.chaos.history.Call;
+import io.oneheap.chaos.history.Chores;
 import io.oneheap.chaos.history.Clock;
 import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.FinalHeap;
@@ -12,6 +13,7 @@ import io.oneheap.chaos.history.Sighting;
 import io.oneheap.chaos.history.Span;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,8 @@ final class Story {
   final List<List<Long>> ledgers = List.of(new ArrayList<>(), new ArrayList<>());
   final Map<Integer, Long> balances = new HashMap<>();
   final List<Long> queue = new ArrayList<>();
+  final Chores chores =
+      new Chores(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashMap<>());
   long entry = Call.NOBODY;
   long count;
   long nowMicros;
@@ -140,6 +144,18 @@ final class Story {
     return new Step(node, Kind.OPEN, List.of(), List.of(seen));
   }
 
+  /** Schedules a task, which takes effect as often as it should. */
+  Step schedule(int node) {
+    Step step = new Step(node, Kind.SCHEDULE, List.of(0), List.of());
+    chores.planned().add(step.id);
+    chores.runs().addAll(Collections.nCopies(Chores.runsWanted(step.id), step.id));
+    return step;
+  }
+
+  Step cancel(int node, Step schedule) {
+    return new Step(node, Kind.CANCEL, List.of(0), List.of(schedule.in(0)));
+  }
+
   Step await(int node, Duration time) {
     Step step = new Step(node, Kind.WAIT, List.of(), List.of(end(A)));
     pass(time);
@@ -169,7 +185,7 @@ final class Story {
   Verdicts verdicts() {
     Verdicts verdicts = new Verdicts();
     List<Call> calls = steps.stream().map(Step::toCall).toList();
-    FinalHeap heap = new FinalHeap(ledgers, balances, Map.of(KEY, entry), queue, count);
+    FinalHeap heap = new FinalHeap(ledgers, balances, Map.of(KEY, entry), queue, count, chores);
     Layout layout = new Layout(Map.of(A, 0, B, 1), Set.of(B));
     Checker.check(new History(calls, faults, heap, layout, TIMEOUT), verdicts);
     return verdicts;

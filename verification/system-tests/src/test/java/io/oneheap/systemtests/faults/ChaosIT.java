@@ -38,6 +38,7 @@ class ChaosIT {
             "fresh",
             "exclusive",
             "queued",
+            "scheduled",
             "clean",
             "recent",
             "entries",

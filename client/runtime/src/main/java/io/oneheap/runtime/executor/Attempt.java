@@ -1,0 +1,220 @@
+package io.oneheap.runtime.executor;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.CollectedException;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.collections.contents.Undoing;
+import io.oneheap.runtime.sharing.DroppedFrames;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.stored.Job;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at a run, on a worker's thread. The batch that saves the task's writes also moves its job
+ * on, under the job's monitor, and only if the job still awaits that run. So a run takes effect
+ * once, however many nodes try it.
+ *
+ * <p>A program may cancel while it holds a lock that the task needs, or before it takes one. So the
+ * task runs under the job's guard, its <i>run lock</i>, and takes the monitor last. If that takes
+ * long, it is undone and tried again.
+ */
+final class Attempt {
+  /** The run has taken effect, or never will. */
+  static final long OVER = -1;
+
+  /** Another node must make the run. */
+  static final long LEAVE = -2;
+
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long LAST_PATIENCE_NANOS = SECONDS.toNanos(1);
+  private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(10);
+  private static final int MOST_DOUBLINGS = 8;
+
+  /** A refusal may be over a conflict or a full store, which pass, or over a limit. */
+  private static final int MOST_REFUSALS = 12;
+
+  final Run run;
+  private final Node node = Shared.node();
+  private final Job<?> job;
+  private final Consumer<Job<?>> filing;
+  private final Failures failures;
+  private final long startNanos = System.nanoTime();
+  private volatile boolean isInTask;
+  private volatile boolean isAbandoned;
+
+  /** Undoes the body of {@code atomically}. */
+  private static final class Undo extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Undo(@Nullable Throwable thrownByTask) {
+      super(null, thrownByTask, false, false);
+    }
+  }
+
+  Attempt(Run run, Consumer<Job<?>> filing, Failures failures) {
+    this.run = run;
+    this.filing = filing;
+    this.failures = failures;
+    job = run.job;
+  }
+
+  static void requestRunLock(Job<?> job) {
+    Shared.node().request(Shared.node().guardOf(job.handle()), Mode.WRITE);
+  }
+
+  /** Tells whether the task is running, for long enough to be worth an interrupt. */
+  boolean isSlowOn(int stripe) {
+    return isInTask
+        && System.nanoTime() - startNanos > PATIENCE_NANOS
+        && node.stripeOf(job.handle().id()) == stripe;
+  }
+
+  /** Precedes an interrupt, so that what the task then throws is not its failure. */
+  boolean abandon() {
+    boolean isFirst = !isAbandoned;
+    isAbandoned = true;
+    return isFirst;
+  }
+
+  /** Returns how long to wait before the next try, or {@link #OVER} or {@link #LEAVE}. */
+  long make() {
+    try {
+      Strand strand = node.strand();
+      Handle runLock = node.guardOf(job.handle());
+      if (!node.lookUps.acquireUnlessKept(strand, job.handle(), Mode.WRITE, PATIENCE_NANOS)) {
+        return PATIENCE_NANOS;
+      } else if (!isAwaitedOnceSaved(strand)) {
+        return OVER;
+      } else if (!node.acquireUnlessUsed(strand, runLock, Mode.WRITE)) {
+        return LAST_PATIENCE_NANOS; // It is running elsewhere.
+      }
+      node.releaseUnchanged(strand, runLock);
+      return perform(job.task(), runLock);
+    } catch (CollectedException e) {
+      return OVER; // Other nodes finished its page while this one was away.
+    } catch (UnshareableException e) {
+      failures.cannotRunHere(e);
+      return LEAVE;
+    } catch (RuntimeException | Error e) {
+      failures.whileDispatching(e);
+      return pause(run.faults++);
+    }
+  }
+
+  /** Leaves the job's monitor, which waits for any batch that has filed or cancelled it. */
+  private boolean isAwaitedOnceSaved(Strand strand) {
+    try {
+      return job.awaitsRun(run.dueNanos);
+    } finally {
+      node.release(strand, job.handle());
+    }
+  }
+
+  private long perform(@Nullable Object task, Handle runLock) {
+    Throwable failure;
+    try {
+      atomically(runLock, () -> callAndEnd(task));
+      return OVER;
+    } catch (Undo undo) {
+      failure = undo.getCause();
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    }
+    if (failure == null || isAbandoned) {
+      return 0; // The next try finds out whether it was cancelled.
+    } else if (Failures.isOutage(failure)) {
+      return pause(run.faults++);
+    } else if (Failures.has(failure, BatchRefusedException.class) && run.refusals < MOST_REFUSALS) {
+      return pause(run.refusals++);
+    } else if (Failures.lacksClass(failure)) {
+      failures.cannotRunHere(failure);
+      return LEAVE;
+    }
+    return saveFailure(task, failure, runLock);
+  }
+
+  private void callAndEnd(@Nullable Object task) {
+    if (task == null || !job.awaitsRun(run.dueNanos)) {
+      throw new Undo(null);
+    }
+    Object result = call(task);
+    // A task that has cancelled itself has the monitor, and its writes stand.
+    if (!node.blocks.hasDraftOf(node.strand(), job.handle()) || job.awaitsRun(run.dueNanos)) {
+      end(
+          () -> {
+            job.returned(result);
+            if (job.isPeriodic()) {
+              filing.accept(job);
+            }
+          });
+    }
+  }
+
+  private @Nullable Object call(Object task) {
+    isInTask = true;
+    try {
+      if (job.isCallable()) {
+        return ((Callable<?>) task).call();
+      }
+      ((Runnable) task).run();
+      return null;
+    } catch (Throwable e) {
+      throw new Undo(e);
+    } finally {
+      isInTask = false;
+    }
+  }
+
+  private long saveFailure(@Nullable Object task, Throwable failure, Handle runLock) {
+    try {
+      atomically(runLock, () -> end(() -> Failures.store(failure, job)));
+    } catch (Undo cancelledOrBusy) {
+      return 0;
+    }
+    failures.ofTask(task, failure);
+    return OVER;
+  }
+
+  private void end(Runnable change) {
+    Strand strand = node.strand();
+    if (!node.lookUps.acquireUnlessKept(strand, job.handle(), Mode.WRITE, LAST_PATIENCE_NANOS)) {
+      throw new Undo(null);
+    }
+    try {
+      if (!job.awaitsRun(run.dueNanos)) {
+        throw new Undo(null);
+      }
+      change.run();
+    } finally {
+      node.release(strand, job.handle());
+    }
+  }
+
+  private void atomically(Handle runLock, Runnable body) {
+    DroppedFrames.watch(
+        () ->
+            node.blocks.atomically(
+                node.strand(),
+                List.of(runLock),
+                () ->
+                    Undoing.around(
+                        () -> {
+                          body.run();
+                          return true;
+                        })));
+  }
+
+  private static long pause(int earlierTries) {
+    return FIRST_PAUSE_NANOS << Math.min(earlierTries, MOST_DOUBLINGS);
+  }
+}

@@ -1,0 +1,178 @@
+package io.oneheap.runtime.executor;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.jvm.Apart;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.stored.Agenda;
+import io.oneheap.runtime.stored.Job;
+import io.oneheap.runtime.stored.Page;
+import io.oneheap.runtime.stored.Ticket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files runs on the pages that this node is filling for one agenda, in the caller's batch. A caller
+ * never waits for a page that another thread is using, but takes another or a new one. So filing
+ * cannot deadlock, and only a new page needs the agenda. Thread-safe.
+ */
+final class Filing {
+  /** A run that is due sooner goes on an own page, and straight to this node's workers. */
+  private static final long SOON_NANOS = SECONDS.toNanos(3);
+
+  /** A later page's runs lie within an eighth of their delay, so few pages are open at once. */
+  private static final int PAGES_IN_A_DELAY = 8;
+
+  /** The time from which an own page takes runs. */
+  private static final long ANY_TIME = 0;
+
+  private final Node node = Shared.node();
+  private final Dispatcher dispatcher;
+  private final Workers workers;
+
+  /** The pages that may have room, by the time from which they take runs. */
+  private final TreeMap<Long, List<OpenPage>> open = new TreeMap<>();
+
+  private long expiries;
+  private long turns;
+
+  private static final class OpenPage {
+    final long fromNanos;
+    final Page page;
+    final Handle lock;
+    final @Nullable Sheet own;
+    long lastTurn;
+
+    OpenPage(long fromNanos, Page page, @Nullable Sheet own) {
+      this.fromNanos = fromNanos;
+      this.page = page;
+      this.own = own;
+      lock = page.handle();
+    }
+  }
+
+  Filing(Dispatcher dispatcher, Workers workers) {
+    this.dispatcher = dispatcher;
+    this.workers = workers;
+  }
+
+  /** Files a shared job's next run. Outside {@code atomically}, that is a release. */
+  void file(Job<?> job) {
+    Strand strand = node.strand();
+    long due = job.dueNanos();
+    while (true) {
+      long now = HeapClock.nanos();
+      boolean isSoon = due - now < SOON_NANOS;
+      long latest = isSoon ? ANY_TIME : Agenda.roundDown(due);
+      long earliest = isSoon ? ANY_TIME : latest - (due - now) / PAGES_IN_A_DELAY;
+      List<OpenPage> untried = pagesFrom(earliest, latest, now);
+      while (!untried.isEmpty()) {
+        if (tryToAdd(strand, takeBest(untried, strand), job, due)) {
+          return;
+        }
+      }
+      int partition = Ids.partition(job.handle().id());
+      try {
+        remember(Apart.call(() -> newPage(latest, partition)));
+      } catch (HeapException e) {
+        throw io.oneheap.node.strand.Failures.in(strand.section, e); // It may have saved a part.
+      }
+    }
+  }
+
+  private synchronized List<OpenPage> pagesFrom(long earliest, long latest, long now) {
+    if (expiries != node.expiries()) {
+      expiries = node.expiries();
+      open.clear(); // They may have been run and collected meanwhile.
+    }
+    open.subMap(ANY_TIME, false, now + Dispatcher.AHEAD_NANOS, true).clear();
+    List<OpenPage> pages = new ArrayList<>();
+    open.subMap(earliest, true, latest, true).values().forEach(pages::addAll);
+    return pages;
+  }
+
+  /** Prefers a page that the caller's body has already, and then the likeliest to be idle. */
+  private synchronized OpenPage takeBest(List<OpenPage> pages, Strand strand) {
+    int best = 0;
+    for (int i = 0; i < pages.size(); i++) {
+      if (strand.isAtomic() && strand.holds(pages.get(i).lock)) {
+        return pages.remove(i);
+      } else if (pages.get(i).lastTurn < pages.get(best).lastTurn) {
+        best = i;
+      }
+    }
+    pages.get(best).lastTurn = ++turns;
+    return pages.remove(best);
+  }
+
+  private synchronized void remember(OpenPage page) {
+    open.computeIfAbsent(page.fromNanos, time -> new ArrayList<>()).add(page);
+  }
+
+  private synchronized void forget(OpenPage page) {
+    List<OpenPage> others = open.get(page.fromNanos);
+    if (others != null && others.remove(page) && others.isEmpty()) {
+      open.remove(page.fromNanos);
+    }
+  }
+
+  /** The agenda has the page before any run is filed on it. */
+  private OpenPage newPage(long fromNanos, int partition) {
+    Page page = new Page();
+    Shared.encode(page, partition, "a page");
+    Ticket ticket = new Ticket(page, fromNanos, fromNanos);
+    if (fromNanos == ANY_TIME) {
+      return new OpenPage(fromNanos, page, dispatcher.listOwn(ticket));
+    }
+    dispatcher.list(ticket);
+    return new OpenPage(fromNanos, page, null);
+  }
+
+  private boolean tryToAdd(Strand strand, OpenPage target, Job<?> job, long due) {
+    if (!node.acquireUnlessUsed(strand, target.lock, Mode.WRITE)) {
+      return false;
+    }
+    List<Handle> locks = new ArrayList<>(List.of(target.lock));
+    Run run = null;
+    boolean adds = false;
+    try {
+      adds = target.page.hasRoom();
+      if (adds && target.own != null) {
+        run = target.own.reserve(job, due);
+        adds = run != null;
+      }
+      if (run != null) {
+        // A worker waits at the job's lock to learn whether this batch is saved.
+        node.acquire(strand, job.handle(), Mode.WRITE);
+        locks.add(job.handle());
+        Attempt.requestRunLock(job);
+      }
+      if (adds) {
+        target.page.add(job);
+      }
+      return adds;
+    } finally {
+      try {
+        if (adds) {
+          node.releaseAll(strand, locks);
+        } else {
+          forget(target);
+          node.releaseUnchanged(strand, target.lock);
+        }
+      } finally {
+        if (run != null) {
+          workers.add(run);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.oneheap.runtime.executor;
+
+import io.oneheap.runtime.stored.Job;
+
+/**
+ * One run of a job that this node means to make. {@link Workers} hands it from thread to thread.
+ */
+final class Run {
+  final Sheet sheet;
+  final Job<?> job;
+  final long dueNanos;
+
+  /** When to try it next. */
+  long atNanos;
+
+  /** Orders the runs of one time as they came. */
+  long number;
+
+  int faults;
+  int refusals;
+  boolean hasWaitedForOthers;
+
+  Run(Sheet sheet, Job<?> job, long dueNanos) {
+    this.sheet = sheet;
+    this.job = job;
+    this.dueNanos = dueNanos;
+    atNanos = dueNanos;
+  }
+}

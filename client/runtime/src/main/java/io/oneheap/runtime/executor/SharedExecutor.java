@@ -1,0 +1,191 @@
+package io.oneheap.runtime.executor;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.monitors.Waiters;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.stored.Agenda;
+import io.oneheap.runtime.stored.Job;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** One node's end of a shared executor. Thread-safe. */
+final class SharedExecutor implements ScheduledExecutorService {
+  private final Node node = Shared.node();
+  private final String name;
+  private final Workers workers;
+  private final List<Dispatcher> dispatchers;
+
+  private SharedExecutor(String name, List<Agenda> agendas) {
+    this.name = name;
+    Failures failures = new Failures(name);
+    workers = new Workers(name, run -> new Attempt(run, this::file, failures));
+    dispatchers =
+        agendas.stream().map(each -> new Dispatcher(name, each, workers, failures)).toList();
+  }
+
+  static SharedExecutor start(String name, List<Agenda> agendas) {
+    SharedExecutor executor = new SharedExecutor(name, agendas);
+    executor.dispatchers.forEach(each -> each.thread.start());
+    return executor;
+  }
+
+  @Override
+  public <V> Job<V> schedule(Callable<V> task, long delay, TimeUnit unit) {
+    return accept(new Job<>(task, dueIn(delay, unit)));
+  }
+
+  @Override
+  public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+    return accept(new Job<@Nullable Object>(task, null, dueIn(delay, unit), 0));
+  }
+
+  @Override
+  public ScheduledFuture<?> scheduleAtFixedRate(
+      Runnable task, long delay, long period, TimeUnit unit) {
+    return accept(new Job<@Nullable Object>(task, null, dueIn(delay, unit), nanos(period, unit)));
+  }
+
+  @Override
+  public ScheduledFuture<?> scheduleWithFixedDelay(
+      Runnable task, long delay, long period, TimeUnit unit) {
+    return accept(new Job<@Nullable Object>(task, null, dueIn(delay, unit), -nanos(period, unit)));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure is logged.
+  public void execute(Runnable task) {
+    submit(task);
+  }
+
+  @Override
+  public Future<?> submit(Runnable task) {
+    return schedule(task, 0, NANOSECONDS);
+  }
+
+  @Override
+  public <T> Future<T> submit(Runnable task, T result) {
+    return accept(new Job<>(task, result, HeapClock.nanos(), 0));
+  }
+
+  @Override
+  public <T> Job<T> submit(Callable<T> task) {
+    return schedule(task, 0, NANOSECONDS);
+  }
+
+  private static long dueIn(long delay, TimeUnit unit) {
+    return HeapClock.after(HeapClock.nanos(), Math.max(0, unit.toNanos(delay)));
+  }
+
+  private static long nanos(long period, TimeUnit unit) {
+    if (period <= 0) {
+      throw new IllegalArgumentException("A period must be positive, but this one is " + period);
+    }
+    return unit.toNanos(period);
+  }
+
+  private <V extends @Nullable Object> Job<V> accept(Job<V> job) {
+    Strand strand = node.strand();
+    if (isShutdown()) {
+      throw new RejectedExecutionException(this + " has been shut down on this node.");
+    } else if (strand.isInSnapshot()) {
+      Shared.writer(toString());
+    }
+    // Beside the caller's lock, the job adds no stripe to its batch.
+    int partition =
+        strand.holds.count() > 0
+            ? Ids.partition(strand.holds.all().get(0).lock.handle.id())
+            : ThreadLocalRandom.current().nextInt(Ids.PARTITIONS);
+    Shared.encode(job, partition, toString());
+    file(job);
+    return job;
+  }
+
+  private void file(Job<?> job) {
+    dispatchers.get(node.stripeOf(job.handle().id())).filing.file(job);
+  }
+
+  @Override
+  public <T> List<Future<T>> invokeAll(Collection<? extends Callable<T>> tasks)
+      throws InterruptedException {
+    return invokeAll(tasks, Waiters.FOREVER, NANOSECONDS);
+  }
+
+  @Override
+  public <T> List<Future<T>> invokeAll(
+      Collection<? extends Callable<T>> tasks, long timeout, TimeUnit unit)
+      throws InterruptedException {
+    try (Invocation<T> invocation = new Invocation<>(unit.toNanos(timeout))) {
+      return invocation.submit(tasks, this).all();
+    }
+  }
+
+  @Override
+  public <T> T invokeAny(Collection<? extends Callable<T>> tasks)
+      throws InterruptedException, ExecutionException {
+    try {
+      return invokeAny(tasks, Waiters.FOREVER, NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw new AssertionError("A wait with no limit ran out", e);
+    }
+  }
+
+  @Override
+  public <T> T invokeAny(Collection<? extends Callable<T>> tasks, long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    try (Invocation<T> invocation = new Invocation<>(unit.toNanos(timeout))) {
+      return invocation.submit(tasks, this).any();
+    }
+  }
+
+  @Override
+  public void shutdown() {
+    workers.stopAfter(HeapClock.nanos());
+  }
+
+  /** Returns no tasks, since those that wait stay in the heap for other nodes. */
+  @Override
+  public List<Runnable> shutdownNow() {
+    workers.stopNow();
+    return List.of();
+  }
+
+  @Override
+  public boolean isShutdown() {
+    return workers.isStopping();
+  }
+
+  @Override
+  public boolean isTerminated() {
+    return dispatchers.stream().noneMatch(each -> each.thread.isAlive());
+  }
+
+  @Override
+  public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+    long limitNanos = Math.max(0, unit.toNanos(timeout));
+    long start = System.nanoTime();
+    for (Dispatcher each : dispatchers) {
+      NANOSECONDS.timedJoin(each.thread, limitNanos - (System.nanoTime() - start));
+    }
+    return isTerminated();
+  }
+
+  @Override
+  public String toString() {
+    return "Heap.executor(" + name + ")";
+  }
+}

@@ -1,0 +1,55 @@
+package io.oneheap.runtime.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.Heap;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.jvm.Apart;
+import io.oneheap.runtime.sharing.Hold;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.stored.Agenda;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** The executors that this node has asked for. Thread-safe. Not for programs. */
+public final class SharedExecutors {
+  private static final String ROOT_PREFIX = "oneheap/executor/";
+
+  private final Heap heap;
+  private final Map<String, SharedExecutor> byName = new ConcurrentHashMap<>();
+
+  public SharedExecutors(Heap heap) {
+    this.heap = heap;
+  }
+
+  public ScheduledExecutorService named(String name) {
+    if (requireNonNull(name, "An executor needs a name.").isEmpty()) {
+      throw new IllegalArgumentException("An executor's name cannot be empty.");
+    }
+    SharedExecutor known = byName.get(name);
+    if (known != null && !known.isShutdown()) {
+      return known;
+    }
+    List<Agenda> agendas = Apart.call(() -> agendasOf(name));
+    return byName.compute(
+        name,
+        (same, other) ->
+            other != null && !other.isShutdown() ? other : SharedExecutor.start(name, agendas));
+  }
+
+  /** Returns one agenda on each stripe, and then any from when the heap had more stripes. */
+  @SuppressWarnings("try")
+  private List<Agenda> agendasOf(String name) {
+    List<Agenda> agendas = heap.root(ROOT_PREFIX + name, Agenda::newList);
+    try (Hold hold = new Hold(requireNonNull(Shared.handleOf(agendas)), Mode.WRITE)) {
+      for (int stripe = agendas.size(); stripe < Shared.node().stripes(); stripe++) {
+        Agenda agenda = new Agenda();
+        Shared.encode(agenda, stripe, "an agenda"); // Stripe k always has partition k.
+        agendas.add(agenda);
+      }
+      return List.copyOf(agendas);
+    }
+  }
+}

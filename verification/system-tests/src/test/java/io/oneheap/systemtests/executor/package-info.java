@@ -1,0 +1,2 @@
+/** The shared executor, on real processes. */
+package io.oneheap.systemtests.executor;
