@@ -73,10 +73,8 @@ final class Attempt {
   }
 
   /** Tells whether the task is running, for long enough to be worth an interrupt. */
-  boolean isSlowOn(int stripe) {
-    return isInTask
-        && System.nanoTime() - startNanos > PATIENCE_NANOS
-        && node.stripeOf(job.handle().id()) == stripe;
+  boolean isSlow() {
+ return isInTask && System.nanoTime() - startNanos > PATIENCE_NANOS;
   }
 
   /** Precedes an interrupt, so that what the task then throws is not its failure. */

@@ -22,11 +22,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Keeps this node's claim on one agenda: it claims pages as their time comes, hands their runs to
- * the workers, and gives the pages back. It has a thread of its own, so that a stripe which is away
+ * the workers, and gives the pages back. It has its own thread and workers, so that a stripe which is away
  * holds up no other. Any thread may list a new page.
  */
 @SuppressWarnings("try")
@@ -49,11 +50,11 @@ final class Dispatcher {
 
   final Thread thread;
   final Filing filing;
+  final Workers workers;
 
   private final Node node = Shared.node();
   private final String claimant = UUID.randomUUID().toString();
   private final Agenda agenda;
-  private final Workers workers;
   private final Failures failures;
   private final Map<Page, Sheet> sheets = new ConcurrentHashMap<>();
 
@@ -62,9 +63,9 @@ final class Dispatcher {
 
   private long visitedNanos;
 
-  Dispatcher(String name, Agenda agenda, Workers workers, Failures failures) {
+  Dispatcher(String name, Agenda agenda, Consumer<Job<?>> fileAgain, Failures failures) {
     this.agenda = agenda;
-    this.workers = workers;
+    workers = new Workers(name, run -> new Attempt(run, fileAgain, failures));
     this.failures = failures;
     filing = new Filing(this, workers);
     thread = new NodeThread(this::dispatch, "oneheap-agenda-" + name);
@@ -138,7 +139,7 @@ final class Dispatcher {
         unwanted.add(sheet);
       }
     }
-    workers.interruptCancelled(node.stripeOf(agenda.handle().id()));
+    workers.interruptCancelled();
     boolean claims = claimedRuns < MOST_RUNS && workers.hasTimeFor(agenda.nextNanos(), now);
     boolean renews = !sheets.isEmpty() && Math.abs(now - visitedNanos) > RENEWAL_NANOS;
     boolean reaps = !workers.isStopping() && agenda.nextLapseNanos() <= now;

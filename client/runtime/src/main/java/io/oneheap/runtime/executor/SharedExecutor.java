@@ -27,15 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class SharedExecutor implements ScheduledExecutorService {
   private final Node node = Shared.node();
   private final String name;
-  private final Workers workers;
   private final List<Dispatcher> dispatchers;
 
   private SharedExecutor(String name, List<Agenda> agendas) {
     this.name = name;
     Failures failures = new Failures(name);
-    workers = new Workers(name, run -> new Attempt(run, this::file, failures));
-    dispatchers =
-        agendas.stream().map(each -> new Dispatcher(name, each, workers, failures)).toList();
+    dispatchers = agendas.stream().map(each -> new Dispatcher(name, each, this::file, failures)).toList();
   }
 
   static SharedExecutor start(String name, List<Agenda> agendas) {
@@ -154,19 +151,20 @@ final class SharedExecutor implements ScheduledExecutorService {
 
   @Override
   public void shutdown() {
-    workers.stopAfter(HeapClock.nanos());
+    long now = HeapClock.nanos();
+    dispatchers.forEach(each -> each.workers.stopAfter(now));
   }
 
   /** Returns no tasks, since those that wait stay in the heap for other nodes. */
   @Override
   public List<Runnable> shutdownNow() {
-    workers.stopNow();
+    dispatchers.forEach(each -> each.workers.stopNow());
     return List.of();
   }
 
   @Override
   public boolean isShutdown() {
-    return workers.isStopping();
+    return dispatchers.get(0).workers.isStopping();
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The threads that make one executor's runs on this node, and the runs that wait for them. The
+ * The threads that make one agenda's runs on this node, and the runs that wait for them. The
  * JDK's pools and queues would make each run a task of the thread that filed it, and show it that
  * thread's drafts. Thread-safe.
  */
@@ -161,15 +161,15 @@ final class Workers {
     }
   }
 
-  /** Interrupts the runs on one stripe whose jobs have been cancelled with an interrupt. */
-  void interruptCancelled(int stripe) {
+  /** Interrupts the runs whose jobs have been cancelled with an interrupt. */
+  void interruptCancelled() {
     Map<Thread, Attempt> before;
     synchronized (this) {
       before = Map.copyOf(running);
     }
     before.forEach(
         (thread, attempt) -> {
-          if (attempt.isSlowOn(stripe) && attempt.run.job.asksForInterrupt()) {
+          if (attempt.isSlow() && attempt.run.job.asksForInterrupt()) {
             interrupt(thread, attempt);
           }
         });
