@@ -3,7 +3,7 @@ package io.oneheap.runtime.coordination;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.api.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.Shared;
 import java.time.Instant;

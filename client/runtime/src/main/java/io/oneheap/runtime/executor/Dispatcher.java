@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.CollectedException;
-import io.oneheap.node.state.NodeThread;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.object.NodeThread;
+import io.oneheap.node.api.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.sharing.Hold;

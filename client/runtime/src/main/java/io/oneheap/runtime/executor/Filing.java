@@ -3,9 +3,9 @@ package io.oneheap.runtime.executor;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
+import io.oneheap.node.api.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
@@ -84,7 +84,7 @@ final class Filing {
       try {
         remember(Apart.call(() -> newPage(latest, partition)));
       } catch (HeapException e) {
-        throw io.oneheap.node.strand.Failures.in(strand.section, e); // It may have saved a part.
+        throw io.oneheap.node.section.Failures.in(strand.section, e); // It may have saved a part.
       }
     }
   }

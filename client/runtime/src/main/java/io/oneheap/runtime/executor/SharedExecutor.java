@@ -2,8 +2,8 @@ package io.oneheap.runtime.executor;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.section.Strand;
+import io.oneheap.node.api.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.monitors.Waiters;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.oneheap.node.state.NodeThread;
+import io.oneheap.node.object.NodeThread;
 import io.oneheap.runtime.coordination.HeapClock;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.oneheap.runtime.jvm;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.NodeThread;
+import io.oneheap.node.object.NodeThread;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

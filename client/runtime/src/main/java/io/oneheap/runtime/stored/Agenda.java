@@ -2,7 +2,7 @@ package io.oneheap.runtime.stored;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -3,10 +3,10 @@ package io.oneheap.runtime.stored;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
+import io.oneheap.node.api.Node;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Hold;

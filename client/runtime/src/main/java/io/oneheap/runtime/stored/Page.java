@@ -2,8 +2,8 @@ package io.oneheap.runtime.stored;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.List;
