@@ -69,11 +69,17 @@ record FaultCheck(History history, Verdicts verdicts) {
         meets(fault, history.layout().stripesReadBy(call))
             && beganMicros >= blackout.fromMicros() + Checker.LEASE_MICROS
             && call.returned()
+            && !ranOut(call)
             && call.span().untilMicros() < blackout.untilMicros();
     verdicts.expect(
         Promise.REFUSING,
         !saved && !servedPastLease,
         () -> call + " was served during " + blackout + " us: " + fault.description());
+  }
+
+  /** A timed poll says "nothing" at its limit once its stripe is silent, and has read nothing. */
+  private static boolean ranOut(Call call) {
+    return call.kind() == Kind.TAKE && call.seen().get(0).writer() == Call.NOBODY;
   }
 
   /** Returns whether a call that used these stripes certainly needed one that was blacked out. */

@@ -462,6 +462,17 @@ class CheckerTest {
   }
 
   @Test
+  void aTimedPollMayRunOutWithNoStripe_butNotTake() {
+    Step offer = story.offer(2);
+    story.blackOut(1);
+    story.pass(Duration.ofSeconds(3));
+    story.takeNothing(1);
+    assertBroken();
+    story.take(1, offer);
+    assertBroken(Promise.REFUSING);
+  }
+
+  @Test
   void aTransferIsAcknowledgedWithOneOfItsStripesDown() {
     story.blackOutStripeOfA(1);
     story.write(1, A, B);

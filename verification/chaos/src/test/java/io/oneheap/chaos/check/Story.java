@@ -140,6 +140,10 @@ final class Story {
     return new Step(node, Kind.TAKE, List.of(0), List.of(offer.in(0)));
   }
 
+  Step takeNothing(int node) {
+    return new Step(node, Kind.TAKE, List.of(0), List.of(empty(0))).ending(Outcome.RETURNED);
+  }
+
   Step open(int node, Sighting seen) {
     return new Step(node, Kind.OPEN, List.of(), List.of(seen));
   }
