@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.CollectedException;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
-import io.oneheap.node.api.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.sharing.DroppedFrames;
@@ -74,7 +74,7 @@ final class Attempt {
 
   /** Tells whether the task is running, for long enough to be worth an interrupt. */
   boolean isSlow() {
- return isInTask && System.nanoTime() - startNanos > PATIENCE_NANOS;
+    return isInTask && System.nanoTime() - startNanos > PATIENCE_NANOS;
   }
 
   /** Precedes an interrupt, so that what the task then throws is not its failure. */

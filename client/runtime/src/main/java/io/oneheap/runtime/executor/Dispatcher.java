@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.CollectedException;
-import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.api.Node;
+import io.oneheap.node.object.NodeThread;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.sharing.Hold;
@@ -22,13 +22,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * Keeps this node's claim on one agenda: it claims pages as their time comes, hands their runs to
- * the workers, and gives the pages back. It has its own thread and workers, so that a stripe which is away
- * holds up no other. Any thread may list a new page.
+ * the workers, and gives the pages back. It has its own thread and workers, so that a stripe which
+ * is away holds up no other. Any thread may list a new page.
  */
 @SuppressWarnings("try")
 final class Dispatcher {

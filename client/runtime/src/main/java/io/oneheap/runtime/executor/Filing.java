@@ -3,9 +3,9 @@ package io.oneheap.runtime.executor;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
-import io.oneheap.node.api.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;

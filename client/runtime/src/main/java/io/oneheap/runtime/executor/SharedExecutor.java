@@ -2,8 +2,8 @@ package io.oneheap.runtime.executor;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.oneheap.node.section.Strand;
 import io.oneheap.node.api.Node;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.monitors.Waiters;
@@ -32,7 +32,8 @@ final class SharedExecutor implements ScheduledExecutorService {
   private SharedExecutor(String name, List<Agenda> agendas) {
     this.name = name;
     Failures failures = new Failures(name);
-    dispatchers = agendas.stream().map(each -> new Dispatcher(name, each, this::file, failures)).toList();
+    dispatchers =
+        agendas.stream().map(each -> new Dispatcher(name, each, this::file, failures)).toList();
   }
 
   static SharedExecutor start(String name, List<Agenda> agendas) {

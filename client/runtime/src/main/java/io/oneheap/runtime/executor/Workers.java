@@ -15,8 +15,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The threads that make one agenda's runs on this node, and the runs that wait for them. The
- * JDK's pools and queues would make each run a task of the thread that filed it, and show it that
+ * The threads that make one agenda's runs on this node, and the runs that wait for them. The JDK's
+ * pools and queues would make each run a task of the thread that filed it, and show it that
  * thread's drafts. Thread-safe.
  */
 final class Workers {

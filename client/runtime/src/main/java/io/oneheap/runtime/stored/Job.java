@@ -3,10 +3,10 @@ package io.oneheap.runtime.stored;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
-import io.oneheap.node.api.Node;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Hold;
@@ -50,7 +50,7 @@ public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>
     periodNanos = 0;
   }
 
-  public Job(Runnable task, V result, long dueNanos, long periodNanos) {
+  public Job(Runnable task, @Nullable V result, long dueNanos, long periodNanos) {
     this.task = requireNonNull(task);
     this.dueNanos = dueNanos;
     this.periodNanos = periodNanos;
