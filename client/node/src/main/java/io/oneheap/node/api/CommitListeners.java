@@ -58,7 +58,7 @@ public final class CommitListeners {
       if (strand.hasDrafts() && !strand.isAtomic()) {
         beforeBatch(strand);
       }
-      runner.leave(() -> runner.core().saveInPlace(strand));
+      runner.leave(strand, () -> runner.core().saveInPlace(strand));
     } catch (HeapException e) {
       throw releaseFailed(strand, e);
     } catch (Error e) {

@@ -89,7 +89,7 @@ final class LeftLocks {
     while (strand.holds.count() > 0 && !runner.breakdown().hasHappened()) {
       Handle lock = lastLock(strand);
       try {
-        runner.leave(() -> core.release(strand, lock));
+        runner.leave(strand, () -> core.release(strand, lock));
       } catch (HeapException failed) {
         // It has let go all the same.
       }

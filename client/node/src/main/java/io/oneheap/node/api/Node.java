@@ -465,7 +465,7 @@ public final class Node implements AutoCloseable {
       commitListeners.beforeRelease(strand, handle);
       PartlySaved.locate(strand, handle);
       if (!reentries.leave(strand, handle)) {
-        runner.leave(() -> core.release(strand, handle));
+        runner.leave(strand, () -> core.release(strand, handle));
       }
     } catch (HeapUnavailableException e) {
       // After a breakdown, the core is not asked.
@@ -491,7 +491,7 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#downgrade}. */
   public void downgrade(Strand strand, Handle handle) {
     try {
-      runner.leave(() -> core.downgrade(strand, handle));
+      runner.leave(strand, () -> core.downgrade(strand, handle));
     } catch (Error e) {
       throw breakDown(e);
     }
@@ -501,7 +501,7 @@ public final class Node implements AutoCloseable {
   public void releaseUnchanged(Strand strand, Handle handle) {
     try {
       saveAdditions(strand, handle);
-      runner.leave(() -> core.releaseUnchanged(strand, handle));
+      runner.leave(strand, () -> core.releaseUnchanged(strand, handle));
     } catch (Error e) {
       throw breakDown(e);
     } finally {

@@ -8,21 +8,14 @@ import io.oneheap.node.engine.core.NodeSettings;
 import io.oneheap.node.engine.garbage.JvmCollector;
 import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.section.Strand;
-import io.oneheap.protocol.net.Address;
-import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.transport.SocketNetwork;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -30,43 +23,44 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a node's core for many threads. Callers run it themselves, under one mutex, so work on
- * cached data never changes thread. One network thread runs it for frames and timers, and does the
- * writing: whatever callers add while it is busy leaves in one frame. On a quiet node, a caller
- * that is about to sleep writes for itself, which saves waking that thread.
+ * Runs a node's core for many threads, under one mutex. A caller that finds the mutex free makes
+ * its call itself. One that is about to sleep anyway leaves its call to the mutex's holder: see
+ * {@link Callers}. One network thread runs the core for frames and timers. Whoever lets go of the
+ * mutex writes the sockets, unless that is better left for a frame that is due.
  *
  * <p>A caller first makes sure of {@link StackRoom}. Any unexpected throw after that is a {@link
  * Breakdown}.
  */
 public final class CoreRunner {
   private static final long POLL_NANOS = 1_000_000;
+
+  /** No message waits longer for company. */
   private static final long GATHER_NANOS = 1_000_000;
-  private static final long QUIET_NANOS = 1_000_000;
+
+  /** A write costs both ends several microseconds, so a busy node leaves this long between two. */
+  private static final long WRITE_GAP_NANOS = 200_000;
+
+  /** A thread serves the calls that came meanwhile this often, and then leaves them to the loop. */
+  private static final int MAX_TURNS = 3;
+
   static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
 
   private final Mutex mutex = new Mutex();
   private final Breakdown breakdown = new Breakdown();
-  private final Parker parker = new Parker();
-  private final BusyPings busyPings = new BusyPings();
+  private final Callers callers = new Callers(breakdown);
   private final SocketNetwork sockets;
-  private final Network network;
+  private final Frames frames;
   private final NodeCore core;
-
-  // Filled in order under the mutex, and emptied outside it.
-  private final Queue<Runnable> sends = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean sending = new AtomicBoolean();
-
-  /** Filled under the mutex too. Any thread that has just let go of it, or woken, empties it. */
-  private final Queue<Thread> toWake = new ConcurrentLinkedQueue<>();
+  private final Runnable nothing = () -> {};
+  private final Runnable serveLeftovers = () -> onLoop(nothing);
+  private final Runnable timerRings = () -> onLoop(() -> this.isTimerSet = false);
 
   private volatile boolean tickScheduled;
   private volatile boolean closed;
 
   // Guarded by the mutex.
-  private final List<Thread> woken = new ArrayList<>();
-  private long sentAtNanos = System.nanoTime();
-  private boolean flushScheduled;
-  private boolean lateFlushScheduled;
+  private long writtenAtNanos = System.nanoTime();
+  private boolean isTimerSet;
 
   public CoreRunner(NodeSettings settings) {
     this(settings, null);
@@ -75,12 +69,12 @@ public final class CoreRunner {
   /** Dials with {@code inPlaceOfTcp}, unless that is null. */
   public CoreRunner(NodeSettings settings, @Nullable Network inPlaceOfTcp) {
     sockets = new SocketNetwork("oneheap-node", 1, settings.security());
-    network = inPlaceOfTcp != null ? inPlaceOfTcp : sockets;
+    frames = new Frames(requireNonNullElse(inPlaceOfTcp, sockets), this::onLoop, breakdown);
     core =
         new NodeCore(
             settings,
             new Environment(
-                Socket::new,
+                frames,
                 System::nanoTime,
                 System::currentTimeMillis,
                 new SecureRandom(),
@@ -145,10 +139,9 @@ public final class CoreRunner {
         } else if (!tickScheduled) {
           tickScheduled = true;
           sockets.loop().execute(tick);
-          busyPings.ticked();
-        } else if (busyPings.missedTick()) {
-          sends.add(busyPings::send);
-          send();
+          frames.busyPings.ticked();
+        } else if (frames.busyPings.missedTick()) {
+          frames.ping();
         }
       } catch (Throwable e) {
         breakdown.note(e); // Closing is tried again, until there is memory for it.
@@ -161,12 +154,13 @@ public final class CoreRunner {
   public void close() {
     evenIfBroken(
         () -> {
+          if (breakdown.hasHappened()) {
+            callers.wakeAll();
+          }
           core.stop();
-          return passOnWoken();
+          return this;
         });
-    wake();
     if (breakdown.hasHappened()) {
-      parker.ringAll(); // A broken core may have lost track of its sleepers.
       breakdown.announce();
     }
     closed = true;
@@ -176,7 +170,7 @@ public final class CoreRunner {
   public Strand newStrand() {
     Thread maker = Thread.currentThread();
     Strand[] strand = new Strand[1];
-    strand[0] = core.newStrand(() -> woken.add(requireNonNullElse(strand[0].thread, maker)));
+    strand[0] = core.newStrand(() -> callers.woken(requireNonNullElse(strand[0].thread, maker)));
     return strand[0];
   }
 
@@ -184,7 +178,16 @@ public final class CoreRunner {
     StackRoom.forCore();
     breakdown.refuseCall();
     try {
-      return inMutex(action, false);
+      mutex.lock();
+      try {
+        breakdown.endCall();
+        return action.get();
+      } catch (Throwable e) {
+        breakdown.note(e); // Before another thread gets in.
+        throw e;
+      } finally {
+        unlock(false);
+      }
     } catch (Throwable e) {
       breakdown.note(e);
       throw e;
@@ -206,84 +209,164 @@ public final class CoreRunner {
     try {
       return action.get();
     } finally {
-      mutex.unlock();
+      unlock(false);
     }
   }
 
   /** Repeats a call, after each wake-up, until it gives a result. */
   public <T> T block(Supplier<@Nullable T> attempt) {
     StackRoom.forCore();
-    return repeat(attempt, null);
+    return Objects.requireNonNull(repeat(attempt, null, false, Parker.FOREVER));
   }
 
-  /** Does {@link #block} for a call on a lock, whose holder may need the thread's carrier. */
+  /**
+   * Does {@link #block} for a call on a lock, whose holder may need the thread's carrier. Any
+   * thread may make its attempts.
+   */
   public <T> T blockForAnswer(Supplier<@Nullable T> attempt, Strand caller) {
     StackRoom.forCore();
-    return repeat(attempt, caller);
+    return Objects.requireNonNull(repeat(attempt, caller, true, Parker.FOREVER));
   }
 
   public void blockUntil(BooleanSupplier attempt) {
     block(() -> attempt.getAsBoolean() ? attempt : null);
   }
 
-  /** Takes a lock. The strand may spin for a wake-up before it sleeps. */
-  public void blockUntil(BooleanSupplier attempt, @Nullable Strand locker) {
+  /** Takes a lock. Any thread may make the attempts. */
+  public void blockUntil(BooleanSupplier attempt, Strand locker) {
     StackRoom.forLock();
-    repeat(() -> attempt.getAsBoolean() ? attempt : null, locker);
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, locker, true, Parker.FOREVER);
   }
 
-  /** Leaves a lock, in the room that taking it made sure of. */
-  public void leave(BooleanSupplier attempt) {
-    repeat(() -> attempt.getAsBoolean() ? attempt : null, null);
+  /** Leaves a lock, in the room that taking it made sure of. Any thread may make the attempts. */
+  public void leave(Strand strand, BooleanSupplier attempt) {
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, strand, false, Parker.FOREVER);
   }
 
-  private <T> T repeat(Supplier<@Nullable T> attempt, @Nullable Strand locker) {
-    return Objects.requireNonNull(repeat(attempt, locker, Parker.FOREVER));
-  }
-
-  /** Does {@link #block}, but returns null once the time has passed, with the call pending. */
-  public <T> @Nullable T blockFor(
-      Supplier<@Nullable T> attempt, @Nullable Strand locker, long limitNanos) {
+  /**
+   * Does {@link #blockForAnswer}, but returns null once the time has passed, with the call pending.
+   */
+  public <T> @Nullable T blockFor(Supplier<@Nullable T> attempt, Strand locker, long limitNanos) {
     StackRoom.forLock();
-    return repeat(attempt, locker, limitNanos);
+    return repeat(attempt, locker, true, limitNanos);
   }
 
   private <T> @Nullable T repeat(
-      Supplier<@Nullable T> attempt, @Nullable Strand locker, long limitNanos) {
+      Supplier<@Nullable T> attempt, @Nullable Strand strand, boolean wantsLock, long limitNanos) {
     breakdown.refuseCall();
-    boolean isTimed = limitNanos != Parker.FOREVER;
-    long start = isTimed ? System.nanoTime() : 0;
-    boolean waited = false;
-    boolean interrupted = false;
     try {
-      T result;
-      while ((result = inMutex(attempt, true)) == null) {
-        waited = true;
-        long leftNanos = isTimed ? limitNanos - (System.nanoTime() - start) : limitNanos;
-        if (leftNanos <= 0) {
-          break;
-        } else if ((locker == null || !locker.waiter.standBy()) && !breakdown.hasHappened()) {
-          if (locker == null) {
-            parker.sleep(leftNanos);
-          } else {
-            parker.sleepForLock(locker, leftNanos);
-          }
-          wake();
-          interrupted |= TimedCalls.takeInterrupt();
+      Strand served = strand != null && mayBeServed(strand) ? strand : null;
+      if (served == null) {
+        mutex.lock();
+      } else if (!mutex.lockIfFreeSoon()) {
+        Caller caller = Caller.current();
+        caller.beServed(served, attempt);
+        callers.enqueue(caller);
+        if (mutex.lockIfFree()) {
+          unlock(false);
         }
+        return await(attempt, wantsLock ? strand : null, served, limitNanos);
       }
-      return result;
+      T result = attemptAndUnlock(attempt, served, null);
+      return result != null
+          ? result
+          : await(attempt, wantsLock ? strand : null, served, limitNanos);
     } catch (Throwable e) {
       breakdown.note(e);
       throw e;
-    } finally {
-      if (waited) {
-        parker.takeDown();
+    }
+  }
+
+  /**
+   * An interrupt ends a timed call, a trap unwinds a shipped one, and a carrier must be given up.
+   */
+  private static boolean mayBeServed(Strand strand) {
+    return strand.stall.patience == null && strand.shipped == null && !Carriers.mayPin();
+  }
+
+  /**
+   * With no result, the thread is left waiting. {@code waiting} is its caller if it was already.
+   */
+  private <T> @Nullable T attemptAndUnlock(
+      Supplier<@Nullable T> attempt, @Nullable Strand served, @Nullable Caller waiting) {
+    try {
+      if (waiting != null) {
+        callers.stopsWaiting(waiting);
       }
+      breakdown.endCall();
+      T result = attempt.get();
+      if (result == null) {
+        Caller caller = Caller.current();
+        if (served != null) {
+          caller.beServed(served, attempt);
+        }
+        callers.waits(caller);
+      }
+      return result;
+    } catch (Throwable e) {
+      breakdown.note(e); // Before another thread gets in.
+      throw e;
+    } finally {
+      unlock(false);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // A caller's result is that of its own attempt.
+  private <T> @Nullable T await(
+      Supplier<@Nullable T> attempt,
+      @Nullable Strand locker,
+      @Nullable Strand served,
+      long limitNanos) {
+    Caller caller = Caller.current();
+    boolean isTimed = limitNanos != Parker.FOREVER;
+    long start = isTimed ? System.nanoTime() : 0;
+    boolean interrupted = false;
+    try {
+      while (caller.state != Caller.DONE) {
+        long leftNanos = isTimed ? limitNanos - (System.nanoTime() - start) : limitNanos;
+        if (leftNanos <= 0 || breakdown.hasHappened()) {
+          stopWaiting(caller);
+          if (caller.state != Caller.DONE) {
+            breakdown.endCall();
+            return null;
+          }
+          break;
+        } else if (locker == null || !locker.waiter.standBy()) {
+          sleep(caller, locker, leftNanos);
+          interrupted |= TimedCalls.takeInterrupt();
+        }
+        if (caller.state == Caller.AWAKE) {
+          mutex.lock();
+          T result = attemptAndUnlock(attempt, served, caller);
+          if (result != null) {
+            return result;
+          }
+        }
+      }
+      return (T) caller.takeResult();
+    } finally {
       if (interrupted) {
         Thread.currentThread().interrupt();
       }
     }
+  }
+
+  private void sleep(Caller caller, @Nullable Strand locker, long nanos) {
+    if (locker == null) {
+      caller.sleep(nanos);
+    } else {
+      caller.sleepForLock(locker, nanos);
+    }
+    callers.wakeThreads();
+  }
+
+  private void stopWaiting(Caller caller) {
+    evenIfBroken(
+        () -> {
+          callers.serve(); // The call may still be queued.
+          callers.stopsWaiting(caller);
+          return caller;
+        });
   }
 
   /** Like {@link #blockUntil}, but an interrupt or the time limit runs {@code cancel} instead. */
@@ -292,49 +375,31 @@ public final class CoreRunner {
     StackRoom.forLock();
     breakdown.refuseCall();
     long start = System.nanoTime();
-    boolean waited = false;
     try {
-      while (inMutex(() -> attempt.getAsBoolean() ? attempt : null, true) == null) {
-        waited = true;
+      Supplier<@Nullable Object> step = () -> attempt.getAsBoolean() ? attempt : null;
+      Caller caller = null;
+      mutex.lock();
+      while (attemptAndUnlock(step, null, caller) == null) {
+        caller = Caller.current();
         long leftNanos = limitNanos - (System.nanoTime() - start);
-        if (leftNanos <= 0) {
+        if (leftNanos > 0 && !breakdown.hasHappened()) {
+          caller.sleepLong(limitNanos == Parker.FOREVER ? limitNanos : leftNanos);
+        }
+        boolean interrupted = leftNanos > 0 && TimedCalls.takeInterrupt();
+        if (leftNanos <= 0 || interrupted) {
+          stopWaiting(caller);
           run(cancel);
+          if (interrupted) {
+            throw new InterruptedException();
+          }
           return false;
-        } else if (!breakdown.hasHappened()) {
-          parker.sleepLong(limitNanos == Parker.FOREVER ? limitNanos : leftNanos);
         }
-        if (TimedCalls.takeInterrupt()) {
-          run(cancel);
-          throw new InterruptedException();
-        }
+        mutex.lock();
       }
       return true;
     } catch (RuntimeException | Error e) {
       breakdown.note(e);
       throw e;
-    } finally {
-      if (waited) {
-        parker.takeDown();
-      }
-    }
-  }
-
-  private <T extends @Nullable Object> T inMutex(Supplier<T> action, boolean sleepsOnNull) {
-    boolean sleeps = false;
-    mutex.lock();
-    try {
-      breakdown.endCall();
-      T result = action.get();
-      sleeps = sleepsOnNull && result == null;
-      if (sleeps) {
-        parker.hang(); // Before another thread can get in and wake this one.
-      }
-      return result;
-    } catch (Throwable e) {
-      breakdown.note(e); // Before another thread gets in.
-      throw e;
-    } finally {
-      unlock(sleeps);
     }
   }
 
@@ -350,56 +415,6 @@ public final class CoreRunner {
     return true;
   }
 
-  /**
-   * Wakes threads only after letting go, since the first thing that each does is take the mutex.
-   */
-  private void unlock(boolean sleeps) {
-    boolean schedule;
-    boolean scheduleLate;
-    boolean here;
-    boolean wakes;
-    try {
-      boolean due = !flushScheduled && core.isUnflushed() && !core.isStopped();
-      schedule = due && !core.isGathering();
-      scheduleLate = due && !schedule && !lateFlushScheduled;
-      lateFlushScheduled |= scheduleLate;
-      here = schedule && sleeps && System.nanoTime() - sentAtNanos > QUIET_NANOS;
-      flushScheduled |= schedule && !here;
-      if (here) {
-        core.flush();
-      }
-      wakes = passOnWoken();
-    } catch (Throwable e) {
-      breakdown.cause(e); // Before another thread gets in.
-      throw e;
-    } finally {
-      mutex.unlock();
-    }
-    if (here) {
-      send();
-    } else if (schedule) {
-      sockets.loop().execute(this::flush);
-    }
-    if (wakes) {
-      wake();
-    }
-    if (scheduleLate) {
-      flushLate();
-    }
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // onLoop notes failures.
-  private void flushLate() {
-    sockets
-        .loop()
-        .schedule(
-            () -> onLoop(() -> lateFlushScheduled = false), GATHER_NANOS, TimeUnit.NANOSECONDS);
-  }
-
-  private void flush() {
-    onLoop(() -> flushScheduled = false);
-  }
-
   /** Nothing is thrown on purpose here, so whatever is thrown is a breakdown. */
   private void onLoop(Runnable event) {
     try {
@@ -407,103 +422,79 @@ public final class CoreRunner {
       try {
         if (!breakdown.hasHappened()) {
           event.run();
-          core.flush();
-          passOnWoken();
         }
       } catch (Throwable e) {
         breakdown.cause(e); // Before another thread gets in.
       } finally {
-        mutex.unlock();
+        unlock(true);
       }
-      send();
-      wake();
     } catch (Throwable e) {
       breakdown.cause(e);
     }
   }
 
-  /** One thread sends at a time, which keeps the frames in order. */
-  private void send() {
-    while (!sends.isEmpty() && !breakdown.hasHappened() && sending.compareAndSet(false, true)) {
+  /** Serves the calls that are due, lets go, and then writes and wakes. */
+  private void unlock(boolean onLoop) {
+    int turns = 0;
+    do {
+      boolean setsTimer;
+      boolean hasLeftovers;
       try {
-        for (Runnable frame; (frame = sends.poll()) != null; ) {
-          frame.run();
-        }
+        callers.serve();
+        boolean isSound = !breakdown.hasHappened();
+        setsTimer = isSound && settle(onLoop);
+        hasLeftovers = isSound && core.hasDueWork();
       } catch (Throwable e) {
-        breakdown.note(e); // No later frame may follow one that was lost.
+        breakdown.cause(e); // Before another thread gets in.
         throw e;
       } finally {
-        sending.set(false);
+        mutex.unlock();
+      }
+      frames.write();
+      callers.wakeThreads();
+      if (setsTimer) {
+        later(timerRings, GATHER_NANOS);
+      }
+      if ((hasLeftovers || (++turns >= MAX_TURNS && callers.hasQueued()))
+          && later(serveLeftovers, 0)) {
+        return;
+      }
+    } while (callers.hasQueued() && mutex.lockIfFree());
+  }
+
+  /** Sends what has gathered, unless it had better wait. Returns whether to set the timer. */
+  private boolean settle(boolean onLoop) {
+    if (onLoop || core.hasDueWork()) {
+      core.tidy();
+      callers.serve();
+    }
+    if (!core.isUnflushed()) {
+      return false;
+    }
+    boolean isBusy = core.isAnswerDue();
+    boolean waits = !onLoop && core.isGathering();
+    if (!waits) {
+      long nowNanos = System.nanoTime();
+      waits = isBusy && nowNanos - writtenAtNanos < WRITE_GAP_NANOS;
+      if (!waits) {
+        writtenAtNanos = nowNanos;
+        core.send();
       }
     }
+    // A caller that set the timer would have to wake the loop, so a busy loop keeps it set.
+    boolean setsTimer = !isTimerSet && (waits || (onLoop && isBusy));
+    isTimerSet |= setsTimer;
+    return setsTimer;
   }
 
-  /** Returns whether the core has asked for any wake-ups, for which {@link #wake} must follow. */
-  private boolean passOnWoken() {
-    boolean any = !woken.isEmpty() && toWake.addAll(woken);
-    woken.clear();
-    return any;
-  }
-
-  /** A wake-up takes microseconds, and one frame can end hundreds of waits. So the woken help. */
-  private void wake() {
-    for (Thread thread; (thread = toWake.poll()) != null; ) {
-      parker.ring(thread);
-    }
-  }
-
-  /** A socket as the core sees it. Its writes wait until the mutex is free. */
-  private final class Socket implements Connection {
-    private final Connection real;
-
-    Socket(Address address, Listener listener) {
-      real =
-          network.dial(
-              address,
-              new Listener() {
-                @Override
-                public void opened(Connection connection) {
-                  onLoop(() -> listener.opened(Socket.this));
-                  busyPings.add(Socket.this.real);
-                }
-
-                @Override
-                public void received(Connection connection, byte[] frame) {
-                  onLoop(() -> listener.received(Socket.this, frame));
-                }
-
-                @Override
-                public void closed(Connection connection) {
-                  busyPings.remove(Socket.this.real);
-                  onLoop(() -> listener.closed(Socket.this));
-                }
-              });
-    }
-
-    @Override
-    public void send(byte[] frame) {
-      sentAtNanos = System.nanoTime();
-      sends.add(() -> real.send(frame));
-    }
-
-    @Override
-    public long queuedBytes() {
-      return real.queuedBytes();
-    }
-
-    @Override
-    public long reads() {
-      return real.reads();
-    }
-
-    @Override
-    public @Nullable Failure failure() {
-      return real.failure();
-    }
-
-    @Override
-    public void close() {
-      real.close();
+  /** Returns false if the node has closed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // onLoop notes failures.
+  private boolean later(Runnable event, long nanos) {
+    try {
+      sockets.loop().schedule(event, nanos, TimeUnit.NANOSECONDS);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class Mutex {
   private static final int SPINS = 200;
+  private static final int BRIEF_SPINS = 20;
   private static final int YIELDS = 20;
   private static final long FIRST_NAP_NANOS = 50_000;
   private static final long LONGEST_NAP_NANOS = 4_000_000;
@@ -45,8 +46,25 @@ final class Mutex {
     }
   }
 
+  /** Takes the lock even if the network thread is waiting for it. */
+  boolean lockIfFree() {
+    return tryLock(true);
+  }
+
+  /** Waits for about as long as a holder takes that has a processor. */
+  boolean lockIfFreeSoon() {
+    for (int tries = 0; tries < BRIEF_SPINS; tries++) {
+      if (tryLock(false)) {
+        return true;
+      }
+      Thread.onSpinWait();
+    }
+    return false;
+  }
+
+  /** It is a full fence, since a look for queued calls follows. */
   void unlock() {
-    held.setRelease(false);
+    held.set(false);
   }
 
   private boolean spinOnCarrier() {

@@ -49,6 +49,14 @@ public final class Waiter {
     return queuedFor != Mode.NONE || hasCalled;
   }
 
+  /**
+   * Returns whether it is queued for a lock whose grant is here, and so waits for other threads.
+   */
+  public boolean isBehindLocalThread() {
+    Lock lock = queuedFor == Mode.NONE || awaited == null ? null : awaited.lock;
+    return lock != null && lock.granted().covers(queuedFor);
+  }
+
   public void endProbe() {
     probes = false;
     probeNumber = 0;

@@ -14,7 +14,6 @@ import io.oneheap.protocol.net.Connection;
 import io.oneheap.transport.Security;
 import io.oneheap.transport.SocketNetwork;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -103,18 +102,7 @@ class CoreRunnerTest {
             (to, listener) -> new SlowWrites(sockets.dial(to, listener)));
     runner.run(runner.core()::tick);
     assertThat(runner.await(core -> core.statistics().bytesSent() > 0, LIMIT)).isTrue();
-    runner.run(() -> set(runner, "sentAtNanos", System.nanoTime() - LIMIT.toNanos()));
     return runner;
-  }
-
-  private static void set(CoreRunner runner, String name, Object value) {
-    try {
-      Field field = CoreRunner.class.getDeclaredField(name);
-      field.setAccessible(true);
-      field.set(runner, value);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("CoreRunner has changed", e);
-    }
   }
 
   private static Address freeAddress() throws IOException {

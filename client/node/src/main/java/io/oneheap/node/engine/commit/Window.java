@@ -83,6 +83,7 @@ public final class Window {
   void add(Sent sent) {
     lastNumber++;
     unanswered.add(sent);
+    membership.link.batchAdded();
     unansweredBytes += sent.share.bytes;
     if (sent instanceof SentPart part) {
       parts.put(part.number, part);
@@ -188,6 +189,7 @@ public final class Window {
     }
     check(number == next.number, "results come in order");
     unanswered.remove();
+    membership.link.batchAnswered();
     unansweredBytes -= next.share.bytes;
     if (!waitingForRoom.isEmpty() && hasRoom()) {
       waitingForRoom.forEach(Strand::wake);

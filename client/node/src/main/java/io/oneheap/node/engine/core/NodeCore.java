@@ -486,7 +486,17 @@ public final class NodeCore {
   }
 
   public boolean isUnflushed() {
-    return memberships.isUnflushed() || node.executors.hasDue();
+    return memberships.isUnflushed() || hasDueWork();
+  }
+
+  /** Returns whether {@link #tidy} must be called without delay. */
+  public boolean hasDueWork() {
+    return node.executors.hasDue();
+  }
+
+  /** Returns whether so many batches are on their way that a frame is sure to come soon. */
+  public boolean isAnswerDue() {
+    return memberships.isAnswerDue();
   }
 
   /** Returns whether the flush had better wait, a millisecond at most, for more that is coming. */
@@ -494,11 +504,20 @@ public final class NodeCore {
     return memberships.expectsMore();
   }
 
-  /** Brings the cache within its bound, and sends what has gathered. */
   public void flush() {
+    tidy();
+    send();
+  }
+
+  /** The first half of a flush. It serves the calls that are due, and bounds the cache. */
+  public void tidy() {
     node.executors.advanceDue();
     node.cache.trim(node::letGo);
     node.copies.sendDrops();
+  }
+
+  /** The second half. */
+  public void send() {
     memberships.flush();
   }
 

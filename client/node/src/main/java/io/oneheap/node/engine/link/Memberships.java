@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A set of stripes is a {@code long} with one {@linkplain Membership#bit bit} for each.
  */
 public final class Memberships {
+  private static final int BUSY_BATCHES = 4;
+
   /** Makes the membership of a stripe with these servers. */
   public interface Factory {
     Membership create(int stripe, List<Address> servers);
@@ -336,6 +338,17 @@ public final class Memberships {
       any |= member.link.isUnflushed();
     }
     return any;
+  }
+
+  /**
+   * Returns whether enough batches have left, and await their results, to count on a frame soon.
+   */
+  public boolean isAnswerDue() {
+    int batches = 0;
+    for (Membership member : members) {
+      batches += member.link.batchesInFlight();
+    }
+    return batches >= BUSY_BATCHES;
   }
 
   public void flush() {

@@ -54,6 +54,8 @@ public final class StripeLink {
   private long batchBytes = Role.ANY_BATCH;
   private boolean unflushed;
   private boolean expectsMore;
+  private int unansweredBatches;
+  private int unflushedBatches;
 
   public long bytesSent;
   public long upkeepBytesSent;
@@ -182,7 +184,22 @@ public final class StripeLink {
     return expectsMore;
   }
 
+  /** Counts a batch or a part that is about to be sent. */
+  public void batchAdded() {
+    unansweredBatches++;
+    unflushedBatches++;
+  }
+
+  public void batchAnswered() {
+    unansweredBatches--;
+  }
+
+  int batchesInFlight() {
+    return unansweredBatches - unflushedBatches;
+  }
+
   public void flush() {
+    unflushedBatches = 0;
     if (unflushed && active != null) {
       active.flush();
     }

@@ -1,0 +1,177 @@
+package io.oneheap.node.host;
+
+import io.oneheap.node.object.ThreadIds;
+import io.oneheap.node.section.Strand;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads whose calls on the core are waiting. Whoever holds the mutex makes a <i>served</i>
+ * call's attempts, so its thread never waits for the mutex, and wakes only once the call is over.
+ *
+ * <p>Methods need the mutex unless they say otherwise.
+ */
+final class Callers {
+  /** Calls that go on waking one another past this go back to their threads. */
+  private static final int MAX_ROUNDS = 4;
+
+  /** The table of waiting threads never shrinks below this, or it would do so all the time. */
+  private static final int MANY_THREADS = 256;
+
+  private final Breakdown breakdown;
+
+  /** The last of the calls that found the mutex taken, and have had no attempt. */
+  private final AtomicReference<@Nullable Caller> queued = new AtomicReference<>();
+
+  /** By the thread's id. */
+  private final Long2ObjectOpenHashMap<Caller> waiting = new Long2ObjectOpenHashMap<>(MANY_THREADS);
+
+  private final ArrayDeque<Caller> due = new ArrayDeque<>();
+
+  /** Any thread that has just let go of the mutex, or woken, empties this. */
+  private final Queue<Caller> toWake = new ConcurrentLinkedQueue<>();
+
+  /** Whether an attempt has woken its own thread, which was not waiting yet. */
+  private boolean hasWokenItself;
+
+  Callers(Breakdown breakdown) {
+    this.breakdown = breakdown;
+  }
+
+  /** Adds a served call with no mutex. The thread must then try the mutex once. */
+  void enqueue(Caller caller) {
+    Caller last;
+    do {
+      last = queued.get();
+      caller.earlier = last;
+    } while (!queued.compareAndSet(last, caller));
+  }
+
+  /** Whoever lets go of the mutex must ask this afterwards. */
+  boolean hasQueued() {
+    return queued.get() != null;
+  }
+
+  /** Follows an attempt that gave no result. From now on no wake-up for the thread is lost. */
+  void waits(Caller caller) {
+    waiting.put(caller.threadId, caller);
+    Strand strand = caller.strand;
+    if (strand != null && strand.waiter.isBehindLocalThread()) {
+      handBack(caller);
+    }
+    if (hasWokenItself) {
+      hasWokenItself = false;
+      woken(Thread.currentThread());
+    }
+  }
+
+  /** Ends a wait, unless the call is over. Its thread calls this. */
+  void stopsWaiting(Caller caller) {
+    waiting.remove(caller.threadId);
+    if (caller.state == Caller.SERVED) {
+      handBack(caller);
+    }
+  }
+
+  /** Hears that the core has woken one of a thread's strands. */
+  void woken(Thread thread) {
+    Caller caller = waiting.get(ThreadIds.of(thread));
+    if (caller == null) {
+      hasWokenItself |= thread == Thread.currentThread();
+    } else if (caller.state != Caller.SERVED) {
+      toWake.add(caller);
+    } else if (!caller.isDue) {
+      caller.isDue = true;
+      due.add(caller);
+    }
+  }
+
+  /** Makes the attempts that are due, oldest first. */
+  void serve() {
+    if (hasQueued()) {
+      takeQueued();
+    }
+    for (int round = 0; !due.isEmpty(); round++) {
+      for (int left = due.size(); left > 0 && !due.isEmpty(); left--) {
+        Caller caller = due.remove();
+        caller.isDue = false;
+        if (caller.state != Caller.SERVED) {
+          toWake.add(caller);
+        } else if (round == MAX_ROUNDS || breakdown.hasHappened()) {
+          handBack(caller);
+          toWake.add(caller);
+        } else {
+          attempt(caller);
+        }
+      }
+    }
+  }
+
+  private void takeQueued() {
+    for (Caller caller = queued.getAndSet(null); caller != null; ) {
+      Caller earlier = caller.earlier;
+      caller.earlier = null;
+      caller.isDue = true;
+      due.addFirst(caller);
+      waiting.put(caller.threadId, caller);
+      caller = earlier;
+    }
+  }
+
+  private void attempt(Caller caller) {
+    Strand strand = Objects.requireNonNull(caller.strand);
+    try {
+      caller.result = Objects.requireNonNull(caller.attempt).get();
+    } catch (Throwable e) {
+      breakdown.note(e);
+      caller.failure = e;
+    }
+    if (caller.result != null || caller.failure != null) {
+      waiting.remove(caller.threadId);
+      if (caller.isDue) { // Its thread may begin another call at once.
+        caller.isDue = false;
+        due.remove(caller);
+      }
+      caller.strand = null;
+      caller.attempt = null;
+      caller.state = Caller.DONE;
+      toWake.add(caller);
+    } else if (strand.waiter.isBehindLocalThread()) {
+      handBack(caller);
+      if (strand.waiter.standsBy) {
+        toWake.add(caller);
+      }
+    }
+  }
+
+  /** A lock that was taken for a sleeping thread would lie idle until that had woken. */
+  private static void handBack(Caller caller) {
+    caller.strand = null;
+    caller.attempt = null;
+    caller.state = Caller.AWAKE;
+  }
+
+  /**
+   * Needs no mutex. A wake-up takes microseconds, and one frame can end hundreds of waits, so the
+   * woken call this too.
+   */
+  void wakeThreads() {
+    for (Caller caller; (caller = toWake.poll()) != null; ) {
+      caller.wake();
+    }
+  }
+
+  /** A broken core may have lost track of its sleepers. Each looks for a breakdown as it wakes. */
+  void wakeAll() {
+    for (Caller caller = queued.get(); caller != null; caller = caller.earlier) {
+      caller.wake();
+    }
+    due.forEach(Caller::wake);
+    waiting.values().forEach(Caller::wake);
+  }
+}
