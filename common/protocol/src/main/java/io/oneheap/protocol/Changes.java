@@ -8,10 +8,10 @@ package io.oneheap.protocol;
  * first.
  */
 public final class Changes {
-  private static final int END = 0;
+  static final int END = 0;
   private static final int CREATE = 1;
   private static final int SPLICE = 2;
-  private static final int FIRST_SET = 3;
+  static final int FIRST_SET = 3;
 
   /** A creation has the hash above the type, in one number. Logs before format 5 have 0 there. */
   private static final int TYPE_BITS = 31;
@@ -113,7 +113,7 @@ public final class Changes {
     }
   }
 
-  private static int readStep(Input in) {
+  static int readStep(Input in) {
     return in.readInt(FIRST_SET + Limits.OBJECT_SLOTS - 1);
   }
 }

@@ -120,6 +120,34 @@ public final class Values {
     skip(in, refs, 0);
   }
 
+  /** Returns the place after some values that have been checked. The commonest need no call. */
+  public static int skipChecked(byte[] bytes, int start, int count) {
+    int at = start;
+    for (int left = count; left > 0; left--) {
+      int tag = bytes[at++];
+      if (tag == LATIN1 && bytes[at] >= 0) {
+        at += 1 + bytes[at];
+      } else if (tag == WIDE_LONG || tag == DOUBLE) {
+        at += Long.BYTES;
+      } else if (tag == REF || (tag >= BYTE && tag <= FLOAT)) {
+        while (bytes[at] < 0) {
+          at++;
+        }
+        at++;
+      } else if (tag > TRUE) {
+        Input rest = new Input(bytes, at - 1, bytes.length - at + 1);
+        skip(rest);
+        at = rest.position();
+      }
+    }
+    return at;
+  }
+
+  /** Returns whether a value with this first byte may hold a reference. */
+  public static boolean mayRefer(int tag) {
+    return tag >= REF;
+  }
+
   private static void skip(Input in, LongConsumer refs, int depth) {
     int tag = in.readByte();
     switch (tag) {

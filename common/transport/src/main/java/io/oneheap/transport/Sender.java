@@ -13,7 +13,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one socket's frames, from any thread. Netty would write only on the socket's loop, which
@@ -21,13 +23,19 @@ import java.util.function.UnaryOperator;
  * nothing else is written.
  */
 final class Sender {
+  private static final int MAX_SPARE_BYTES = 64 << 10;
+
+  /** The start of an array, which may be reused if it {@code isOwn}. */
+  private record Frame(byte[] bytes, int length, boolean isOwn) {}
+
   private final NioSocketChannel channel;
   private final FrameMemory memory;
   private final UnaryOperator<ByteBuf> seal;
   private final Executor writer;
   private final Runnable onFailure;
   private final Runnable write = this::write;
-  private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
+  private final Queue<Frame> frames = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<byte @Nullable []> spare = new AtomicReference<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** Whether a write is due or under way, which will find any frame that is added meanwhile. */
@@ -56,6 +64,23 @@ final class Sender {
   }
 
   void send(byte[] frame) {
+    send(new Frame(frame, frame.length, false));
+  }
+
+  /**
+   * Reuses an array, since new memory would push the caller's data out of the processor's cache.
+   */
+  void sendCopy(byte[] bytes, int length) {
+    boolean isShort = length <= MAX_SPARE_BYTES;
+    byte[] copy = isShort ? spare.getAndSet(null) : null;
+    if (copy == null || copy.length < length) {
+      copy = new byte[length];
+    }
+    System.arraycopy(bytes, 0, copy, 0, length);
+    send(new Frame(copy, length, isShort));
+  }
+
+  private void send(Frame frame) {
     queuedBytes.addAndGet(FRAME_HEADER_BYTES + frame.length);
     frames.add(frame);
     if (writing.compareAndSet(false, true)) {
@@ -131,7 +156,7 @@ final class Sender {
   private ByteBuf gather() {
     int count = 0;
     int bytes = 0;
-    for (byte[] frame : frames) {
+    for (Frame frame : frames) {
       count++;
       bytes += FRAME_HEADER_BYTES + frame.length;
       if (bytes >= Limits.FRAME_TARGET_BYTES) {
@@ -140,8 +165,12 @@ final class Sender {
     }
     ByteBuf buffer = memory.allocate(channel.alloc(), bytes);
     for (; count > 0; count--) {
-      byte[] frame = frames.remove();
-      buffer.writeInt(frame.length).writeBytes(frame);
+      Frame frame = frames.remove();
+      buffer.writeInt(frame.length).writeBytes(frame.bytes, 0, frame.length);
+      byte[] kept = spare.get();
+      if (frame.isOwn && (kept == null || kept.length < frame.bytes.length)) {
+        spare.set(frame.bytes);
+      }
     }
     return buffer;
   }

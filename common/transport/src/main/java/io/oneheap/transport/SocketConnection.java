@@ -2,16 +2,15 @@ package io.oneheap.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One socket. Only its loop reads it, closes it or calls the listener. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
+final class SocketConnection extends ChannelInboundHandlerAdapter
     implements Connection, TlsLayer.Owner {
   private static final System.Logger LOG = System.getLogger(SocketConnection.class.getName());
   private static final int LINGER_MILLIS = 2_000;
@@ -137,6 +136,14 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
+  public void sendCopy(byte[] bytes, int length) {
+    Sender open = sender;
+    if (open != null && !closing) {
+      open.sendCopy(bytes, length);
+    }
+  }
+
+  @Override
   public long queuedBytes() {
     Sender open = sender;
     return open == null ? 0 : open.queuedBytes();
@@ -239,12 +246,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    if (!frame.isReadable()) {
+  private void deliver(byte[] frame) {
+    if (frame.length == 0) {
       close();
-    } else if (!closing) {
-      listener.received(this, ByteBufUtil.getBytes(frame));
+    } else {
+      listener.received(this, frame);
       Runnable greeted = onGreeting;
       if (greeted != null && !closing) {
         onGreeting = null;
@@ -282,37 +288,45 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
-  /** Cuts the input into frames, and buffers no more than this caller has earned. */
-  private final class Frames extends LengthFieldBasedFrameDecoder {
+  /**
+   * Cuts the input into frames, and buffers no more than this caller has earned. It delivers them
+   * itself, which spares each a slice and a trip down the pipeline.
+   */
+  private final class Frames extends ByteToMessageDecoder {
     private boolean isWaiting;
     private boolean isRetryDue;
 
     Frames() {
-      super(FRAME_HEADER_BYTES + Limits.FRAME_BYTES, 0, FRAME_HEADER_BYTES, 0, FRAME_HEADER_BYTES);
       setCumulator(frameMemory);
     }
 
     @Override
-    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
-      if (in.readableBytes() >= FRAME_HEADER_BYTES
-          && in.getUnsignedInt(in.readerIndex()) > largestFrame()) {
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+      int arrived = in.readableBytes() - FRAME_HEADER_BYTES;
+      long bytes = arrived < 0 ? 0 : in.getUnsignedInt(in.readerIndex());
+      if (bytes > largestFrame()) {
         close();
       }
       if (closing) {
         in.skipBytes(in.readableBytes());
-        return null;
+        return;
       }
-      setWaiting(context, mustWait(in));
-      return isWaiting ? null : super.decode(context, in);
+      setWaiting(context, mustWait(bytes, arrived));
+      if (!isWaiting && arrived >= bytes) {
+        byte[] frame = new byte[(int) bytes];
+        in.skipBytes(FRAME_HEADER_BYTES).readBytes(frame);
+        try {
+          deliver(frame);
+        } catch (RuntimeException e) {
+          context.fireExceptionCaught(e); // The superclass would blame the peer.
+        }
+      }
     }
 
-    private boolean mustWait(ByteBuf in) {
-      long bytes =
-          in.readableBytes() < FRAME_HEADER_BYTES ? 0 : in.getUnsignedInt(in.readerIndex());
+    private boolean mustWait(long bytes, int arrived) {
       if (bytes < LARGE_FRAME_BYTES) {
         return false;
       }
-      int arrived = in.readableBytes() - FRAME_HEADER_BYTES;
       boolean mayRead = listener.mayReadLargeFrame(SocketConnection.this, bytes, arrived);
       return arrived < bytes ? !mayRead : !listener.hasRoomForLargeFrame(SocketConnection.this);
     }
@@ -330,7 +344,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-      if (isWaiting) {
+      if (!context.channel().config().isAutoRead()) {
         context.fireChannelReadComplete(); // The superclass would ask for another read.
       } else {
         super.channelReadComplete(context);

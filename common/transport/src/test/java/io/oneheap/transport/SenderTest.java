@@ -64,6 +64,29 @@ class SenderTest {
     }
   }
 
+  @Test
+  void copiesArriveAsTheyWereThoughEveryArrayIsReused() throws Exception {
+    int[] lengths = new Random(1).ints(3000, 1, 3000).toArray();
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NioSocketChannel channel = dial(server);
+      Sender sender =
+          new Sender(channel, FrameMemory.DIRECT, plain -> plain, channel.eventLoop(), () -> {});
+
+      byte[] reused = new byte[3000];
+      for (int length : lengths) {
+        System.arraycopy(frame(length), 0, reused, 0, length);
+        sender.sendCopy(reused, length);
+      }
+
+      try (Socket peer = server.accept()) {
+        DataInputStream in = new DataInputStream(peer.getInputStream());
+        for (int length : lengths) {
+          assertThat(in.readNBytes(in.readInt())).isEqualTo(frame(length));
+        }
+      }
+    }
+  }
+
   /** Many readers of a large object would otherwise fill a server's Java heap. */
   @Test
   void aLongFrameWaitsOffTheJavaHeap() throws Exception {

@@ -119,9 +119,9 @@ public final class ObjectStore {
     return past;
   }
 
-  /** Returns an empty forecast of this store's growth. */
-  public Forecast newForecast() {
-    return new Forecast(cells);
+  /** Returns an empty forecast of this store's growth, which may fall short by some bytes. */
+  public Forecast newForecast(long slackBytes) {
+    return new Forecast(cells, slackBytes);
   }
 
   /** Returns the saved part of garbage collection, which every server changes alike. */
@@ -157,8 +157,7 @@ public final class ObjectStore {
    */
   public Outcome apply(Input changes, long stamp, List<Long> locks, Room room) {
     past.beginBatch(stamp);
-    if (overwrites.plan(changes)) {
-      marking.keepMentioned(changes);
+    if (overwrites.plan(changes, room)) {
       return overwrite(stamp, locks);
     }
     if (!mentions.areAllThere(changes)) {
@@ -185,7 +184,7 @@ public final class ObjectStore {
    */
   public Outcome applyAfterTrial(Input changes, long stamp, List<Long> locks) {
     past.beginBatch(stamp);
-    return overwrites.plan(changes)
+    return overwrites.plan(changes, Room.FREE)
         ? overwrite(stamp, locks)
         : carryOut(new BatchPlan(changes, planner, Room.FREE), changes, stamp, locks);
   }
@@ -208,11 +207,15 @@ public final class ObjectStore {
     LongList changed = new LongArrayList(targets.size());
     LongList previousStamps = new LongArrayList(targets.size());
     overwrites.noteIn(past);
-    for (Cell cell : targets) {
-      changed.add(cell.id());
-      previousStamps.add(cell.stamp());
+    for (int i = 0; i < targets.size(); i++) {
+      Cell cell = targets.get(i);
+      long id = cell.id();
+      long previous = cell.stamp();
+      changed.add(id);
+      previousStamps.add(previous);
+      marking.keep(id);
       snapshot.preserve(cell);
-      cell.setLocks(cell.locks().after(cell.id(), cell.stamp(), stamp, locks));
+      cell.setLocks(cell.locks().after(id, previous, stamp, locks));
       cell.describe(stamp, cell.type(), snapshot.epoch());
     }
     overwrites.write();
@@ -282,6 +285,12 @@ public final class ObjectStore {
 
   /** Makes a use of these objects that follows soon several times quicker. It changes nothing. */
   public void warm(LongList ids) {
+    cells.warm(ids);
+  }
+
+  /** Like {@link #warm}, for objects that are about to change. */
+  public void warmForChange(LongList ids) {
+    past.warm(ids);
     cells.warm(ids);
   }
 

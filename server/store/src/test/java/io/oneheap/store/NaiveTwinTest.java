@@ -158,6 +158,10 @@ class NaiveTwinTest {
       LongStream.generate(this::randomId).limit(2).distinct().forEach(id -> addSets(batch, id));
       return batch.changes();
     }
+    if (random.nextInt(3) == 0) {
+      LongStream.generate(this::randomId).limit(2).distinct().forEach(id -> replace(batch, id));
+      return batch.changes();
+    }
     LongStream.generate(this::randomId).limit(3).distinct().forEach(id -> addSteps(batch, id));
     return batch.changes();
   }
@@ -175,6 +179,17 @@ class NaiveTwinTest {
       batch.set(
           slot,
           random.nextBoolean() ? new Ref(1 + random.nextInt(MAPS)) : (long) random.nextInt(50));
+    }
+  }
+
+  /** Values of any size for slots that exist, in any order. */
+  private void replace(TestBatch batch, long id) {
+    Input body = store.read(id).body();
+    Body.readWidth(body);
+    int length = Math.max(1, Body.readLength(body));
+    batch.on(id);
+    for (int left = 1 + random.nextInt(4); left > 0; left--) {
+      batch.set(random.nextInt(length), randomValue());
     }
   }
 

@@ -31,7 +31,7 @@ public abstract class FrameWriter implements MessageSink {
   public final void flush() {
     if (!isEmpty()) {
       bytesSent += Connection.FRAME_HEADER_BYTES + frame.size();
-      connection.send(frame.toArray());
+      connection.sendCopy(frame.array(), frame.size());
       frame.clear();
     }
   }

@@ -1,5 +1,6 @@
 package io.oneheap.protocol.net;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One end of an ordered stream of frames. A break loses only a suffix of what was sent. */
@@ -9,6 +10,11 @@ public interface Connection {
 
   /** Queues a frame, and never blocks. The array must not change afterwards. */
   void send(byte[] frame);
+
+  /** Queues the start of an array as a frame. The caller may go on to change the array. */
+  default void sendCopy(byte[] bytes, int length) {
+    send(Arrays.copyOf(bytes, length));
+  }
 
   /** Returns the bytes queued that the network has not yet taken. Senders bound this. */
   long queuedBytes();

@@ -187,7 +187,7 @@ public final class FileDirectory implements Directory, Closeable {
   public void delete(String file) throws IOException {
     names.readLock().lock();
     try {
-      Files.deleteIfExists(path.resolve(file));
+      GradualDeletion.delete(path.resolve(file));
       synchronized (this) {
         expected.remove(file);
       }

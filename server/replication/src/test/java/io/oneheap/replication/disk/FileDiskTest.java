@@ -10,6 +10,7 @@ import io.oneheap.replication.storage.DataDirectory;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
@@ -51,6 +53,29 @@ class FileDiskTest {
           .isInstanceOf(EOFException.class);
       assertThatThrownBy(() -> directory.force("a")).isInstanceOf(NoSuchFileException.class);
       assertThat(directory.freeBytes()).isPositive();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aLargeFileIsFreedInSteps_unlessItHasAnotherName() throws Exception {
+    long bytes = 3 * GradualDeletion.STEP_BYTES;
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      for (String file : List.of("linked", "alone")) {
+        directory.create(file);
+        directory.write(file, bytes - 1, ByteBuffer.allocate(1));
+      }
+      Files.createLink(path.resolve("copy"), path.resolve("linked"));
+      try (FileChannel alone = FileChannel.open(path.resolve("alone"))) {
+        directory.delete("linked");
+        directory.delete("alone");
+
+        while (alone.size() > GradualDeletion.STEP_BYTES) {
+          Thread.sleep(1);
+        }
+      }
+
+      assertThat(directory.list()).isEqualTo(Map.of("copy", bytes));
     }
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.SlotSets;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -30,14 +31,24 @@ public final class Forecast {
   private record Shape(long id, int width, long length, long stamp) {}
 
   private final Cells cells;
+  private final long slackBytes;
   private final Output buffer = new Output();
   private final ArrayDeque<Growth> coming = new ArrayDeque<>();
   private final Long2ObjectMap<Shape> shapes = new Long2ObjectOpenHashMap<>();
   private long bytes;
   private long objects;
 
-  public Forecast(Cells cells) {
+  /** The most that the unmeasured batches can add, and how much of it is up to a stamp. */
+  private long unmeasuredBytes;
+
+  private long olderBytes;
+  private long olderStamp;
+  private long lastUnmeasured;
+
+  /** It may fall short by {@code slackBytes}. */
+  public Forecast(Cells cells, long slackBytes) {
     this.cells = cells;
+    this.slackBytes = slackBytes;
   }
 
   public long bytes() {
@@ -46,6 +57,23 @@ public final class Forecast {
 
   public long objects() {
     return objects;
+  }
+
+  /**
+   * Returns whether a batch can add too little to be worth measuring, even if all its objects are
+   * empty. Finding their lengths would cost two cache misses each.
+   */
+  public boolean overlooks(SlotSets sets, long stamp) {
+    long most = 0;
+    for (int object = 0; object < sets.objects(); object++) {
+      most += (sets.slot(sets.endOfSets(object) - 1) + 1L) * Long.BYTES;
+    }
+    if (unmeasuredBytes + most > slackBytes) {
+      return false;
+    }
+    unmeasuredBytes += most;
+    lastUnmeasured = stamp;
+    return true;
   }
 
   /** Measures a checked batch as if all that are counted came before it, without consuming it. */
@@ -67,6 +95,11 @@ public final class Forecast {
 
   /** The batches up to a stamp have their results, so the store counts them. */
   public void appliedThrough(long stamp) {
+    if (olderStamp <= stamp) {
+      unmeasuredBytes -= olderBytes;
+      olderBytes = unmeasuredBytes;
+      olderStamp = lastUnmeasured;
+    }
     while (!coming.isEmpty() && coming.getFirst().stamp <= stamp) {
       Growth growth = coming.removeFirst();
       bytes -= growth.extraBytes;

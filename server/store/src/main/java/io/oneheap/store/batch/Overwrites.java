@@ -1,46 +1,41 @@
 package io.oneheap.store.batch;
 
 import io.oneheap.protocol.Body;
-import io.oneheap.protocol.Changes;
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.SlotSets;
 import io.oneheap.protocol.Values;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.past.Past;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * A short cut for the commonest batch: one that only replaces values with others of the same size,
- * none of them a reference. Such a batch moves nothing, matters to no index and cannot be refused,
- * so it needs no {@link BatchPlan}.
+ * A short cut for the commonest batch: one that only replaces values with others, none of them a
+ * reference, and leaves each object in its cell. Such a batch matters to no index and cannot be
+ * refused, so it needs no {@link BatchPlan}.
  */
-public final class Overwrites implements Changes.Visitor {
-  /** Bounds the work that is wasted on a batch that turns out to need a plan. */
-  private static final int MAX_BATCH_BYTES = 512;
+public final class Overwrites {
+  private static final int OFFSET = 0;
+  private static final int OLD_BYTES = 1;
+  private static final int NEW_BYTES = 2;
+  private static final int NUMBERS_PER_SET = 3;
 
   private final Cells cells;
   private final SlotOffsets slotOffsets;
-  private final Output window = new Output();
+  private final SlotSets sets = new SlotSets();
+  private final Output buffer = new Output();
   private final Output oldValue = new Output();
   private final List<Cell> targets = new ArrayList<>();
 
-  /** For each write: its place in {@link #targets}, its offset in that body, and its bytes. */
-  private final IntArrayList writes = new IntArrayList();
+  /** For each set: its offset in the old body, the bytes that it replaces, and its own. */
+  private final IntArrayList ranges = new IntArrayList();
 
+  /** The values of all the sets, as their bodies will hold them. */
   private final Output fresh = new Output();
-
-  /** The present object's sets: each a slot, and below it the value's position in the batch. */
-  private final LongArrayList sets = new LongArrayList();
-
-  private byte[] batch = {};
-  private long id;
-  private boolean possible;
 
   public Overwrites(Cells cells, SlotOffsets slotOffsets) {
     this.cells = cells;
@@ -48,16 +43,67 @@ public final class Overwrites implements Changes.Visitor {
   }
 
   /** Returns whether a batch is of this kind. It changes nothing. */
-  public boolean plan(Input changes) {
-    targets.clear();
-    writes.clear();
-    fresh.clear();
-    possible = changes.remaining() <= MAX_BATCH_BYTES;
-    if (possible) {
-      batch = changes.array();
-      Changes.read(changes.duplicate(), this);
+  public boolean plan(Input changes, Room room) {
+    if (!sets.read(changes)) {
+      return false;
     }
-    return possible;
+    targets.clear();
+    ranges.clear();
+    fresh.clear();
+    for (int object = 0; object < sets.objects(); object++) {
+      Cell cell = cells.find(sets.id(object));
+      if (cell == null || cell.isDoubted() || !planSets(object, cell, changes, room)) {
+        return false;
+      }
+      targets.add(cell);
+    }
+    return true;
+  }
+
+  private boolean planSets(int object, Cell cell, Input changes, Room room) {
+    SlotFinder slots = new SlotFinder(cell, buffer);
+    slots.use(slotOffsets, sets.id(object));
+    int growth = 0;
+    boolean moves = false;
+    for (int set = sets.firstSet(object); set < sets.endOfSets(object); set++) {
+      int slot = sets.slot(set);
+      if (slot >= slots.length()) {
+        return false;
+      }
+      int offset = slots.offsetOf(slot);
+      int oldBytes = slots.offsetOf(slot + 1) - offset;
+      if (slots.width() == Body.VALUES && refers(cell, offset, oldBytes)) {
+        return false;
+      }
+      int start = fresh.size();
+      Rewrite.encode(sets.value(set, changes), slots.width(), fresh);
+      int newBytes = fresh.size() - start;
+      ranges.add(offset);
+      ranges.add(oldBytes);
+      ranges.add(newBytes);
+      growth += newBytes - oldBytes;
+      moves |= newBytes != oldBytes;
+    }
+    return !moves || mayMove(slots.length(), cell.size(), cell.size() + growth, room);
+  }
+
+  private boolean refers(Cell cell, int offset, int bytes) {
+    if (!Values.mayRefer(cell.byteAt(offset))) {
+      return false;
+    }
+    boolean[] found = {false};
+    oldValue.clear();
+    cell.copy(offset, bytes, oldValue);
+    Values.skip(oldValue.toInput(), id -> found[0] = true);
+    return found[0];
+  }
+
+  /** A longer body has {@link SlotOffsets} to move too, and a full store has its own verdicts. */
+  private static boolean mayMove(int length, int oldSize, int newSize, Room room) {
+    return length < SlotOffsets.STRIDE
+        && room == Room.FREE
+        && newSize <= Limits.OBJECT_BYTES
+        && Cells.costBytes(newSize) == Cells.costBytes(oldSize);
   }
 
   /** Returns the cells that the planned batch changes, in its order. */
@@ -67,92 +113,47 @@ public final class Overwrites implements Changes.Visitor {
 
   /** Notes what {@link #write} will replace. */
   public void noteIn(Past past) {
-    for (int target = 0, i = 0; target < targets.size(); target++) {
-      Cell cell = targets.get(target);
+    for (int object = 0; object < targets.size(); object++) {
+      Cell cell = targets.get(object);
       past.begin(cell);
-      for (; i < writes.size() && writes.getInt(i) == target; i += 3) {
-        past.replacing(cell, writes.getInt(i + 1), writes.getInt(i + 2), writes.getInt(i + 2));
+      for (int set = sets.firstSet(object); set < sets.endOfSets(object); set++) {
+        past.replacing(cell, range(set, OFFSET), range(set, OLD_BYTES), range(set, NEW_BYTES));
       }
       past.end(cell);
     }
   }
 
   public void write() {
-    for (int i = 0, taken = 0; i < writes.size(); i += 3) {
-      int bytes = writes.getInt(i + 2);
-      Input value = new Input(fresh.array(), taken, bytes);
-      targets.get(writes.getInt(i)).write(writes.getInt(i + 1), value);
-      taken += bytes;
-    }
-  }
-
-  @Override
-  public void begin(long next) {
-    id = next;
-    sets.clear();
-  }
-
-  @Override
-  public void create(int type, int hash, Input body) {
-    giveUp();
-  }
-
-  @Override
-  public void set(int slot, Input value) {
-    sets.add((long) slot << Integer.SIZE | value.position());
-    Values.skip(value, this::giveUpFor);
-  }
-
-  @Override
-  public void splice(int index, int removed, int inserted) {
-    giveUp();
-  }
-
-  @Override
-  public void end() {
-    Cell cell = possible && !Ids.isBucket(id) && !sets.isEmpty() ? cells.find(id) : null;
-    if (cell == null || cell.isDoubted()) {
-      giveUp();
-      return;
-    }
-    targets.add(cell);
-    SlotFinder slots = new SlotFinder(cell, window);
-    slots.use(slotOffsets, id);
-    Arrays.sort(sets.elements(), 0, sets.size());
-    for (int i = 0, lastSlot = -1; possible && i < sets.size(); i++) {
-      int slot = (int) (sets.getLong(i) >>> Integer.SIZE);
-      int position = (int) sets.getLong(i);
-      if (slot == lastSlot || slot >= slots.length()) {
-        giveUp();
-      } else {
-        planWrite(cell, slots, slot, new Input(batch, position, batch.length - position));
+    for (int object = 0, taken = 0; object < targets.size(); object++) {
+      Cell cell = targets.get(object);
+      int set = sets.firstSet(object);
+      int end = sets.endOfSets(object);
+      for (; set < end && range(set, NEW_BYTES) == range(set, OLD_BYTES); set++) {
+        cell.write(range(set, OFFSET), new Input(fresh.array(), taken, range(set, NEW_BYTES)));
+        taken += range(set, NEW_BYTES);
       }
-      lastSlot = slot;
+      if (set < end) {
+        taken = writeTail(cell, set, end, taken);
+      }
     }
   }
 
-  private void planWrite(Cell cell, SlotFinder slots, int slot, Input value) {
-    int offset = slots.offsetOf(slot);
-    int bytes = slots.offsetOf(slot + 1) - offset;
-    int start = fresh.size();
-    Rewrite.encode(value, slots.width(), fresh);
-    if (fresh.size() - start != bytes) {
-      giveUp();
-    } else if (slots.width() == Body.VALUES) {
-      oldValue.clear();
-      cell.copy(offset, bytes, oldValue);
-      Values.skip(oldValue.toInput(), this::giveUpFor);
+  /** Writes a body anew from a set on. Returns how much of {@link #fresh} is then taken. */
+  private int writeTail(Cell cell, int first, int end, int takenBefore) {
+    int taken = takenBefore;
+    buffer.clear();
+    for (int set = first; set < end; set++) {
+      buffer.writeBytes(fresh.array(), taken, range(set, NEW_BYTES));
+      taken += range(set, NEW_BYTES);
+      int kept = range(set, OFFSET) + range(set, OLD_BYTES);
+      cell.copy(kept, (set + 1 < end ? range(set + 1, OFFSET) : cell.size()) - kept, buffer);
     }
-    writes.add(targets.size() - 1);
-    writes.add(offset);
-    writes.add(bytes);
+    int offset = range(first, OFFSET);
+    cells.resize(cell, offset + buffer.size(), offset).write(offset, buffer.toInput());
+    return taken;
   }
 
-  private void giveUpFor(long unusedReference) {
-    giveUp();
-  }
-
-  private void giveUp() {
-    possible = false;
+  private int range(int set, int number) {
+    return ranges.getInt(NUMBERS_PER_SET * set + number);
   }
 }

@@ -9,6 +9,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import io.oneheap.store.memory.BodySource;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Finds where a body's slots start, in rising order, copying out only the parts it must read. */
 final class SlotFinder {
@@ -19,21 +20,24 @@ final class SlotFinder {
   private final int width;
   private final int length;
   private final int headerBytes;
-  private IntArrayList slotOffsets = new IntArrayList();
+  private @Nullable IntArrayList slotOffsets;
 
-  /** Part of the body, from {@link #windowOffset} on, read as far as the start of {@link #slot}. */
-  private Input window;
-
+  /** The buffer has the body from this offset on. */
   private int windowOffset;
+
+  /** The last slot that was found, and where it starts in the buffer. */
   private int slot = -1;
+
+  private int place;
 
   SlotFinder(BodySource body, Output buffer) {
     this.body = body;
     this.buffer = buffer;
-    window = copy(0, Math.min(body.size(), MAX_HEADER_BYTES));
-    width = Body.readWidth(window);
-    length = window.readInt(Limits.OBJECT_SLOTS);
-    headerBytes = window.position();
+    copy(0, Math.min(body.size(), MAX_HEADER_BYTES));
+    Input header = buffer.toInput();
+    width = Body.readWidth(header);
+    length = header.readInt(Limits.OBJECT_SLOTS);
+    headerBytes = header.position();
   }
 
   int width() {
@@ -59,26 +63,43 @@ final class SlotFinder {
     if (width != Body.VALUES || wanted == 0) {
       return headerBytes + wanted * width;
     }
-    int passed = Math.min(wanted / STRIDE, slotOffsets.size());
-    if (passed * STRIDE > slot) {
-      slot = passed * STRIDE;
-      windowOffset = passed == 0 ? headerBytes : slotOffsets.getInt(passed - 1);
-      int end = passed < slotOffsets.size() ? slotOffsets.getInt(passed) : body.size();
-      window = copy(windowOffset, end - windowOffset);
+    IntArrayList known = slotOffsets;
+    if (known != null) {
+      leapTowards(wanted, known);
+    } else if (slot < 0) {
+      startAt(0, headerBytes, body.size());
     }
-    while (slot < wanted) {
-      Values.skip(window);
-      slot++;
-      if (slot == (slotOffsets.size() + 1) * STRIDE) {
-        slotOffsets.add(windowOffset + window.position());
-      }
-    }
-    return windowOffset + window.position();
+    walkTo(wanted);
+    return windowOffset + place;
   }
 
-  private Input copy(int from, int count) {
+  /** Goes to the last multiple of the stride before a slot, noting those that were not known. */
+  private void leapTowards(int wanted, IntArrayList known) {
+    int passed = Math.min(wanted / STRIDE, known.size());
+    if (passed * STRIDE > slot) {
+      int start = passed == 0 ? headerBytes : known.getInt(passed - 1);
+      startAt(passed * STRIDE, start, passed < known.size() ? known.getInt(passed) : body.size());
+    }
+    while (known.size() < wanted / STRIDE) {
+      walkTo((known.size() + 1) * STRIDE);
+      known.add(windowOffset + place);
+    }
+  }
+
+  private void startAt(int first, int start, int end) {
+    slot = first;
+    place = 0;
+    windowOffset = start;
+    copy(start, end - start);
+  }
+
+  private void walkTo(int wanted) {
+    place = Values.skipChecked(buffer.array(), place, wanted - slot);
+    slot = Math.max(slot, wanted);
+  }
+
+  private void copy(int from, int count) {
     buffer.clear();
     body.copy(from, count, buffer);
-    return buffer.toInput();
   }
 }

@@ -62,6 +62,10 @@ public final class Region {
     return slab(at).getLong(offset(at));
   }
 
+  int getByte(long at) {
+    return slab(at).get(offset(at));
+  }
+
   int getInt(long at) {
     return slab(at).getInt(offset(at));
   }

@@ -94,6 +94,11 @@ public final class Past {
     stamp = next;
   }
 
+  /** Has the processor fetch what notes of changes to these objects will need. */
+  public void warm(LongList ids) {
+    ring.warm(ids);
+  }
+
   /** Starts the note of a change to an object. A creation needs none. */
   public void begin(Cell old) {
     note.clear();

@@ -6,6 +6,7 @@ import io.oneheap.store.memory.Region;
 import io.oneheap.store.memory.Slabs;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +37,10 @@ final class UndoRing {
   private long forgottenThrough;
   private long highest;
 
+  /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
+  @SuppressWarnings("unused")
+  private long warmed;
+
   UndoRing(Slabs slabs, long capacityBytes) {
     region = new Region(slabs);
     capacity = Math.max(MIN_SLABS, capacityBytes / Slabs.BYTES) * Slabs.BYTES;
@@ -54,6 +59,14 @@ final class UndoRing {
     lastStamps.replaceAll((long old) -> 0);
   }
 
+  void warm(LongList keys) {
+    long sum = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      sum += newest[chainOf(keys.getLong(i))];
+    }
+    warmed = sum;
+  }
+
   void add(long key, long stamp, Output note) {
     highest = Math.max(highest, stamp);
     if (note.size() + MAX_HEADER_BYTES > capacity - Slabs.BYTES) {
@@ -69,7 +82,9 @@ final class UndoRing {
     lastStamps.set(slabAt(end), highest);
     int first = bytesBeforeWrap(end, buffer.size());
     region.write(end % capacity, new Input(buffer.array(), 0, first));
-    region.write(0, new Input(buffer.array(), first, buffer.size() - first));
+    if (first < buffer.size()) {
+      region.write(0, new Input(buffer.array(), first, buffer.size() - first));
+    }
     end += buffer.size();
   }
 

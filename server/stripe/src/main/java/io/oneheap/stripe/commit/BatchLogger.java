@@ -6,6 +6,7 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.SlotSets;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.batch.Forecast;
 import io.oneheap.stripe.log.Appender;
@@ -14,8 +15,10 @@ import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.Ownership;
 import io.oneheap.stripe.settings.ServerSettings;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks nodes' batches, parts and outcomes, stamps them and appends them to the log, during one
@@ -34,6 +37,10 @@ public final class BatchLogger {
   private final OpenParts openParts;
   private final Forecast forecast;
   private final ComingCommits comingCommits;
+  private final SlotSets sets = new SlotSets();
+
+  /** The changes that {@link #sets} has read, if the last to arrive were of that kind. */
+  private @Nullable Input setsOf;
 
   /** A batch, or a part's share of one, as its node has sent it. */
   public record Sent(
@@ -64,7 +71,7 @@ public final class BatchLogger {
     this.check = check;
     this.beforeLogging = beforeLogging;
     this.openParts = new OpenParts(saved.parts());
-    this.forecast = saved.store().newForecast();
+    this.forecast = saved.store().newForecast(Capacity.uncountedBytes(settings));
     this.comingCommits = new ComingCommits(saved);
   }
 
@@ -167,10 +174,19 @@ public final class BatchLogger {
 
   /** Counts a new batch or part that is well formed. Returns the objects that it changes. */
   private LongList accept(Sent sent, BatchWindow window) {
-    LongList ids = ObjectStore.check(sent.changes());
+    setsOf = sets.read(sent.changes()) ? sent.changes() : null;
+    LongList ids = setsOf == null ? ObjectStore.check(sent.changes()) : idsOf(sets);
     own.checkAll(ids);
     check.accept(sent.changes());
     window.logging(sent.number(), sent.confirmed(), sent.changes().remaining());
+    return ids;
+  }
+
+  private static LongList idsOf(SlotSets sets) {
+    LongList ids = new LongArrayList(sets.objects());
+    for (int object = 0; object < sets.objects(); object++) {
+      ids.add(sets.id(object));
+    }
     return ids;
   }
 
@@ -240,6 +256,11 @@ public final class BatchLogger {
     long comingObjects = parts.reservedObjects() + forecast.objects();
     if (Capacity.isFull(settings, saved.store(), comingBytes, comingObjects)) {
       return false;
+    }
+    boolean isRead = changes == setsOf;
+    setsOf = null;
+    if (isRead && forecast.overlooks(sets, stamp)) {
+      return true;
     }
     Forecast.Growth growth = forecast.measure(changes, stamp);
     if (Capacity.isFarPast(settings, saved.store(), comingBytes + growth.bytes())

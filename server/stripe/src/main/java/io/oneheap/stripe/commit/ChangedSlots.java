@@ -5,6 +5,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Scope;
+import io.oneheap.protocol.SlotSets;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
@@ -25,27 +26,37 @@ final class ChangedSlots implements Changes.Visitor {
   private static final int NUMBERS_PER_OBJECT = 8;
 
   private final LongArrayList pairs;
-  private final int start;
+  private final SlotSets sets = new SlotSets();
+  private int start;
   private long id;
   private int objectStart;
   private boolean isNew;
 
-  private ChangedSlots(LongArrayList pairs) {
+  ChangedSlots(LongArrayList pairs) {
     this.pairs = pairs;
-    start = pairs.size();
   }
 
   /** Returns how many pairs it has added. */
-  static int addTo(LongArrayList pairs, List<Base> bases, Input changes) {
-    ChangedSlots list = new ChangedSlots(pairs);
-    for (Base base : bases) {
+  int add(List<Base> bases, Input changes) {
+    start = pairs.size();
+    for (int i = 0; i < bases.size(); i++) {
+      Base base = bases.get(i);
       if (base.scope() == Scope.WHOLE) {
         pairs.add(base.id());
         pairs.add(RESIZE);
       }
     }
-    Changes.read(changes.duplicate(), list);
-    return (pairs.size() - list.start) / 2;
+    if (sets.read(changes)) {
+      for (int object = 0; object < sets.objects(); object++) {
+        begin(sets.id(object));
+        for (int set = sets.firstSet(object); set < sets.endOfSets(object); set++) {
+          addSlot(sets.slot(set));
+        }
+      }
+    } else {
+      Changes.read(changes.duplicate(), this);
+    }
+    return (pairs.size() - start) / 2;
   }
 
   static long groupOf(int slot) {
@@ -65,9 +76,12 @@ final class ChangedSlots implements Changes.Visitor {
 
   @Override
   public void set(int slot, Input value) {
-    if (Ids.isBucket(id)) {
-      return;
+    if (!Ids.isBucket(id)) {
+      addSlot(slot);
     }
+  }
+
+  private void addSlot(int slot) {
     int size = pairs.size();
     boolean hasRoom = size - start < MAX_NUMBERS || size - objectStart < NUMBERS_PER_OBJECT;
     long group = hasRoom ? groupOf(slot) : UNLISTED;

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.commit;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -9,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 
@@ -18,6 +20,8 @@ import java.util.List;
  * ago make room.
  */
 final class KeptLocks {
+  private static final int FILTER_BITS = 1 << 18;
+
   /** The slots of one object whose last changes have been met. */
   private static final class Met {
     final Int2IntMap bitsByRun = new Int2IntOpenHashMap(1);
@@ -86,12 +90,15 @@ final class KeptLocks {
     }
     Long2ObjectMap<Met> met = new Long2ObjectOpenHashMap<>();
     Deque<Batch> batches = new ArrayDeque<>();
+    BitSet filter = new BitSet(FILTER_BITS);
+    recent.keySet().forEach((long id) -> filter.set(bitOf(id)));
+    earlier.keySet().forEach((long id) -> filter.set(bitOf(id)));
     int room = maxNumbers;
     for (LockLog source : List.of(leaving, log)) {
       int end = source.size();
       while (end > 0 && room > 0) {
         LockLog.Entry entry = source.endingAt(end);
-        LongList pairs = lastChangesIn(entry, met);
+        LongList pairs = mayBeKept(entry, filter) ? lastChangesIn(entry, met) : LongList.of();
         if (!pairs.isEmpty()) {
           batches.addFirst(new Batch(entry, pairs));
           room -= pairs.size() + (entry.end - entry.pairsEnd) + entry.locks().size();
@@ -102,6 +109,20 @@ final class KeptLocks {
     }
     log = new LockLog(0);
     batches.forEach(each -> log.add(each.entry.stamp(), each.entry.locks(), each.pairs));
+  }
+
+  /** Requests wait while tens of thousands of batches leave, and few of those matter. */
+  private static boolean mayBeKept(LockLog.Entry entry, BitSet filter) {
+    for (int at = entry.pairsAt; at < entry.pairsEnd; at += 2) {
+      if (filter.get(bitOf(entry.idAt(at)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int bitOf(long id) {
+    return (int) HashCommon.mix(id) & (FILTER_BITS - 1);
   }
 
   private LongList lastChangesIn(LockLog.Entry entry, Long2ObjectMap<Met> met) {

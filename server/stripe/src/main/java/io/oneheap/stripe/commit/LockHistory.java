@@ -25,7 +25,7 @@ import java.util.function.LongUnaryOperator;
  */
 final class LockHistory {
   private static final int MAX_NUMBERS = 1 << 19;
-  private static final int CHUNK_NUMBERS = 1 << 16;
+  private static final int CHUNK_NUMBERS = 1 << 14;
 
   /** What a snapshot's chunk holds. The order is part of the disk format. */
   private enum Part {
@@ -49,6 +49,9 @@ final class LockHistory {
   /** Batches up to this stamp may have left both halves. */
   private long forgottenThrough;
 
+  /** How many of the halves, oldest first, were there when the last snapshot began. */
+  private int lentHalves;
+
   /** Takes about a third of {@code javaBytes} at most. */
   LockHistory(long javaBytes) {
     numbers = (int) Math.min(MAX_NUMBERS, Long.highestOneBit(javaBytes / 16 / Long.BYTES));
@@ -70,10 +73,23 @@ final class LockHistory {
     if (newer.size() >= numbers) {
       kept.absorb(older);
       forgottenThrough = Math.max(forgottenThrough, older.highest());
+      LockLog next = emptied(older);
       older = newer;
-      newer = new LockLog(numbers + numbers / 16); // A snapshot may still be reading the last one.
+      newer = next;
     }
     newer.add(stamp, premises, changes);
+  }
+
+  /** Reuses a half, unless a snapshot may still be reading it, or it is not of the usual size. */
+  private LockLog emptied(LockLog half) {
+    int capacity = numbers + numbers / 16;
+    boolean isLent = lentHalves > 0;
+    lentHalves -= isLent ? 1 : 0;
+    if (isLent || half.numbers.elements().length != capacity) {
+      return new LockLog(capacity);
+    }
+    half.numbers.clear();
+    return half;
   }
 
   /** Returns those of the objects for which {@link #keep} would change anything. */
@@ -149,6 +165,7 @@ final class LockHistory {
 
   /** Returns what writes each of a snapshot's chunks. They may run later: the logs only grow. */
   List<Consumer<Output>> chunks() {
+    lentHalves = 2;
     List<Consumer<Output>> chunks = new ArrayList<>();
     split(chunks, Part.STAMPS, LongArrayList.of(forgottenThrough, kept.droppedThrough));
     split(chunks, Part.NEWER, newer.numbers);

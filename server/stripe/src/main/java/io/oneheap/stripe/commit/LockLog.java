@@ -15,8 +15,11 @@ final class LockLog {
    */
   final LongArrayList numbers;
 
+  private final ChangedSlots slots;
+
   LockLog(int expectedSize) {
     numbers = new LongArrayList(expectedSize);
+    slots = new ChangedSlots(numbers);
   }
 
   /** One batch. The one before it ends at {@link #locksAt}. */
@@ -69,8 +72,10 @@ final class LockLog {
 
   void add(long stamp, Premises premises, Input changes) {
     long highest = highest();
-    numbers.addAll(premises.locks());
-    int pairs = ChangedSlots.addTo(numbers, premises.bases(), changes);
+    for (int i = 0; i < premises.locks().size(); i++) {
+      numbers.add(premises.locks().get(i).longValue());
+    }
+    int pairs = slots.add(premises.bases(), changes);
     end(premises.locks().size(), pairs, stamp, highest);
   }
 

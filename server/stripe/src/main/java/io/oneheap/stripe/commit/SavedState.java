@@ -32,11 +32,6 @@ import org.jspecify.annotations.Nullable;
  * tokens. It depends on nothing but the records, so it is the same on every server.
  */
 public final class SavedState implements Records.Visitor {
-  /**
-   * A longer batch mostly creates objects, and reading it once more would cost more than it saves.
-   */
-  private static final int FORESEEN_BYTES = 1 << 10;
-
   /** Hears what each record did, once it has done it. */
   public interface Observer {
     /** A hint that these objects will change next. */
@@ -68,6 +63,7 @@ public final class SavedState implements Records.Visitor {
   private final Counters counters;
   private final boolean isFirstStripe;
   private final LongList foreseen = new LongArrayList();
+  private final Lookahead lookahead = new Lookahead();
   private final Int2ObjectMap<Progress> seen = new Int2ObjectAVLTreeMap<>();
   private final LockHistory lockHistory;
   private Roster roster = new Roster();
@@ -217,13 +213,8 @@ public final class SavedState implements Records.Visitor {
 
   /** Has the processor fetch what these records will change, for all of them at once. */
   public void foresee(List<Input> records, @Nullable Observer watching) {
-    for (Input record : records) {
-      Input changes = record.remaining() < FORESEEN_BYTES ? Records.changesIn(record) : null;
-      if (changes != null) {
-        ObjectStore.addChanged(changes, foreseen);
-      }
-    }
-    store.warm(foreseen);
+    lookahead.read(records, foreseen);
+    store.warmForChange(foreseen);
     if (watching != null) {
       watching.foresee(foreseen);
     }
@@ -232,7 +223,12 @@ public final class SavedState implements Records.Visitor {
 
   public void apply(Input record, @Nullable Observer watching) {
     observer = watching;
-    Records.read(record, this);
+    Records.Batch decoded = lookahead.take(record);
+    if (decoded != null) {
+      batch(decoded, false);
+    } else {
+      Records.read(record, this);
+    }
     observer = null; // A deposed active's tables must not outlive its view.
   }
 

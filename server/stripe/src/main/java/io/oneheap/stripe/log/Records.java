@@ -312,7 +312,7 @@ public final class Records {
 
   public static void read(Input in, Visitor to) {
     boolean predatesInUse = predatesInUse(in);
-    Room whenFull = in.duplicate().readByte() < 5 ? Room.FULL_BEFORE_FORMAT_5 : Room.FULL;
+    Room whenFull = whenFull(in);
     int kind = readKind(in);
     switch (kind) {
       case NO_OP -> {}
@@ -353,11 +353,15 @@ public final class Records {
     }
   }
 
-  /** Returns the changes of a record that is a batch, without consuming it. */
-  public static @Nullable Input changesIn(Input record) {
+  /** Returns the batch in a record that is one and is not blocked, without consuming it. */
+  public static @Nullable Batch batchIn(Input record) {
     Input in = record.duplicate();
     int kind = readKind(in);
-    return kind == BATCH || kind == RANGED_BATCH ? readBatch(in, kind, Room.FULL).changes() : null;
+    return kind == BATCH || kind == RANGED_BATCH ? readBatch(in, kind, whenFull(record)) : null;
+  }
+
+  private static Room whenFull(Input record) {
+    return record.duplicate().readByte() < 5 ? Room.FULL_BEFORE_FORMAT_5 : Room.FULL;
   }
 
   private static Batch readBatch(Input in, int kind, Room whenFull) {

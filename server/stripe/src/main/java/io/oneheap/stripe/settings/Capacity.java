@@ -39,6 +39,11 @@ public final class Capacity {
     return workingBytes(settings) / 4;
   }
 
+  /** Returns how much the batches on their way may add to the store without being counted. */
+  public static long uncountedBytes(ServerSettings settings) {
+    return Math.min(settings.capacityBytes() / 64, largestRewriteBytes(settings) / 2);
+  }
+
   private static long javaBytes(long objects) {
     return Math.min(objects, Long.MAX_VALUE / 2 / JAVA_BYTES_PER_OBJECT) * JAVA_BYTES_PER_OBJECT;
   }

@@ -246,6 +246,28 @@ class LockHistoryTest {
     assertThat(isExcusedAfter(0)).isFalse();
   }
 
+  @Test
+  void aSnapshotIsOfItsOwnTimeHoweverOftenTheHalvesChangeMeanwhile() {
+    history = new LockHistory(1 << 17);
+    for (long stamp = 1; stamp < 1000; stamp++) {
+      add(stamp, SHOW, 0, LOCK);
+    }
+    List<Consumer<Output>> chunks = history.chunks();
+    byte[] before = written(chunks);
+
+    for (long stamp = 1000; stamp < 2000; stamp++) {
+      add(stamp, SHOW, 1, LOCK + 1);
+    }
+
+    assertThat(written(chunks)).isEqualTo(before);
+  }
+
+  private static byte[] written(List<Consumer<Output>> chunks) {
+    Output out = new Output();
+    chunks.forEach(chunk -> chunk.accept(out));
+    return out.toArray();
+  }
+
   private void restart() {
     restart(Long.MAX_VALUE);
   }

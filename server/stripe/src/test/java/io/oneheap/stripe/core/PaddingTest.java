@@ -44,6 +44,20 @@ class PaddingTest {
   }
 
   @Test
+  void manySmallPaddingsOnTheirWayCountToo() {
+    for (int serial = OBJECTS + 1; serial <= 2000; serial++) {
+      node.save(edits().create(serial));
+    }
+    stripe.holdDisks();
+    for (int serial = 1; serial <= 2000; serial++) {
+      setSlot(serial, 4000);
+    }
+    stripe.releaseDisks();
+
+    assertThat(node.heard()).filteredOn(line -> line.startsWith("saved")).hasSizeBetween(900, 1050);
+  }
+
+  @Test
   void oneBatchCannotTakeTheStoreFarPastItsCapacity() {
     Edits all = edits();
     for (int serial = 1; serial <= OBJECTS; serial++) {

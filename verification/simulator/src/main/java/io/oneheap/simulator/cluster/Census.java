@@ -33,6 +33,7 @@ public final class Census {
           "Guesses.scores",
           "Grants.all",
           "LockLog.numbers",
+          "ChangedSlots.pairs",
           "KeptLocks.recent",
           "StripeLink.servers",
           "ServerCore.callers",
