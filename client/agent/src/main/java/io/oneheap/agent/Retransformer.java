@@ -91,7 +91,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   /** Registers the transformer, and weaves the classes that came before it. */
   synchronized void start(Transformer transformer) throws Throwable {
     JdkHooks.list();
-    Comparisons.link();
+    Comparisons.isSame(this, null); // Links it, since a class loader may compare.
     LoaderWeaver finder = new LoaderWeaver();
     finder.apply(ClassLoader.getSystemClassLoader(), Rewriter.class.getName()); // Links it.
     Bridge.FIND_CLASS.set(finder);

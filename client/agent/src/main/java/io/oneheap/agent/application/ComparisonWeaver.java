@@ -11,8 +11,12 @@ import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.fields.Comparisons;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnNode;
@@ -29,22 +33,45 @@ public final class ComparisonWeaver {
   private static final Pattern BOX =
       Pattern.compile("java/lang/(Boolean|Byte|Character|Short|Integer|Long|Float|Double)");
 
+  private static final Set<String> NEVER_COPIED =
+      Set.of("java/lang/Class", "java/lang/ClassLoader", "java/lang/Enum", "java/lang/Thread");
+
   private ComparisonWeaver() {}
 
-  public static void weaveComparisons(MethodNode method) {
-    for (AbstractInsnNode instruction : method.instructions.toArray()) {
-      int opcode = instruction.getOpcode();
-      if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
-        method.instructions.insertBefore(
-            instruction,
-            Code.hook(Comparisons.class, "isSame", Type.BOOLEAN_TYPE, Code.OBJECT, Code.OBJECT));
-        ((JumpInsnNode) instruction).setOpcode(opcode == IF_ACMPEQ ? IFNE : IFEQ);
+  /** Returns a library's comparisons, apart from those whose types no copied value has. */
+  public static List<JumpInsnNode> ofValuesIn(MethodNode method, StackTypes stacks) {
+    List<JumpInsnNode> jumps = allIn(method);
+    jumps.removeIf(
+        jump -> !mayBeValue(stacks.classAt(jump, 0)) || !mayBeValue(stacks.classAt(jump, 1)));
+    return jumps;
+  }
+
+  /** Takes an internal name, or null if the type is not known. */
+  static boolean mayBeValue(@Nullable String type) {
+    return type == null || (type.startsWith("java/") && !NEVER_COPIED.contains(type));
+  }
+
+  private static List<JumpInsnNode> allIn(MethodNode method) {
+    List<JumpInsnNode> jumps = new ArrayList<>();
+    for (AbstractInsnNode step : method.instructions) {
+      if (step.getOpcode() == IF_ACMPEQ || step.getOpcode() == IF_ACMPNE) {
+        jumps.add((JumpInsnNode) step);
       }
+    }
+    return jumps;
+  }
+
+  public static void weave(MethodNode method, List<JumpInsnNode> jumps) {
+    for (JumpInsnNode jump : jumps) {
+      method.instructions.insertBefore(
+          jump,
+          Code.hook(Comparisons.class, "isSame", Type.BOOLEAN_TYPE, Code.OBJECT, Code.OBJECT));
+      jump.setOpcode(jump.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ);
     }
   }
 
   static void weave(MethodNode method) {
-    weaveComparisons(method);
+    weave(method, allIn(method));
     // For each box under construction, whether a reference to it outlasts its constructor.
     Deque<Boolean> stayOnStack = new ArrayDeque<>();
     for (AbstractInsnNode instruction : method.instructions.toArray()) {

@@ -10,6 +10,7 @@ import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.fields.IdentityHashes;
+import io.oneheap.runtime.sharing.StandIns;
 import java.util.List;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -20,7 +21,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Has {@link IdentityHashes} answer for {@code Object.hashCode} and {@code identityHashCode}. */
-final class IdentityHashWeaver {
+public final class IdentityHashWeaver {
   private static final String HASH_CODE = "hashCode()I";
 
   private IdentityHashWeaver() {}
@@ -33,11 +34,24 @@ final class IdentityHashWeaver {
     }
   }
 
+  public static void weaveLibrary(MethodNode method) {
+    for (AbstractInsnNode step : method.instructions.toArray()) {
+      if (step instanceof MethodInsnNode call && isSystems(call)) {
+        method.instructions.set(
+            call, Code.hook(StandIns.class, "identityHashOf", Type.INT_TYPE, Code.OBJECT));
+      }
+    }
+  }
+
+  static boolean isSystems(MethodInsnNode call) {
+    return call.owner.equals("java/lang/System") && call.name.equals("identityHashCode");
+  }
+
   private static boolean asksForIdentity(MethodInsnNode call, Hierarchy hierarchy) {
     if (call.getOpcode() == INVOKESPECIAL && HASH_CODE.equals(call.name + call.desc)) {
       return hasObjectsHash(hierarchy.lineage(call.owner));
     }
-    return call.owner.equals("java/lang/System") && call.name.equals("identityHashCode");
+    return isSystems(call);
   }
 
   /** Overrides {@code Object}'s method in the topmost class that can be shared. */

@@ -6,6 +6,8 @@ import static org.objectweb.asm.Opcodes.DASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
+import static org.objectweb.asm.Opcodes.IF_ACMPNE;
 import static org.objectweb.asm.Opcodes.LASTORE;
 import static org.objectweb.asm.Opcodes.NEWARRAY;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
@@ -108,6 +110,8 @@ public final class StackTypes {
     return (opcode >= IALOAD && opcode <= SALOAD)
         || (opcode >= IASTORE && opcode <= SASTORE)
         || opcode == ARETURN
+        || opcode == IF_ACMPEQ
+        || opcode == IF_ACMPNE
         || opcode == PUTFIELD
         || (instruction instanceof MethodInsnNode call && !call.desc.startsWith("()"));
   }
@@ -141,6 +145,11 @@ public final class StackTypes {
     return at(instruction, words) instanceof String name && name.startsWith("[")
         ? Type.getType(name)
         : null;
+  }
+
+  /** Returns the internal name of the type {@code words} below the top, if it is known. */
+  @Nullable String classAt(AbstractInsnNode instruction, int words) {
+    return knowsTypes && at(instruction, words) instanceof String name ? name : null;
   }
 
   /** Tells whether nothing is known of a reference, so that it could be an array. */

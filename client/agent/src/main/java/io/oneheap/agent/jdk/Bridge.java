@@ -80,6 +80,9 @@ public enum Bridge {
   REFLECTING(Consumer.class),
   IS_SAME(BiPredicate.class),
   IS_SAME_KEY(BiPredicate.class),
+  IDENTITY_HASH(ToIntFunction.class),
+  REFERENT(BiFunction.class),
+  SOUGHT_REFERENT(BiFunction.class),
   HOOKS(Function.class);
 
   private static final String CLASS = "java/lang/OneHeapBridge";

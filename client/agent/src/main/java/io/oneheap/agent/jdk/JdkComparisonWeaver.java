@@ -1,6 +1,8 @@
 package io.oneheap.agent.jdk;
 
 import static io.oneheap.agent.classfile.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP_X2;
 import static org.objectweb.asm.Opcodes.GOTO;
@@ -8,27 +10,39 @@ import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
 import static org.objectweb.asm.Opcodes.IF_ACMPNE;
+import static org.objectweb.asm.Opcodes.INSTANCEOF;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.SWAP;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.UnweavableException;
 import io.oneheap.runtime.fields.Comparisons;
+import io.oneheap.runtime.sharing.StandIns;
+import io.oneheap.runtime.sharing.WatchedValues;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /** Has {@link Comparisons} decide for the JDK's classes whose job is to compare by identity. */
 public final class JdkComparisonWeaver {
@@ -56,7 +70,7 @@ public final class JdkComparisonWeaver {
   private JdkComparisonWeaver() {}
 
   public static List<Class<?>> classes() throws ClassNotFoundException {
-    List<Class<?>> classes = new ArrayList<>();
+    List<Class<?>> classes = new ArrayList<>(List.of(Reference.class));
     for (List<String> names : List.of(TABLES, PAIRS, SWAPPERS)) {
       for (String name : names) {
         classes.add(Class.forName(name.replace('/', '.')));
@@ -72,6 +86,17 @@ public final class JdkComparisonWeaver {
     Bridge.IS_SAME.set((BiPredicate<@Nullable Object, @Nullable Object>) Comparisons::isSame);
     Bridge.IS_SAME_KEY.set(
         (BiPredicate<@Nullable Object, @Nullable Object>) Comparisons::isSameKey);
+    BiFunction<Reference<?>, Object, Object> referent = WatchedValues::referentFor;
+    BiFunction<Reference<?>, Object, Object> sought = WatchedValues::soughtFor;
+    ToIntFunction<@Nullable Object> hash = StandIns::identityHashOf;
+    // Loading a class makes references and uses identity maps, so these are linked first.
+    for (Object unshared : List.of("", BigInteger.ONE)) {
+      referent.apply(new WeakReference<>(unshared), unshared);
+      hash.applyAsInt(StandIns.monitorOf(unshared));
+    }
+    Bridge.REFERENT.set(referent);
+    Bridge.SOUGHT_REFERENT.set(sought);
+    Bridge.IDENTITY_HASH.set(hash);
   }
 
   public static void weave(ClassNode node) {
@@ -89,7 +114,20 @@ public final class JdkComparisonWeaver {
             && call.owner.equals(UNSAFE)
             && SWAP_OF_REFERENCE.matcher(call.name).matches()) {
           retryWithCopy(method, call);
+        } else if (step instanceof MethodInsnNode call && call.name.equals("identityHashCode")) {
+          method.instructions.insertBefore(
+              call, Code.listOf(Bridge.IDENTITY_HASH.load(), new InsnNode(SWAP)));
+          method.instructions.set(call, Bridge.IDENTITY_HASH.call());
+        } else if (step instanceof FieldInsnNode put
+            && put.name.equals("referent")
+            && method.name.equals("<init>")) {
+          method.instructions.insertBefore(put, new InsnNode(POP));
+          method.instructions.insertBefore(put, replaceValue(Bridge.REFERENT));
+          method.instructions.insertBefore(put, new VarInsnNode(ALOAD, 1));
         }
+      }
+      if (method.name.equals("refersTo")) {
+        method.instructions.insert(replaceValue(Bridge.SOUGHT_REFERENT));
       }
     }
     if (sizeOf(node) == sizeBefore) {
@@ -99,6 +137,29 @@ public final class JdkComparisonWeaver {
 
   private static int sizeOf(ClassNode node) {
     return node.methods.stream().mapToInt(method -> method.instructions.size()).sum();
+  }
+
+  /** Every thread-local look-up comes here. The JIT drops these tests where it knows the class. */
+  private static InsnList replaceValue(Bridge hook) {
+    LabelNode isValue = new LabelNode();
+    LabelNode done = new LabelNode();
+    InsnList code = new InsnList();
+    for (Class<?> type : List.of(String.class, Number.class, Character.class)) {
+      code.add(new VarInsnNode(ALOAD, 1));
+      code.add(new TypeInsnNode(INSTANCEOF, Type.getInternalName(type)));
+      code.add(new JumpInsnNode(IFNE, isValue));
+    }
+    code.add(
+        Code.listOf(
+            new JumpInsnNode(GOTO, done),
+            isValue,
+            hook.load(),
+            new VarInsnNode(ALOAD, 0),
+            new VarInsnNode(ALOAD, 1),
+            hook.call(),
+            new VarInsnNode(ASTORE, 1),
+            done));
+    return code;
   }
 
   private static void ask(Bridge hook, MethodNode method, JumpInsnNode jump) {

@@ -10,6 +10,7 @@ import io.oneheap.agent.application.ComparisonWeaver;
 import io.oneheap.agent.application.ConstantWeaver;
 import io.oneheap.agent.application.FieldWeaver;
 import io.oneheap.agent.application.Guards;
+import io.oneheap.agent.application.IdentityHashWeaver;
 import io.oneheap.agent.application.ListingWeaver;
 import io.oneheap.agent.application.LockWeaver;
 import io.oneheap.agent.application.MethodReferences;
@@ -25,6 +26,7 @@ import io.oneheap.agent.classfile.UnweavableException;
 import io.oneheap.agent.shipping.ExposureWeaver;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -33,6 +35,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -145,8 +148,12 @@ public final class LibraryWeaver {
   private void weave(ClassNode node, MethodNode method, boolean locksOddly) {
     String where = node.name.replace('/', '.') + "." + method.name;
     int need = chosen.getOrDefault(method, Survey.HOOKED | Survey.ARRAYS); // Or it is a new lambda.
+    boolean needsTypes = (need & (Survey.ARRAYS | Survey.COMPARES)) != 0 && node.version >= V1_7;
+    StackTypes stacks = needsTypes ? new StackTypes(node.name, method) : new StackTypes();
+    List<JumpInsnNode> comparisons =
+        (need & Survey.COMPARES) != 0 ? ComparisonWeaver.ofValuesIn(method, stacks) : List.of();
     if ((need & Survey.ARRAYS) != 0) {
-      weaveArrays(node, method, where);
+      weaveArrays(method, stacks, where);
     }
     if ((need & Survey.UNWINDS) != 0) {
       UnwindingWeaver.weave(method);
@@ -159,6 +166,7 @@ public final class LibraryWeaver {
       ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);
       ClockWeaver.weave(method);
+      IdentityHashWeaver.weaveLibrary(method);
       LockWeaver.weaveLibrary(node.name, method, (need & Survey.CALLS_BACK) != 0);
     } else if ((need & Survey.ASKS_CLASS) != 0) {
       NameWeaver.weave(node.name, method);
@@ -166,13 +174,10 @@ public final class LibraryWeaver {
     if ((need & Survey.MAKES_CONSTANTS) != 0) {
       ConstantWeaver.weaveLibrary(reader, method);
     }
-    if ((need & Survey.COMPARES) != 0) {
-      ComparisonWeaver.weaveComparisons(method);
-    }
+    ComparisonWeaver.weave(method, comparisons);
   }
 
-  private void weaveArrays(ClassNode node, MethodNode method, String where) {
-    StackTypes stacks = node.version >= V1_7 ? new StackTypes(node.name, method) : new StackTypes();
+  private void weaveArrays(MethodNode method, StackTypes stacks, String where) {
     ArrayWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weaveClones(method, hierarchy);
     if (!stacks.knowsTypes()) {

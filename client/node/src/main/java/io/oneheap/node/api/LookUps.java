@@ -212,6 +212,11 @@ public final class LookUps {
     }
   }
 
+  /** Returns the cache's copies, good or not. */
+  public List<Slots> cachedCopies() {
+    return runner.call(core::cachedCopies);
+  }
+
   /** Has {@code listener} told, later and under the node's mutex, which of these ids are freed. */
   public void findFreed(long[] ids, LongConsumer listener) {
     runner.run(() -> core.revalidation.findFreed(ids, listener));

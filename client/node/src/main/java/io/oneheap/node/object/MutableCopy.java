@@ -108,12 +108,6 @@ public final class MutableCopy implements SlotSource {
     return Boxes.isBox(value) ? Boxes.like(value, bits(slot)) : value;
   }
 
-  @Override
-  public void prefer(int slot, String read, String equal) {
-    base.prefer(slot, read, equal);
-    Slots.replace(values, slot, read, equal);
-  }
-
   /** Also returns the {@link Boxes#bitsOf bits} of a boxed number. */
   @Override
   public long bits(int slot) {

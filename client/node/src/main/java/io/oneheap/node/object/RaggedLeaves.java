@@ -37,14 +37,6 @@ final class RaggedLeaves {
     return leaves[leaf][slot - starts[leaf]];
   }
 
-  /** See {@link SlotSource#prefer}. */
-  void prefer(int slot, String read, String equal) {
-    if (slot < starts[leaves.length]) {
-      int leaf = leafOf(slot);
-      Slots.replace(leaves[leaf], slot - starts[leaf], read, equal);
-    }
-  }
-
   /** See {@link Slots#sharedRun}. */
   int sharedRun(int slot, RaggedLeaves other, int otherSlot) {
     int leaf = leafOf(slot);

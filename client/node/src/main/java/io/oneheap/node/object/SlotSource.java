@@ -10,12 +10,6 @@ public sealed interface SlotSource permits Slots, MutableCopy {
   /** Returns a slot of a body of values, or null past its end. */
   @Nullable Object get(int slot);
 
-  /**
-   * Puts an equal string in the place of one that was read from a slot, if that is still there. It
-   * changes no content, so any thread may do it.
-   */
-  void prefer(int slot, String read, String equal);
-
   /** Returns a slot of a packed body, extended with its sign. */
   long bits(int slot);
 

@@ -172,24 +172,6 @@ public final class Slots implements SlotSource {
   }
 
   @Override
-  public void prefer(int slot, String read, String equal) {
-    replace(first, slot, read, equal);
-    if (root instanceof WireLeaf leaf) {
-      replace(leaf.decoded(), slot, read, equal);
-    } else if (root instanceof RaggedLeaves ragged) {
-      ragged.prefer(slot, read, equal);
-    } else if (slot < length) {
-      replace((Object[]) node(0, slot), slot & MASK, read, equal);
-    }
-  }
-
-  static void replace(@Nullable Object[] values, int index, Object present, Object equal) {
-    if (index < values.length && values[index] == present) {
-      values[index] = equal;
-    }
-  }
-
-  @Override
   public @Nullable Object[] decodedValues() {
     return first;
   }

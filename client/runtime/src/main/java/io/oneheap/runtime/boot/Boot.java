@@ -10,6 +10,7 @@ import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.CollectionCatalog;
 import io.oneheap.runtime.coordination.CoordinationCatalog;
+import io.oneheap.runtime.fields.Comparisons;
 import io.oneheap.runtime.fields.LayoutCatalog;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
@@ -17,7 +18,6 @@ import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.DroppedFrames;
-import io.oneheap.runtime.sharing.HeapStrings;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.StaticConstants;
@@ -88,7 +88,7 @@ public final class Boot {
     if (heap != null) {
       return heap;
     }
-    HeapStrings.start();
+    Comparisons.start();
     Heap joined = start(Node.connect(NodeSettings.load()));
     if (Configuration.load().find(Setting.SHIPPING).orElse(true)) {
       Offers.enable();

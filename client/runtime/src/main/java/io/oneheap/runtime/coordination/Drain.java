@@ -181,7 +181,7 @@ final class Drain<E> {
     while (moved.size() < most && source.hasHeadToTake()) {
       E element = source.elements.element();
       source.gauge.lendToAdders(() -> target.add(element));
-      source.change(() -> source.elements.peek() == element, source.elements::remove);
+      source.change(() -> Shared.isSame(source.elements.peek(), element), source.elements::remove);
       moved.add(element);
       TaskHooks.take(element, source);
     }

@@ -112,9 +112,7 @@ public final class FieldAccess {
     if (value instanceof MutableCopy || HeapBoxes.isUncached(value)) {
       value = keptBox(handle, number, value);
     }
-    return value instanceof String
-        ? Shared.load(handle.cleanSource(), slotOf(handle, number), value)
-        : Shared.load(value);
+    return Shared.load(value);
   }
 
   /** A copy whose numbers change in place would make a new box for each read. */

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.runtime.sharing.StandIns;
 import io.oneheap.runtime.spi.Shareable;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,6 @@ public final class IdentityHashes {
     Handle handle = object instanceof Shareable shareable ? shareable.oneheapHandle() : null;
     return handle != null && handle.identityHash != 0 && handle.instance() == object
         ? handle.identityHash
-        : System.identityHashCode(object);
+        : StandIns.identityHashOf(object);
   }
 }

@@ -2,8 +2,8 @@ package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.arrays.ArrayCalls;
-import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.StandIns;
 import io.oneheap.runtime.sharing.Unwoven;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -95,9 +95,9 @@ public final class Invocations {
       Object monitor = Modifier.isStatic(callee.getModifiers()) ? arguments[0] : receiver;
       String call = nameOf(callee) + " by reflection. Call it directly, or by a method handle";
       Unwoven.refuse(monitor, call);
-      if (monitor != null && HeapBoxes.monitorOf(monitor) != monitor) {
+      if (monitor != null && StandIns.monitorOf(monitor) != monitor) {
         throw new UnshareableException(
-            "Equal boxed numbers, and the copies of a constant, share one monitor, which is out of reach of "
+            "Equal boxed numbers, and the copies of a string or a constant, share one monitor, which is out of reach of "
                 + call
                 + ".");
       }

@@ -35,7 +35,12 @@ public final class HashHeaders {
 
   /** Tells whether {@link #offer} would succeed now. */
   public static boolean isUnhashed(Object object) {
-    return SHIFT != UNKNOWN && shows(unbiased(JdkInternals.headerOf(object)), SHIFT, 0);
+    return has(object, 0);
+  }
+
+  /** Tells whether an object is unlocked, and has this hash. */
+  public static boolean has(Object object, int hash) {
+    return SHIFT != UNKNOWN && shows(unbiased(JdkInternals.headerOf(object)), SHIFT, hash);
   }
 
   /** Gives an object a positive hash, unless it has one or is locked. Returns whether it did. */

@@ -51,6 +51,14 @@ public final class JdkInternals {
           "compareAndSetLong",
           methodType(boolean.class, Object.class, long.class, long.class, long.class));
 
+  private static final MethodHandle GET_BYTE =
+      unsafe("getByteVolatile", methodType(byte.class, Object.class, long.class));
+  private static final MethodHandle PUT_BYTE = put(byte.class);
+  private static final MethodHandle REPLACE_BYTE =
+      unsafe(
+          "compareAndSetByte",
+          methodType(boolean.class, Object.class, long.class, byte.class, byte.class));
+
   /** Not final, so that the JIT treats the access as it does any whose place it does not know. */
   @SuppressWarnings("FieldCanBeFinal")
   private static long headerOffset = 0;
@@ -105,11 +113,35 @@ public final class JdkInternals {
   }
 
   static long headerOf(Object object) {
-    return call(() -> (long) GET_LONG.invokeExact(object, headerOffset));
+    try {
+      return (long) GET_LONG.invokeExact(object, headerOffset);
+    } catch (Throwable e) {
+      throw unchecked(e);
+    }
   }
 
   static boolean replaceHeader(Object object, long expected, long header) {
     return call(() -> (boolean) REPLACE_LONG.invokeExact(object, headerOffset, expected, header));
+  }
+
+  static byte byteAt(Object object, long offset) {
+    try {
+      return (byte) GET_BYTE.invokeExact(object, offset);
+    } catch (Throwable e) {
+      throw unchecked(e);
+    }
+  }
+
+  static void setByte(Object object, long offset, byte value) {
+    try {
+      PUT_BYTE.invokeExact(object, offset, value);
+    } catch (Throwable e) {
+      throw unchecked(e);
+    }
+  }
+
+  static boolean replaceByte(Object object, long offset, byte expected, byte value) {
+    return call(() -> (boolean) REPLACE_BYTE.invokeExact(object, offset, expected, value));
   }
 
   /** Sets a reference field to null. Reflection refuses to do that to a record. */
@@ -271,10 +303,18 @@ public final class JdkInternals {
   private static <T extends @Nullable Object> T call(Call<T> call) {
     try {
       return call.run();
-    } catch (RuntimeException | Error e) {
-      throw e;
     } catch (Throwable e) {
-      throw new IllegalStateException("A call into Java " + Runtime.version() + " failed", e);
+      throw unchecked(e);
     }
+  }
+
+  /** The hottest calls use this and not {@link #call}, which makes a lambda and a box. */
+  private static RuntimeException unchecked(Throwable e) {
+    if (e instanceof Error error) {
+      throw error;
+    }
+    return e instanceof RuntimeException plain
+        ? plain
+        : new IllegalStateException("A call into Java " + Runtime.version() + " failed", e);
   }
 }

@@ -9,9 +9,9 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.sharing.Additions;
-import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.StandIns;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,7 @@ public final class Monitors {
       if (object != null && handle != null) {
         confirmHold(object, handle);
       }
-      return object == null ? null : HeapBoxes.monitorOf(object);
+      return object == null ? null : StandIns.monitorOf(object);
     }
     Node node = Shared.node();
     StandIn standIn = new StandIn(node, node.strand(), handle);
@@ -110,7 +110,7 @@ public final class Monitors {
   public static boolean holdsLock(Object object) {
     Handle handle = Shared.handleOf(object);
     boolean holds =
-        Thread.holdsLock(HeapBoxes.monitorOf(object))
+        Thread.holdsLock(StandIns.monitorOf(object))
             || (handle != null && Shared.node().strand().holds(handle));
     if (holds && handle != null) {
       confirmHold(object, handle);
@@ -136,7 +136,7 @@ public final class Monitors {
     StackRoom.forOperation();
     Handle handle = Shared.handleOf(object);
     if (handle == null) {
-      EarlyWaits.awaitUnshared(HeapBoxes.monitorOf(object), millis, nanos);
+      EarlyWaits.awaitUnshared(StandIns.monitorOf(object), millis, nanos);
       return;
     } else if (millis < 0 || nanos < 0 || nanos >= NANOS_PER_MILLI) {
       throw new IllegalArgumentException("Not a time-out: " + millis + " ms, " + nanos + " ns");
@@ -164,13 +164,13 @@ public final class Monitors {
 
   public static void signal(Object object) {
     if (!signalIfShared(object)) {
-      HeapBoxes.monitorOf(object).notify();
+      StandIns.monitorOf(object).notify();
     }
   }
 
   public static void signalAll(Object object) {
     if (!signalIfShared(object)) {
-      HeapBoxes.monitorOf(object).notifyAll();
+      StandIns.monitorOf(object).notifyAll();
     }
   }
 

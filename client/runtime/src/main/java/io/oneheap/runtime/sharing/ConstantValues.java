@@ -61,7 +61,14 @@ public final class ConstantValues implements ValueKind, Catalog {
   /** The classes of the copies, and of the constants that have one. */
   private static final Set<Class<?>> COPIED = ConcurrentHashMap.newKeySet();
 
+  /** Not volatile: whoever has a copy has got it after this was set. */
+  private static boolean haveCopies;
+
   private ConstantValues() {}
+
+  public static boolean haveCopies() {
+    return haveCopies;
+  }
 
   /** Precedes a static initializer's store of a final field, and the hashing of its value. */
   static void note(Object value, Class<?> declarer, String field) {
@@ -112,7 +119,7 @@ public final class ConstantValues implements ValueKind, Catalog {
 
   /** Returns the object that has the monitor of another: itself, unless it is one of several. */
   static Object monitorOf(Object value) {
-    Long name = COPIED.contains(value.getClass()) ? nameOf(value) : null;
+    Long name = haveCopies && COPIED.contains(value.getClass()) ? nameOf(value) : null;
     Object first = name == null ? value : FIRST.offer(name, value);
     return first != value && areOne(value, first) ? first : value;
   }
@@ -177,6 +184,7 @@ public final class ConstantValues implements ValueKind, Catalog {
     give(name, copy);
     FIRST.offer(name, own != null ? own : copy);
     COPIED.add(copy.getClass());
+    haveCopies = true;
     return copy;
   }
 

@@ -4,8 +4,6 @@ import io.oneheap.node.object.Boxes;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;
-import io.oneheap.runtime.types.StableHash;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +12,11 @@ import org.jspecify.annotations.Nullable;
  * heap copies them. A box that was made with {@code new} still differs from all others. Not for
  * programs.
  *
- * <p>A box shows that it has been in the heap by its identity hash, which takes no memory. The low
- * bits are random, so that equal boxes spread over an identity table, and the rest follow from
- * them.
+ * <p>A box shows that it has been in the heap by its identity hash, which takes no memory. That
+ * hash follows from its number, so the boxes that count as one have the same.
  */
 public final class HeapBoxes {
-  private static final int RANDOM_BITS = 16;
-  private static final int RANDOM_MASK = (1 << RANDOM_BITS) - 1;
+  private static final int SPREAD = 0x9E3779B9;
 
   /** Those that have been in the heap, but were hashed or locked before. */
   private static final WeakIdentityMap<Boolean> UNMARKED = new WeakIdentityMap<>(gone -> {});
@@ -58,12 +54,13 @@ public final class HeapBoxes {
 
   /** Follows the read of a value from the heap, or precedes its store. */
   static void meet(@Nullable Object value) {
-    if (value != null
-        && isUncached(value)
-        && HashHeaders.canBeWritten()
-        && !HashHeaders.offer(value, markOf(value, ThreadLocalRandom.current().nextInt()))
-        && !hasBeenInHeap(value)) {
-      UNMARKED.putIfAbsent(value, true);
+    if (value != null && isUncached(value) && HashHeaders.canBeWritten()) {
+      int mark = markOf(value);
+      if (!HashHeaders.has(value, mark)
+          && !HashHeaders.offer(value, mark)
+          && !hasBeenInHeap(value)) {
+        UNMARKED.putIfAbsent(value, true);
+      }
     }
   }
 
@@ -71,13 +68,11 @@ public final class HeapBoxes {
     if (!isUncached(value) || !HashHeaders.canBeWritten() || HashHeaders.isUnhashed(value)) {
       return false;
     }
-    int hash = System.identityHashCode(value);
-    return hash == markOf(value, hash) || UNMARKED.get(value) != null;
+    return System.identityHashCode(value) == markOf(value) || UNMARKED.get(value) != null;
   }
 
-  private static int markOf(Object box, int random) {
-    int low = random & RANDOM_MASK;
-    return (Shared.identityHashFor(StableHash.combine(box.hashCode(), low)) & ~RANDOM_MASK) | low;
+  private static int markOf(Object box) {
+    return (box.hashCode() * SPREAD >>> 1) | 1;
   }
 
   /** Tells whether two objects are boxes that count as one. */
@@ -96,10 +91,10 @@ public final class HeapBoxes {
         && MADE_WITH_NEW.get(box) == null;
   }
 
-  /** Returns the object that has the monitor of another: itself, unless it is one of several. */
-  public static Object monitorOf(Object object) {
-    return isUncached(object) && MADE_WITH_NEW.get(object) == null
-        ? MONITORS.offer(new Key(object.getClass(), Boxes.bitsOf(object)), object)
-        : ConstantValues.monitorOf(object);
+  /** Returns the box that has the monitor of an {@link #isUncached uncached} one. */
+  static Object monitorOf(Object box) {
+    return MADE_WITH_NEW.get(box) == null
+        ? MONITORS.offer(new Key(box.getClass(), Boxes.bitsOf(box)), box)
+        : box;
   }
 }

@@ -1,83 +1,96 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.protocol.DecodedStrings;
-import io.oneheap.runtime.jvm.PrivateFields;
-import io.oneheap.runtime.jvm.WeakIdentityMap;
-import java.lang.invoke.VarHandle;
-import java.util.Objects;
+import io.oneheap.runtime.jvm.HashHeaders;
+import io.oneheap.runtime.jvm.StringMarks;
 
 /**
- * Gives a node one instance of each text that comes from the heap: the interned one, which is also
- * the literal. A string that this node stored stays itself for as long as its slot is cached. Not
- * for programs.
- *
- * <p>A decoded string is interned only once a program reads it. Until then it is marked in its own
- * fields, which keeps nothing alive: it has a hash other than 0, and yet {@code hashIsZero} is set.
- * The JDK never leaves a string so. No string that another thread can see may be marked, since a
- * {@code hashCode} that is under way there would return 0.
+ * A string that has been in the heap stands for the interned one with its text, which is also the
+ * literal. Reading or storing a string only marks it. It is interned once its identity is asked
+ * for, which few are. Not for programs.
  */
+@SuppressWarnings("ReferenceEquality")
 public final class HeapStrings {
-  /** Apart, since a static initializer may note its strings long before any is decoded. */
-  private static final class Mark {
-    static final VarHandle HASH_IS_ZERO = PrivateFields.find(String.class, "hashIsZero");
-  }
+  private static final int UNMARKED = 0;
 
-  /** For each stored string that is not the interned one, the one that is. */
-  private static final WeakIdentityMap<String> INTERNED = new WeakIdentityMap<>(gone -> {});
+  /** It has not been in the heap, and its monitor or its identity hash has been used. */
+  private static final int USED = 1;
+
+  /** It has been in the heap, and has the monitor and the identity hash of the interned one. */
+  private static final int COPY = 2;
+
+  /** It has been in the heap, and keeps its own: it was used before, or is the interned one. */
+  private static final int ORIGINAL = 3;
 
   private HeapStrings() {}
 
   /** Precedes the first string that the node decodes. */
   public static void start() {
-    read(mark(new String(new char[] {'a'}))); // Links both, while there is stack to spare.
-    DecodedStrings.markWith(HeapStrings::mark);
+    // Links all of it, while there is stack to spare and no class is loading.
+    String first = decoded(new String(new char[] {'a'}));
+    standIn(new String(first));
+    areOne(standIn(first), standIn(decoded(new String(first))));
+    DecodedStrings.markWith(HeapStrings::decoded);
   }
 
-  /** Returns the instance that a program gets for a slot's string. */
-  public static String read(String text) {
-    return isMarked(text) ? unmark(text.intern()) : text;
-  }
-
-  /** Has a static string that was worked out stand for its text in the heap, as a literal does. */
-  @SuppressWarnings("ReferenceEquality")
-  static void noteConstant(String text) {
-    String interned = text.intern();
-    if (interned != text) {
-      INTERNED.putIfAbsent(text, interned);
+  private static String decoded(String text) {
+    if (!StringMarks.areFree()) {
+      return text.intern();
     }
-  }
-
-  /** Precedes the store of a string. If no equal one is interned, later reads all give this one. */
-  public static void storing(String text) {
-    noteConstant(unmark(text));
-  }
-
-  /** Tells whether a slot that held one of two strings could now give the other. */
-  @SuppressWarnings("ReferenceEquality")
-  public static boolean areInterchangeable(String one, String other) {
-    return one.equals(other) && fetchedAs(one) == fetchedAs(other);
-  }
-
-  private static String fetchedAs(String text) {
-    return Objects.requireNonNullElse(INTERNED.get(text), text);
-  }
-
-  private static String mark(String decoded) {
-    if (decoded.hashCode() == 0) {
-      return decoded.isEmpty() ? "" : decoded.intern();
-    }
-    Mark.HASH_IS_ZERO.set(decoded, true);
-    return decoded;
-  }
-
-  private static String unmark(String text) {
-    if (isMarked(text)) {
-      Mark.HASH_IS_ZERO.set(text, false);
-    }
+    StringMarks.giveToNew(text, COPY);
     return text;
   }
 
-  private static boolean isMarked(String text) {
-    return (boolean) Mark.HASH_IS_ZERO.get(text) && text.hashCode() != 0;
+  /** Precedes the store of a string. */
+  public static void storing(String text) {
+    if (!hasBeenInHeap(text)
+        && !(HashHeaders.isUnhashed(text) && StringMarks.replace(text, UNMARKED, COPY))) {
+      markAsOriginal(text);
+    }
+  }
+
+  /** Has a static string that was worked out stand for its text in the heap, as a literal does. */
+  static void noteConstant(String text) {
+    if (text.intern() != text) {
+      markAsOriginal(text);
+    }
+  }
+
+  /** If no equal string is interned, later copies have this one's monitor and hash. */
+  private static void markAsOriginal(String text) {
+    StandIns.keep(text, text.intern());
+    int mark = StringMarks.of(text);
+    while (mark < COPY && !StringMarks.replace(text, mark, ORIGINAL)) {
+      mark = StringMarks.of(text);
+    }
+  }
+
+  public static boolean hasBeenInHeap(String text) {
+    return StringMarks.of(text) >= COPY;
+  }
+
+  /** Tells whether a slot that held one of two distinct strings could now give the other. */
+  public static boolean areOne(String one, String other) {
+    boolean first = hasBeenInHeap(one);
+    boolean second = hasBeenInHeap(other);
+    return (first || second)
+        && one.equals(other)
+        && ((first && second) || (first ? one.intern() == other : other.intern() == one));
+  }
+
+  /** Returns the string whose monitor and identity hash this one has, now and from now on. */
+  static String standIn(String text) {
+    int mark = StringMarks.of(text);
+    if (mark == UNMARKED && !StringMarks.replace(text, UNMARKED, USED)) {
+      mark = StringMarks.of(text);
+    }
+    if (mark != COPY) {
+      return text;
+    }
+    String interned = text.intern();
+    if (interned == text) {
+      StringMarks.replace(text, COPY, ORIGINAL);
+    }
+    return interned;
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.runtime.sharing;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Boxes;
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.ValueKind;
@@ -28,7 +29,7 @@ public final class Sentinels implements ValueKind, Catalog {
   }
 
   public static boolean contain(Object value) {
-    return ALL.get(value) != null;
+    return !HashHeaders.isUnhashed(value) && ALL.get(value) != null;
   }
 
   @Override

@@ -1,12 +1,9 @@
 package io.oneheap.runtime.sharing;
 
-import static java.util.Objects.requireNonNull;
-
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Composite;
@@ -68,24 +65,12 @@ public final class Shared {
 
   /** Returns the Java value in a slot, for woven code: an array is not shown. */
   public static @Nullable Object load(Slots version, int slot) {
-    return load(version, slot, version.get(slot));
-  }
-
-  /** Returns the Java value for what was read from a slot. The slot then holds that very string. */
-  public static @Nullable Object load(
-      @Nullable SlotSource source, int slot, @Nullable Object value) {
-    Object loaded = load(value);
-    if (loaded != value && source != null && value instanceof String text) {
-      source.prefer(slot, text, (String) requireNonNull(loaded));
-    }
-    return loaded;
+    return load(version.get(slot));
   }
 
   public static @Nullable Object load(@Nullable Object value) {
     if (value instanceof Handle handle) {
       return instanceOf(handle);
-    } else if (value instanceof String text) {
-      return HeapStrings.read(text);
     } else if (value instanceof Composite composite) {
       return instanceOf(composite);
     }
@@ -138,14 +123,12 @@ public final class Shared {
   public static boolean storesAsItIs(@Nullable Object value) {
     if (value == null || !isSlotValue(value)) {
       return value == null;
-    } else if (ConstantValues.contain(value)) {
-      return false;
-    }
-    HeapBoxes.meet(value); // Before the look-up below gives it a hash.
-    if (Sentinels.contain(value)) {
+    } else if (ConstantValues.contain(value) || Sentinels.contain(value)) {
       return false;
     } else if (value instanceof String text) {
       HeapStrings.storing(text);
+    } else {
+      HeapBoxes.meet(value);
     }
     return true;
   }
@@ -233,7 +216,7 @@ public final class Shared {
 
   /** Tells whether two reads of one field or element gave the same. */
   public static boolean isSame(@Nullable Object a, @Nullable Object b) {
-    return a == b || (a != null && isBox(a) && a.equals(b));
+    return a == b || (a != null && isSlotValue(a) && a.equals(b));
   }
 
   private static boolean isBox(Object value) {

@@ -183,7 +183,8 @@ final class Parcel {
       }
     }
     // Interning the string itself would always succeed.
-    if (value instanceof String text && (Object) new String(text).intern() == value) {
+    if (value instanceof String text
+        && (HeapStrings.hasBeenInHeap(text) || (Object) new String(text).intern() == value)) {
       return new Composite(MARKED, new Object[] {LITERAL, text});
     }
     for (FinalField constant : constants) {
@@ -328,7 +329,7 @@ final class Parcel {
       }
       copy =
           switch (mark) {
-            case LITERAL -> HeapStrings.read((String) requireNonNull(parts.get(1)));
+            case LITERAL -> requireNonNull(parts.get(1));
             case CONSTANT -> constantIn(parts).value();
             case PART_OF_CONSTANT -> constantIn(parts).part((Long) requireNonNull(parts.get(2)));
             case JDK_CONSTANT ->
@@ -345,11 +346,13 @@ final class Parcel {
 
   /** Two equal strings that travelled as two stay two, so that each can go back as itself. */
   private Object unpackText(String text) {
-    Object own = HeapStrings.read(text);
-    if (copies.stream().noneMatch(copy -> copy == own)) {
-      return own;
+    for (Object copy : copies) {
+      if (copy == (Object) text) {
+        String second = new String(text);
+        HeapStrings.storing(second);
+        return second;
+      }
     }
-    HeapStrings.storing(text);
     return text;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
+import io.oneheap.unwoven.IdentityQuestions;
 import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -111,6 +112,77 @@ class ValueIdentityIT extends TwoNodes {
                   booking.constants,
                   List.of(BigDecimal.ZERO, Instant.MAX, Locale.UK, Duration.ZERO));
             });
+  }
+
+  @Test
+  void aStringOrABoxFromTheHeapIsOneWhereverIdentityIsAsked() {
+    share(Booking::new)
+        .on(
+            bob,
+            booking -> {
+              assertThat(IdentityQuestions.thatTellApart("OPEN", booking.state)).isEmpty();
+              assertThat(IdentityQuestions.thatTellApart(booking.state, "OPEN")).isEmpty();
+              for (int i = 0; i < 4; i++) {
+                Object first = booking.values().get(i);
+                assertThat(IdentityQuestions.thatTellApart(first, booking.copied.get(i))).isEmpty();
+              }
+              assertThat(new WeakReference<>(booking.state).refersTo("OPEN")).isTrue();
+              assertThat(new WeakReference<>("OPEN").refersTo(booking.state)).isTrue();
+              String local = new String(booking.code);
+              assertThat(IdentityQuestions.thatTakeForOne(local, booking.code)).isEmpty();
+            });
+  }
+
+  @Test
+  void aCopyKeepsItsHashWhenTheFirstCopyHasGone() {
+    share(Box::new)
+        .on(
+            small,
+            box -> {
+              Booking booking = new Booking();
+              box.set(booking);
+              evict(booking, box);
+              int hash = System.identityHashCode(booking.code);
+              String kept = (String) booking.copied.get(3);
+              assertThat(System.identityHashCode(kept)).isEqualTo(hash);
+              evict(booking, box);
+              assertThat(System.identityHashCode(kept)).isEqualTo(hash);
+              assertThat(System.identityHashCode(booking.code)).isEqualTo(hash);
+            });
+  }
+
+  @Test
+  void aStringKeepsTheMonitorAndTheHashThatItHadBeforeItWasStored() {
+    share(Box::new)
+        .on(
+            small,
+            box -> {
+              Booking booking = new Booking();
+              String code = booking.code;
+              String second = new String(booking.state);
+              int hash = System.identityHashCode(second);
+              booking.state = second;
+              synchronized (code) {
+                box.set(booking);
+                evict(booking, box);
+                assertThat(Thread.holdsLock(booking.code)).isTrue();
+              }
+              assertThat(System.identityHashCode(second)).isEqualTo(hash);
+            });
+  }
+
+  /** If either had interned the text, that string would come back in place of the new one. */
+  @Test
+  void neitherAReadNorAStoreInternsAString() {
+    Root<Booking> root = share(Booking::new);
+    for (TestNode node : List.of(alice, bob)) {
+      root.on(
+          node,
+          booking -> {
+            String local = new String(booking.code);
+            assertThat(local.intern()).isSameAs(local);
+          });
+    }
   }
 
   static final class Early {

@@ -32,7 +32,9 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -502,6 +504,12 @@ public final class NodeCore {
   /** Returns whether the flush had better wait, a millisecond at most, for more that is coming. */
   public boolean isGathering() {
     return memberships.expectsMore();
+  }
+
+  public List<Slots> cachedCopies() {
+    List<Slots> copies = new ArrayList<>();
+    node.cache.forEach(handle -> Optional.ofNullable(handle.shape()).ifPresent(copies::add));
+    return copies;
   }
 
   public void flush() {
