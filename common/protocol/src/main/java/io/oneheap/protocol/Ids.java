@@ -20,6 +20,11 @@ public final class Ids {
    */
   public static final long WELL_KNOWN_SERIALS = 1 << 18;
 
+  /** How many serial numbers are in a {@link #run}. */
+  public static final int RUN_LENGTH = 32;
+
+  private static final long PLACE_IN_RUN = of(RUN_LENGTH - 1, 0);
+
   /** So many that the last of 64 stripes' ranges ends below the top three bits. */
   private static final long SERIALS_PER_COUNTER = 1L << 43;
 
@@ -115,6 +120,18 @@ public final class Ids {
   /** Returns the serial number of an ordinary object. */
   public static long serial(long id) {
     return id >>> (PARTITION_BITS + 1);
+  }
+
+  /**
+   * Returns the first of the consecutive ids in one partition that this one is among. Objects that
+   * were shared together travel together, and are mostly in one or two such runs.
+   */
+  public static long run(long id) {
+    return id & ~PLACE_IN_RUN;
+  }
+
+  public static int placeInRun(long id) {
+    return (int) serial(id) & (RUN_LENGTH - 1);
   }
 
   public static int partition(long id) {

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handle} that decides how long it stays in the node's cache. */
 public abstract class CacheFields extends CopyFields {
+  public static final short NO_GAP = -1;
+
   /** Its place in the table of handles, or -1 while it has none. */
   public int place = -1;
 
@@ -23,8 +25,20 @@ public abstract class CacheFields extends CopyFields {
 
   public int usedAtTick;
 
-  /** Whether it is cached, and past its probation. */
-  public boolean isInMain;
+  /** How long it has usually stayed away between an eviction and its next use, if it has. */
+  public short gapTicks;
+
+  /** While it is cached, its {@link Standing}. */
+  public byte standing;
+
+  /** When its present round of the main queue began, or else its probation. */
+  public int queuedAtTick;
+
+  /** While it is on probation, the objects that came with it unasked. */
+  public Handle @Nullable [] members;
+
+  /** Whether the table of quiet locks may have it. */
+  public boolean isListedQuiet;
 
   /** Whether it has been spared at the end of this probation. */
   public boolean isSpared;

@@ -23,11 +23,8 @@ public final class Census {
   /** What an idle core may keep: connections, cache, idle grants, scratch and old results. */
   private static final Set<String> LASTING =
       Set.of(
-          "Cache.probation",
-          "Cache.main",
-          "EvictionHistory.newer",
-          "EvictionHistory.older",
-          "Handles.places",
+          "Probation.queue",
+          "MainQueue.queue",
           "HandleGroups.groups",
           "Slots.references",
           "Guesses.scores",

@@ -31,6 +31,10 @@ final class AdmissionBudget {
     return usesNeeded;
   }
 
+  boolean isSpent() {
+    return usesNeeded == MANY_USES;
+  }
+
   void spend(long admittedBytes) {
     bytes = Math.max(-maxBytes, bytes - admittedBytes);
   }

@@ -5,9 +5,10 @@ import io.oneheap.node.object.NotedUses;
 import io.oneheap.node.object.RecentVersions;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.object.Standing;
 import io.oneheap.node.object.Ticks;
+import io.oneheap.protocol.Ids;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A handle starts on probation. It moves on to the main queue if there is room, or if it is in
  * regular use, counting its uses before a recent eviction. Otherwise it is evicted. So a scan
  * displaces only probation, and what is rarely used dies young, which costs the JVM's collector
- * nothing. Probation is short, but grows while most of what it evicts comes back. In the main queue
- * each use buys one more round.
+ * nothing. See {@link Probation} and {@link MainQueue}.
  *
  * <p>The cache hears of a use by <i>watching</i> a handle: the next read is noted, and the others
  * need no bookkeeping. The reads that follow closely belong to the same use, so a handle is watched
@@ -28,16 +28,11 @@ import org.jspecify.annotations.Nullable;
  * turn for eviction comes.
  */
 public final class Cache {
-  /**
-   * Probation has room for what is fetched ahead of its use: the arrivals of two ticks, within
-   * these bounds, up to a tenth of the cache.
-   */
-  private static final int MIN_PROBATION = 1024;
+  /** A handle that is still in use this long after its probation began stays. */
+  private static final int MAX_PROBATION_TICKS = (int) (250_000_000L / Ticks.NANOS);
 
-  private static final int MAX_RECENT_ARRIVALS = 4096;
-
-  /** The rounds of the main queue that a handle can have in hand. */
-  private static final int MAX_ROUNDS = 3;
+  /** Each object that is refused a place has paid for this many turns of the main queue. */
+  private static final int TURNS_FOR_NEWCOMER = 16;
 
   /** A copy is decoded for good after this many uses, each close to the last. */
   private static final int DECODING_USES = 6;
@@ -52,14 +47,18 @@ public final class Cache {
   /** The node's threads wait during a trim, so one that has more to do goes on at the next tick. */
   private static final int MAX_TRIM_STEPS = 1 << 16;
 
+  private static final Handle[] NO_MEMBERS = {};
+
   public final Handles handles;
+  public final QuietLocks quietLocks = new QuietLocks();
   public final NotedUses noted = new NotedUses();
-  private final ArrayDeque<Handle> probation = new ArrayDeque<>();
-  private final ArrayDeque<Handle> main = new ArrayDeque<>();
+  private final Probation probation = new Probation();
+  private final MainQueue main = new MainQueue();
   private final EvictionHistory history = new EvictionHistory();
   private final RecentVersions versions = new RecentVersions();
   private final AdmissionBudget budget;
   private final long capacityBytes;
+  private final Consumer<Handle> standAlone = this::standAlone;
 
   /** The handles that will be watched again after the delay, oldest first. */
   private final ArrayDeque<Handle> inUse = new ArrayDeque<>();
@@ -68,13 +67,11 @@ public final class Cache {
   public int report;
 
   private int inUseAtLastTick;
-  private int arrivals;
-  private int arrivalsInLastTick;
   private int ticks;
   private boolean isTrimCutShort;
 
-  /** How many handles probation may have, before its bounds are applied. */
-  private double probationTarget;
+  /** What newcomers have freed in the main queue, and not yet taken. */
+  private long freedBytes;
 
   private long bytes;
   private long evictions;
@@ -103,20 +100,80 @@ public final class Cache {
     return handle;
   }
 
+  /** Returns the handle for a copy that has come. The caller must {@link #store} that next. */
+  Handle arrive(long id) {
+    Handle handle = handles.find(id);
+    if (!handle.isCached() && !hasRoom() && !Ids.isBucket(id)) {
+      hold(handle);
+      probation.addUnasked(handle);
+      return handle;
+    }
+    admit(handle);
+    if (!handle.hasCopy()) {
+      int members = probation.bundleUnder(handle);
+      probation.cameBack(main.isOutdoneBy(handle) ? members : 0);
+      use(handle); // Somebody is about to read it, and need not take the slow path to say so.
+    }
+    return handle;
+  }
+
   /** Brings an evicted or new handle in. */
   void admit(Handle handle) {
     if (!handle.isCached()) {
-      handles.hold(handle);
-      probation.add(handle);
-      handle.uses = history.uses(handle.id());
-      probationTarget += handle.uses > 0 ? 1 : 0;
-      handle.watched = true;
-      handle.isSpared = false;
-      handle.isBrought = false;
-      handle.isInMain = false;
-      arrivals++;
+      hold(handle);
+      beginProbation(handle);
       reweigh(handle);
     }
+  }
+
+  private void hold(Handle handle) {
+    handles.hold(handle);
+    handle.uses = 0;
+    handle.closeUses = 0;
+    handle.isBrought = false;
+  }
+
+  private void beginProbation(Handle handle) {
+    history.recall(handle, ticks);
+    probation.cameBack(main.isOutdoneBy(handle) ? 1 : 0);
+    handle.queuedAtTick = ticks;
+    handle.isSpared = false;
+    handle.watched = true;
+    probation.arrive(handle);
+  }
+
+  /** Gives an entry of its own to a handle whose copy came unasked. */
+  private void standAlone(Handle handle) {
+    beginProbation(handle);
+    use(handle);
+  }
+
+  /** Gives a handle's members entries of their own, with its uses. They are not yet queued. */
+  private static Handle[] unbundle(Handle root) {
+    Handle[] members = root.members;
+    if (members == null) {
+      return NO_MEMBERS;
+    }
+    root.members = null;
+    for (Handle member : members) {
+      member.uses = root.uses;
+      member.closeUses = root.closeUses;
+      member.usedAtTick = root.usedAtTick;
+      member.gapTicks = root.gapTicks;
+      member.queuedAtTick = root.queuedAtTick;
+      member.isSpared = false;
+      member.watched = true;
+    }
+    return members;
+  }
+
+  /** Has the members of a handle that is on probation go on by themselves. */
+  private int breakUp(Handle root) {
+    Handle[] members = unbundle(root);
+    for (Handle member : members) {
+      probation.add(member);
+    }
+    return members.length;
   }
 
   /** Admits a handle, and notes a use. */
@@ -137,7 +194,10 @@ public final class Cache {
     if (handle.pins == 0) { // A waiter would take a new version for a change.
       decodeIfBusy(handle);
     }
-    if (isShortOfUses(handle) || isEncoded(handle)) {
+    if (handle.members != null && handle.closeUses == DECODING_USES) {
+      probation.resize(handle, -breakUp(handle)); // Each is decoded at its next use.
+    }
+    if (isShortOfUses(handle) || isEncoded(handle) || handle.members != null) {
       inUse.add(handle);
     }
   }
@@ -154,7 +214,7 @@ public final class Cache {
         || !handle.copyInPlace(copy, versions)) {
       boolean isFirst = !handle.hasCopy();
       handle.copy(copy);
-      if (isFirst && handle.isInMain) {
+      if (isFirst && handle.standing == Standing.IN_MAIN) {
         expectReferencesToLast(handle);
       }
       decodeIfBusy(handle);
@@ -189,7 +249,8 @@ public final class Cache {
   }
 
   private static boolean isShortOfUses(Handle handle) {
-    return handle.uses < (handle.isInMain ? MAX_ROUNDS : AdmissionBudget.MANY_USES);
+    boolean isInMain = handle.standing == Standing.IN_MAIN;
+    return handle.uses < (isInMain ? MainQueue.MAX_ROUNDS : AdmissionBudget.MANY_USES);
   }
 
   /** Recounts a cached handle whose copy has changed. */
@@ -201,7 +262,8 @@ public final class Cache {
   }
 
   public void forEach(Consumer<Handle> action) {
-    queues().forEach(queue -> queue.forEach(action));
+    probation.forEach(action);
+    main.queue.forEach(action);
   }
 
   public void tick() {
@@ -209,8 +271,7 @@ public final class Cache {
       endOldestUse();
     }
     inUseAtLastTick = inUse.size();
-    arrivalsInLastTick = arrivals;
-    arrivals = 0;
+    probation.tick();
     ticks++;
     isTrimCutShort = false;
     budget.tick();
@@ -220,54 +281,120 @@ public final class Cache {
 
   /** Evicts down to the capacity. {@code letGo} frees a handle's state, or refuses if in use. */
   public void trim(Predicate<Handle> letGo) {
+    probation.releaseUnasked(standAlone);
     for (Handle used; (used = noted.next()) != null; ) {
       if (used.isCached()) {
         countUse(used);
       }
     }
     handles.tidy();
-    int count = probation.size() + main.size();
+    int count = count();
     // Small queues are sized as shares of a full cache at the present average weight.
     double fullCount = (double) count * capacityBytes / Math.max(1, bytes);
     while (inUse.size() > Math.min(MAX_IN_USE, fullCount / IN_USE_SHARE)) {
       endOldestUse();
     }
-    int recent = Math.min(MAX_RECENT_ARRIVALS, arrivals + arrivalsInLastTick);
-    double least = Math.min(Math.max(MIN_PROBATION, recent), fullCount / 10);
-    probationTarget = Math.max(least, Math.min(probationTarget, fullCount / 2));
-    long enough = (MAX_ROUNDS + 3L) * count;
+    probation.bound(fullCount);
+    long enough = (MainQueue.MAX_ROUNDS + 3L) * count;
     for (int step = 0; step < enough && !isTrimCutShort; step++) {
       isTrimCutShort = step == MAX_TRIM_STEPS;
-      if (probation.size() > probationTarget || (bytes > capacityBytes && main.isEmpty())) {
-        boolean evicted = endProbation(probation.remove(), letGo);
-        probationTarget = Math.max(least, probationTarget - (evicted ? 0.5 : 0));
-      } else if (bytes > capacityBytes) {
-        Handle handle = main.remove();
-        if (handle.uses > 0 || !evictIfIdle(handle, letGo)) {
-          startRound(handle);
-        }
+      if (probation.isOverfull()) {
+        endProbation(probation.remove(), letGo);
+      } else if (bytes <= capacityBytes) {
+        break;
+      } else if (!main.queue.isEmpty()) {
+        turn(letGo);
+      } else if (!probation.isEmpty()) {
+        endProbation(probation.remove(), letGo);
       } else {
         break;
       }
     }
   }
 
-  /** Returns whether the handle was evicted. */
-  private boolean endProbation(Handle handle, Predicate<Handle> letGo) {
+  private int count() {
+    return probation.size() + main.queue.size();
+  }
+
+  private void endProbation(Handle handle, Predicate<Handle> letGo) {
     if (hasRoom()) {
-      addToMain(handle);
-    } else if (handle.uses >= budget.usesNeeded()) {
-      budget.spend(handle.cachedBytes);
-      startRound(handle);
-    } else if (evictIfIdle(handle, letGo)) {
-      return true;
-    } else if (handle.isSpared) {
-      startRound(handle);
-    } else {
-      handle.isSpared = true;
+      promote(handle);
+    } else if (handle.uses >= budget.usesNeeded() && winsPlace(handle, letGo)) {
+      MainQueue.spendRound(handle);
+      promote(handle);
+    } else if (!handle.isSpared && (!handle.watched || handle.members != null)) {
+      handle.isSpared = true; // It may have been used, or have come, only just now.
       probation.add(handle);
+    } else if (!isAnyInUse(handle) && letGo.test(handle)) {
+      int size = Probation.sizeOf(handle);
+      history.add(handle, size, ticks, count());
+      probation.evicted(size);
+      evictMembers(handle, letGo);
+      evict(handle);
+    } else if (ticks - handle.queuedAtTick < MAX_PROBATION_TICKS) {
+      probation.setAside(handle);
+    } else {
+      MainQueue.spendRound(handle);
+      promote(handle);
     }
-    return false;
+  }
+
+  /** Once the budget is spent, a newcomer must find its own victims, unless it is used at once. */
+  private boolean winsPlace(Handle newcomer, Predicate<Handle> letGo) {
+    long needed = newcomer.cachedBytes;
+    for (Handle member : membersOf(newcomer)) {
+      needed += member.cachedBytes;
+    }
+    if (budget.isSpent() && newcomer.gapTicks > 1) {
+      int turns = TURNS_FOR_NEWCOMER * Probation.sizeOf(newcomer);
+      while (freedBytes < needed && turns-- > 0 && main.mayTurnFor(newcomer, ticks)) {
+        freedBytes += turn(letGo);
+      }
+      if (freedBytes < needed) {
+        return false;
+      }
+      freedBytes -= needed;
+    }
+    budget.spend(needed);
+    return true;
+  }
+
+  /** Gives the first of the main queue its turn. Returns the bytes that this has freed. */
+  private long turn(Predicate<Handle> letGo) {
+    Handle handle = main.queue.remove();
+    long weight = handle.cachedBytes;
+    if (handle.uses > 0 || !handle.watched || handle.pins > 0 || !letGo.test(handle)) {
+      main.spare(handle, ticks);
+      return 0;
+    }
+    main.evicted(handle, ticks);
+    history.add(handle, 1, ticks, count());
+    evict(handle);
+    return weight;
+  }
+
+  private static Handle[] membersOf(Handle handle) {
+    return handle.members == null ? NO_MEMBERS : handle.members;
+  }
+
+  private static boolean isAnyInUse(Handle root) {
+    for (Handle member : membersOf(root)) {
+      if (member.pins > 0 || (member.lock != null && member.lock.isInUse())) {
+        return true;
+      }
+    }
+    return root.pins > 0;
+  }
+
+  private void evictMembers(Handle root, Predicate<Handle> letGo) {
+    for (Handle member : membersOf(root)) {
+      if (member.standing == Standing.MEMBER && letGo.test(member)) {
+        evict(member);
+      } else {
+        standAlone(member);
+      }
+    }
+    root.members = null;
   }
 
   /** Near the bound there is no room: whatever is added would displace another handle. */
@@ -275,19 +402,18 @@ public final class Cache {
     return bytes < capacityBytes - capacityBytes / 100;
   }
 
-  private void startRound(Handle handle) {
-    handle.uses = (byte) Math.max(0, Math.min(MAX_ROUNDS, handle.uses) - 1);
-    handle.watched = true;
+  private void promote(Handle handle) {
+    Handle[] members = unbundle(handle);
     addToMain(handle);
+    for (Handle member : members) {
+      addToMain(member);
+    }
   }
 
   private void addToMain(Handle handle) {
-    if (!handle.isInMain) {
-      expectReferencesToLast(handle);
-    }
+    expectReferencesToLast(handle);
     handle.isLasting = true;
-    handle.isInMain = true;
-    main.add(handle);
+    main.add(handle, ticks);
   }
 
   /** What a lasting copy refers to stays alive, and would keep a whole group alive with it. */
@@ -298,15 +424,6 @@ public final class Cache {
     }
   }
 
-  private boolean evictIfIdle(Handle handle, Predicate<Handle> letGo) {
-    boolean idle = handle.watched && handle.pins == 0 && letGo.test(handle);
-    if (idle) {
-      history.add(handle.id(), handle.uses, probation.size() + main.size());
-      evict(handle);
-    }
-    return idle;
-  }
-
   /** Returns a pass over the handles that are cached now. */
   public Pass pass() {
     return new Pass();
@@ -314,30 +431,40 @@ public final class Cache {
 
   /** Goes once round each queue, a few handles at a time, and so leaves them in their order. */
   public final class Pass {
-    private int queue;
-    private int left = probation.size();
+    private int leftOnProbation = probation.size();
+    private int leftInMain = -1;
 
     /** Evicts each handle whose state {@code letGo} frees. Returns whether the pass has ended. */
     public boolean advance(int steps, Predicate<Handle> letGo) {
-      List<ArrayDeque<Handle>> queues = queues();
       for (int step = 0; step < steps; step++) {
-        Handle handle = left-- > 0 ? queues.get(queue).poll() : null;
-        if (handle == null && ++queue == queues.size()) {
+        if (leftInMain < 0 && leftOnProbation-- > 0 && !probation.isEmpty()) {
+          Handle handle = probation.remove();
+          breakUp(handle);
+          if (!evicts(handle, letGo)) {
+            probation.add(handle);
+          }
+        } else if (leftInMain < 0) {
+          leftInMain = main.queue.size();
+        } else if (leftInMain == 0 || main.queue.isEmpty()) {
           return true;
-        } else if (handle == null) {
-          left = queues.get(queue).size();
-        } else if (handle.pins == 0 && letGo.test(handle)) {
-          evict(handle);
         } else {
-          queues.get(queue).add(handle);
+          leftInMain--;
+          Handle handle = main.queue.remove();
+          if (!evicts(handle, letGo)) {
+            main.queue.add(handle);
+          }
         }
       }
       return false;
     }
-  }
 
-  private List<ArrayDeque<Handle>> queues() {
-    return List.of(probation, main);
+    private boolean evicts(Handle handle, Predicate<Handle> letGo) {
+      boolean idle = handle.pins == 0 && letGo.test(handle);
+      if (idle) {
+        evict(handle);
+      }
+      return idle;
+    }
   }
 
   private void endOldestUse() {
@@ -353,6 +480,7 @@ public final class Cache {
     handle.cachedBytes = 0;
     handle.watched = false;
     handle.close();
+    quietLocks.remove(handle);
     handles.holdWeakly(handle);
     evictions++;
   }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class Copies {
   private final Memberships memberships;
   private final Cache cache;
+  private final LongFunction<Handle> references;
   private final Subscriptions subscriptions;
 
   /** Gives what a strand should read of a copy that has just come, if it suits the strand. */
@@ -65,6 +67,7 @@ public final class Copies {
       BiFunction<Strand, Handle, @Nullable Slots> versionFor) {
     this.memberships = memberships;
     this.cache = cache;
+    this.references = cache.handles::refer;
     this.subscriptions = subscriptions;
     this.versionFor = versionFor;
   }
@@ -166,15 +169,12 @@ public final class Copies {
 
   public void onCopy(long id, long stamp, int type, int hash, Input body) {
     Slots slots =
-        stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, cache.handles::refer);
-    Handle handle = cache.handle(id);
+        stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, references);
+    Handle handle = cache.arrive(id);
     if (slots != Slots.COLLECTED) { // A collected object's instance still needs these.
       handle.describe(type, hash);
     }
     handle.creation = Creation.SAVED;
-    if (!handle.hasCopy()) {
-      cache.use(handle); // Somebody is about to read it, and need not take the slow path to say so.
-    }
     replace(handle, slots, stamp);
     follow(handle);
   }
@@ -358,7 +358,7 @@ public final class Copies {
     handle.followed = true;
     handle.awaited = false;
     refresh(handle);
-    List<Strand> readers = fetches.remove(handle);
+    List<Strand> readers = handle.pins == 0 ? null : fetches.remove(handle);
     if (readers != null) {
       handle.pins--;
       for (Strand reader : readers) {

@@ -3,8 +3,7 @@ package io.oneheap.node.engine.cache;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.InstanceEntry;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.oneheap.node.object.Standing;
 import java.lang.ref.ReferenceQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +21,7 @@ public final class Handles {
 
   private static final int GROUPS_AT_ONCE = 4;
 
-  private final Long2IntOpenHashMap places = new Long2IntOpenHashMap();
+  private final IdNumbers places = new IdNumbers();
 
   /**
    * Each is a {@link Handle}, a {@link WeakHandle} or, for a member of a group, its {@link
@@ -37,19 +36,16 @@ public final class Handles {
   private final HandleGroups groups;
   private int nextPlace;
 
-  /** Locks that have been quiet, each overwriting whichever had its place. Any thread may read. */
-  private volatile @Nullable Handle[] quietLocks = new Handle[16];
-
   /** Made for references, and held strongly for a moment: their copies often follow at once. */
   private final List<Handle> referred = new ArrayList<>();
 
   private final ReferenceQueue<Handle> collected = new ReferenceQueue<>();
   private final LocalCollector collector;
+  private final HandleGroups.Members release = this::release;
 
   Handles(LocalCollector collector) {
     this.collector = collector;
     this.groups = new HandleGroups(collector);
-    places.defaultReturnValue(-1);
   }
 
   /** Returns a cached handle. Unlike {@link #find}, this never depends on the collector. */
@@ -70,6 +66,8 @@ public final class Handles {
       handle = new Handle(id, Creation.SAVED);
       hold(handle);
       referred.add(handle);
+    } else if (handle.standing == Standing.MEMBER) {
+      handle.standing = Standing.SHARED_MEMBER;
     }
     return handle;
   }
@@ -133,29 +131,6 @@ public final class Handles {
     return entry == null ? 0 : ((Handle) entry).id();
   }
 
-  /**
-   * Returns the id's handle if it is known to be {@link Handle#quiet}. Any thread may call this.
-   */
-  public @Nullable Handle quiet(long id) {
-    @Nullable Handle[] locks = quietLocks;
-    Handle lock = locks[quietPlace(id, locks)];
-    return lock != null && lock.id() == id && lock.quiet ? lock : null;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Comparing ids would load the other handle.
-  public void noteQuiet(Handle lock) {
-    @Nullable Handle[] locks = quietLocks;
-    int place = quietPlace(lock.id(), locks);
-    if (locks[place] != lock) {
-      locks[place] = lock;
-    }
-    lock.quiet = true;
-  }
-
-  private static int quietPlace(long id, @Nullable Handle[] locks) {
-    return (int) HashCommon.mix(id) & (locks.length - 1);
-  }
-
   void hold(Handle handle) {
     if (hasPlace(handle)) {
       leaveGroup(handle);
@@ -182,12 +157,7 @@ public final class Handles {
     return entry == handle || (entry instanceof WeakHandle weak && weak.refersTo(handle));
   }
 
-  @SuppressWarnings("ReferenceEquality") // Comparing ids would load the other handle.
   void holdWeakly(Handle handle) {
-    int place = quietPlace(handle.id(), quietLocks);
-    if (quietLocks[place] == handle) {
-      quietLocks[place] = null;
-    }
     // Only a handle that is saved, with nothing left to do, can be replaced by a new one.
     if (handle.isLasting || handle.creation != Creation.SAVED || handle.prerequisite() != null) {
       holdAlone(handle);
@@ -196,7 +166,7 @@ public final class Handles {
     }
     // So forgetting keeps up with any rate of eviction.
     forgetCollected(2);
-    groups.breakUpOldest(this::release);
+    groups.breakUpOldest(release);
   }
 
   private void holdAlone(Handle handle) {
@@ -265,7 +235,7 @@ public final class Handles {
     referred.clear();
     forgetCollected(FORGOTTEN_AT_ONCE);
     for (int i = 0; i < GROUPS_AT_ONCE; i++) {
-      groups.breakUpOldest(this::release);
+      groups.breakUpOldest(release);
     }
   }
 
@@ -289,7 +259,6 @@ public final class Handles {
       nextPlace = entries.length;
       memberships = Arrays.copyOf(memberships, 2 * entries.length);
       entries = Arrays.copyOf(entries, 2 * entries.length);
-      quietLocks = new Handle[entries.length / 2];
     }
     while (entries[nextPlace] != null || memberships[nextPlace] != 0) {
       nextPlace = (nextPlace + 1) & (entries.length - 1);

@@ -46,6 +46,7 @@ public final class RecentChanges {
 
   private static final long MIN_KEPT_BYTES = 1 << 20;
   private static final int MAX_GAPS = 8;
+  private static final int EVICTIONS_BETWEEN_LOOKS = 128;
 
   /** One object's recent changes. */
   private static final class Entry {
@@ -66,6 +67,7 @@ public final class RecentChanges {
   /** By object, in the order of their last changes. */
   private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final EvictedVersions evicted = new EvictedVersions(this::keep);
   private final Cache cache;
   private final List<Strand> strands;
   private final List<EarlyReads> early = new ArrayList<>();
@@ -75,6 +77,7 @@ public final class RecentChanges {
   private final long maxKeptBytes;
   private long keptBytes;
   private long ticks;
+  private long evictions;
 
   /** No open section has missed a change up to this time. */
   private long oldestStart;
@@ -135,7 +138,8 @@ public final class RecentChanges {
     if (!matters(handle)) {
       return;
     }
-    Entry entry = touch(handle, change);
+    evicted.passOn(handle.id());
+    Entry entry = touch(handle.id(), change);
     if (edit.isResizing()) {
       resized(entry, change);
     } else {
@@ -157,20 +161,47 @@ public final class RecentChanges {
 
   /** Call this while a copy is still good but is about to be given up, then advance the clock. */
   public void outdating(@Nullable Handle handle) {
-    if (!(strands.isEmpty() && early.isEmpty())
-        && handle != null
-        && handle.hasGoodCopy()
-        && matters(handle)) {
-      Change change =
-          new Change(time.now() + 1, null, memberships.of(handle.id()).timeline.through());
-      Entry entry = touch(handle, change);
-      entry.outdating = change;
-      slowSections.outdated(handle.id());
-      expect(entry, Objects.requireNonNull(handle.copy()));
-      if (keptBytes > maxKeptBytes) {
-        dropVersions();
-      }
+    if (handle != null && mayHaveBeenRead(handle)) {
+      evicted.passOn(handle.id());
+      keep(
+          handle.id(),
+          Objects.requireNonNull(handle.copy()),
+          new Change(time.now() + 1, null, memberships.of(handle.id()).timeline.through()));
     }
+  }
+
+  /** Does {@link #outdating} for a copy that is unlikely to be wanted again soon. */
+  public void evicting(Handle handle) {
+    if (mayHaveBeenRead(handle)) {
+      if (++evictions % EVICTIONS_BETWEEN_LOOKS == 0) {
+        evicted.forgetThrough(earliestStart());
+      }
+      evicted.add(
+          handle.id(),
+          Objects.requireNonNull(handle.copy()),
+          handle.cachedBytes,
+          time.now() + 1,
+          memberships.of(handle.id()).timeline.through());
+    }
+  }
+
+  private boolean mayHaveBeenRead(Handle handle) {
+    return !(strands.isEmpty() && early.isEmpty()) && handle.hasGoodCopy() && matters(handle);
+  }
+
+  private void keep(long id, Slots version, Change change) {
+    Entry entry = touch(id, change);
+    entry.outdating = change;
+    slowSections.outdated(id);
+    expect(entry, version);
+    if (keptBytes > maxKeptBytes) {
+      dropVersions();
+    }
+  }
+
+  private @Nullable Entry entry(long id) {
+    evicted.passOn(id);
+    return entries.get(id);
   }
 
   private void expect(Entry entry, @Nullable Slots version) {
@@ -209,6 +240,7 @@ public final class RecentChanges {
 
   /** Does {@link #outdating} for each of a stripe's copies that an open section may have read. */
   public void outdatingAll(Membership owner) {
+    evicted.passOnAll();
     slowSections.repeat(entries.keySet());
     LongSet read = new LongOpenHashSet();
     boolean listed = addReadsTo(read);
@@ -224,7 +256,7 @@ public final class RecentChanges {
 
   /** Finds what other nodes changed, if the copy is now good again. */
   public void refreshed(long id) {
-    Entry entry = entries.get(id);
+    Entry entry = entry(id);
     Handle handle = entry == null ? null : cache.peek(id);
     Slots after = handle == null ? null : handle.goodCopy();
     if (entry == null || handle == null || after == null || entry.expected == null) {
@@ -252,12 +284,12 @@ public final class RecentChanges {
   }
 
   boolean hasAny(Handle handle) {
-    return entries.containsKey(handle.id());
+    return entry(handle.id()) != null;
   }
 
   /** Returns whether another node may have made a slot's last change, or any, after a time. */
   boolean isChangedElsewhere(Handle handle, int slot, long after) {
-    Entry entry = entries.get(handle.id());
+    Entry entry = entry(handle.id());
     if (entry == null) {
       return false;
     }
@@ -286,7 +318,7 @@ public final class RecentChanges {
 
   /** Returns the batches of a section and its tasks that are the last changes to any slots. */
   List<Batch> savedBy(Strand strand, long id) {
-    Entry entry = entries.get(id);
+    Entry entry = entry(id);
     return entry == null
         ? List.of()
         : Stream.concat(entry.bySlot.values().stream(), Stream.ofNullable(entry.resize))
@@ -302,7 +334,7 @@ public final class RecentChanges {
 
   /** Returns the times at which another node may have made a slot's last change, unknown here. */
   List<Change> gaps(Handle handle, int slot) {
-    Entry entry = entries.get(handle.id());
+    Entry entry = entry(handle.id());
     if (entry == null || entry.gaps.isEmpty()) {
       return List.of();
     }
@@ -314,7 +346,7 @@ public final class RecentChanges {
 
   /** Returns a stamp before all of an object's changes that pass a test, or the largest stamp. */
   long stampBefore(long id, Predicate<Change> test) {
-    Entry entry = entries.get(id);
+    Entry entry = entry(id);
     if (entry == null) {
       return Long.MAX_VALUE;
     }
@@ -342,7 +374,7 @@ public final class RecentChanges {
 
   /** Returns the last change to a slot, to its place or to any slot, if it is not {@code seen}. */
   @Nullable Change unseen(Handle handle, int slot, Predicate<Change> seen) {
-    Entry entry = entries.get(handle.id());
+    Entry entry = entry(handle.id());
     if (entry == null) {
       return null;
     } else if (entry.resize != null && !seen.test(entry.resize)) {
@@ -354,16 +386,24 @@ public final class RecentChanges {
     return change == null || seen.test(change) ? null : change;
   }
 
+  /** Returns a time up to which no open section has missed a change. It is asked at any time. */
+  private long earliestStart() {
+    long earliest = time.now();
+    for (Strand strand : strands) {
+      earliest = Math.min(earliest, strand.reads.start());
+    }
+    for (EarlyReads reads : early) {
+      earliest = Math.min(earliest, reads.start());
+    }
+    return earliest;
+  }
+
   /** Forgets what no open section can have missed. */
   public void tick() {
-    oldestStart = time.now();
-    for (Strand strand : strands) {
-      oldestStart = Math.min(oldestStart, strand.reads.start());
-    }
     early.removeIf(RecentChanges::endIfOver);
-    for (EarlyReads reads : early) {
-      oldestStart = Math.min(oldestStart, reads.start());
-    }
+    oldestStart = earliestStart();
+    evicted.forgetThrough(oldestStart);
+    evicted.passOnAll();
     while (!entries.isEmpty() && entries.get(entries.firstLongKey()).newest <= oldestStart) {
       expect(entries.removeFirst(), null);
     }
@@ -406,11 +446,11 @@ public final class RecentChanges {
     return listed;
   }
 
-  private Entry touch(Handle handle, Change change) {
-    Entry entry = entries.getAndMoveToLast(handle.id());
+  private Entry touch(long id, Change change) {
+    Entry entry = entries.getAndMoveToLast(id);
     if (entry == null) {
       entry = new Entry();
-      entries.put(handle.id(), entry);
+      entries.put(id, entry);
     }
     entry.newest = Math.max(entry.newest, change.time());
     return entry;

@@ -256,7 +256,7 @@ final class NodeAssembly {
   boolean letGo(Handle handle) {
     boolean idle = grants.letGo(handle);
     if (idle) {
-      recent.outdating(handle);
+      recent.evicting(handle);
       copies.letGo(handle);
       changes.advance();
     }

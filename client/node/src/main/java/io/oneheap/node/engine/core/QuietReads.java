@@ -59,7 +59,7 @@ public final class QuietReads {
     node.cache.use(lock);
     node.cache.use(object);
     node.copies.refresh(object);
-    node.cache.handles.noteQuiet(lock);
+    node.cache.quietLocks.add(lock);
     node.recent.beforeRead(strand);
     return readBehind(strand, lock, object);
   }
@@ -71,7 +71,7 @@ public final class QuietReads {
    * @param object what to read, or null for the lock's own object
    */
   public @Nullable Slots readIfQuiet(Strand strand, long lockId, @Nullable Handle object) {
-    Handle lock = node.cache.handles.quiet(lockId);
+    Handle lock = node.cache.quietLocks.find(lockId);
     if (lock == null || !strand.isUntroubled() || KeptGrants.isKeptAfterRead(strand, lock)) {
       return null;
     }

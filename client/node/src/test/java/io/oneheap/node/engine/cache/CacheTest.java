@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.node.engine.garbage.JvmCollector;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.object.Standing;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Output;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -185,6 +188,117 @@ class CacheTest {
 
     assertThat(handle.isMutable()).isFalse();
     assertThat(seen.get(0)).isEqualTo(2L);
+  }
+
+  @Test
+  void whatCameTogetherGoesTogetherOnceNoneOfItIsInUse() {
+    fill(cache, 1_000);
+    List<Handle> bundle = bring(cache, 1);
+    bundle.get(5).pins++;
+    LongStream.range(2, 50).forEach(root -> bringAndTick(cache, root, root % 10 == 0));
+    assertThat(bundle).allMatch(Handle::isCached);
+    List<Handle> listed = new ArrayList<>();
+    cache.forEach(listed::add);
+    assertThat(listed).containsAll(bundle).doesNotHaveDuplicates();
+
+    bundle.get(5).pins--;
+    for (long root = 50; root < 80; root++) {
+      bringAndTick(cache, root, true);
+      assertThat(bundle.stream().map(Handle::isCached).distinct()).hasSize(1);
+    }
+    assertThat(bundle).noneMatch(Handle::isCached);
+  }
+
+  @Test
+  void aMemberThatOthersReferToOutlastsItsBundle() {
+    fill(cache, 1_000);
+    List<Handle> bundle = bring(cache, 1);
+    Handle shared = cache.handles.refer(bundle.get(3).id());
+
+    for (long root = 2; bundle.get(0).isCached(); root++) {
+      bringAndTick(cache, root, true);
+    }
+
+    assertThat(bundle.stream().filter(Handle::isCached)).containsExactly(shared);
+  }
+
+  @Test
+  void aBundleThatKeepsComingBackStaysWhole() {
+    fill(cache, 1_000);
+    List<Handle> bundle = List.of();
+    for (long root = 2; root < 200; root++) {
+      bundle = root % 15 == 0 ? bring(cache, 1) : bundle;
+      bringAndTick(cache, root, true);
+    }
+
+    assertThat(bundle).allMatch(each -> each.isCached() && each.standing == Standing.IN_MAIN);
+  }
+
+  @Test
+  void busyObjectsThatOverflowTheCacheHardlyDisplaceOneAnother() {
+    Cache large = new Cache(50 * CAPACITY, new JvmCollector());
+    Random random = new Random(1);
+    Set<Long> lasting = new HashSet<>();
+    for (int use = -200_000; use < 100_000; use++) {
+      bringAndTick(large, 1 + random.nextInt(5_000), use % 200 == 0);
+      if (use == 0) {
+        large.forEach(cached -> lasting.add(cached.id()));
+      }
+    }
+
+    large.forEach(cached -> lasting.remove(cached.id()));
+    assertThat(lasting.size()).as("evicted, from probation too").isLessThan(4_000);
+  }
+
+  @Test
+  void aNewBusySetDisplacesAnIdleOneThoughTheBudgetIsSpent() {
+    Cache large = new Cache(50 * CAPACITY, new JvmCollector());
+    Random random = new Random(1);
+    for (int use = 0; use < 250_000; use++) {
+      bringAndTick(large, (use < 100_000 ? 1 : 10_001) + random.nextInt(2_500), use % 200 == 0);
+    }
+
+    assertThat(LongStream.range(10_001, 12_501).filter(root -> large.peek(idOf(root, 0)) == null))
+        .hasSizeLessThan(125);
+  }
+
+  private static void fill(Cache cache, int handles) {
+    LongStream.rangeClosed(1, handles).forEach(cache::handle);
+    cache.trim(any -> true);
+  }
+
+  private static long idOf(long root, int member) {
+    return Ids.of(root * Ids.RUN_LENGTH + member, 0);
+  }
+
+  private static void bringAndTick(Cache cache, long root, boolean ticks) {
+    bring(cache, root);
+    if (ticks) {
+      cache.tick();
+    }
+  }
+
+  /** Reads 13 objects. Those that the node lacks come ahead of the first that it asks for. */
+  private static List<Handle> bring(Cache cache, long root) {
+    List<Handle> all = new ArrayList<>();
+    for (int member = 0; member < 13; member++) {
+      Handle handle = cache.handle(idOf(root, member));
+      if (!handle.hasCopy()) {
+        for (int ahead = 12; ahead >= member; ahead--) {
+          if (ahead == member || (member == 0 && cache.peek(idOf(root, ahead)) == null)) {
+            cache.store(cache.arrive(idOf(root, ahead)), Slots.of());
+          }
+        }
+      }
+      cache.noted.note(handle);
+      all.add(handle);
+    }
+    cache.trim(
+        handle -> {
+          handle.copy(null);
+          return true;
+        });
+    return all;
   }
 
   private void useEvery(Handle handle, int ticks) {
