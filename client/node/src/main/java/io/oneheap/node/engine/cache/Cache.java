@@ -31,7 +31,7 @@ public final class Cache {
   /** A handle that is still in use this long after its probation began stays. */
   private static final int MAX_PROBATION_TICKS = (int) (250_000_000L / Ticks.NANOS);
 
-  /** Each object that is refused a place has paid for this many turns of the main queue. */
+  /** A newcomer that is refused a place has paid for this many turns of the main queue. */
   private static final int TURNS_FOR_NEWCOMER = 16;
 
   /** A copy is decoded for good after this many uses, each close to the last. */
@@ -68,6 +68,7 @@ public final class Cache {
 
   private int inUseAtLastTick;
   private int ticks;
+  private int steps;
   private boolean isTrimCutShort;
 
   /** What newcomers have freed in the main queue, and not yet taken. */
@@ -103,7 +104,7 @@ public final class Cache {
   /** Returns the handle for a copy that has come. The caller must {@link #store} that next. */
   Handle arrive(long id) {
     Handle handle = handles.find(id);
-    if (!handle.isCached() && !hasRoom() && !Ids.isBucket(id)) {
+    if (!handle.isCached() && isNearlyFull() && !Ids.isBucket(id)) {
       hold(handle);
       probation.addUnasked(handle);
       return handle;
@@ -295,9 +296,9 @@ public final class Cache {
       endOldestUse();
     }
     probation.bound(fullCount);
-    long enough = (MainQueue.MAX_ROUNDS + 3L) * count;
-    for (int step = 0; step < enough && !isTrimCutShort; step++) {
-      isTrimCutShort = step == MAX_TRIM_STEPS;
+    long enough = 2 * (MainQueue.MAX_ROUNDS + 3L) * count;
+    for (steps = 0; steps++ < enough && !isTrimCutShort; ) {
+      isTrimCutShort = steps > MAX_TRIM_STEPS;
       if (probation.isOverfull()) {
         endProbation(probation.remove(), letGo);
       } else if (bytes <= capacityBytes) {
@@ -346,7 +347,7 @@ public final class Cache {
       needed += member.cachedBytes;
     }
     if (budget.isSpent() && newcomer.gapTicks > 1) {
-      int turns = TURNS_FOR_NEWCOMER * Probation.sizeOf(newcomer);
+      int turns = TURNS_FOR_NEWCOMER;
       while (freedBytes < needed && turns-- > 0 && main.mayTurnFor(newcomer, ticks)) {
         freedBytes += turn(letGo);
       }
@@ -359,18 +360,26 @@ public final class Cache {
     return true;
   }
 
-  /** Gives the first of the main queue its turn. Returns the bytes that this has freed. */
+  /**
+   * Gives the first of the main queue its turn, and those of its run that follow. Objects that are
+   * used together then go together, and come back in one round trip. Returns the bytes freed.
+   */
   private long turn(Predicate<Handle> letGo) {
-    Handle handle = main.queue.remove();
-    long weight = handle.cachedBytes;
-    if (handle.uses > 0 || !handle.watched || handle.pins > 0 || !letGo.test(handle)) {
-      main.spare(handle, ticks);
-      return 0;
+    long before = bytes;
+    long run = Ids.run(main.queue.element().id());
+    int left = Math.min(Ids.RUN_LENGTH, main.queue.size());
+    while (left-- > 0 && Ids.run(main.queue.element().id()) == run) {
+      steps++;
+      Handle handle = main.queue.remove();
+      if (handle.uses > 0 || !handle.watched || handle.pins > 0 || !letGo.test(handle)) {
+        main.spare(handle, ticks);
+      } else {
+        main.evicted(handle, ticks);
+        history.add(handle, 1, ticks, count());
+        evict(handle);
+      }
     }
-    main.evicted(handle, ticks);
-    history.add(handle, 1, ticks, count());
-    evict(handle);
-    return weight;
+    return before - bytes;
   }
 
   private static Handle[] membersOf(Handle handle) {
@@ -395,6 +404,11 @@ public final class Cache {
       }
     }
     root.members = null;
+  }
+
+  /** Until then, whatever comes will stay. */
+  private boolean isNearlyFull() {
+    return bytes > capacityBytes - capacityBytes / 8;
   }
 
   /** Near the bound there is no room: whatever is added would displace another handle. */
@@ -435,8 +449,8 @@ public final class Cache {
     private int leftInMain = -1;
 
     /** Evicts each handle whose state {@code letGo} frees. Returns whether the pass has ended. */
-    public boolean advance(int steps, Predicate<Handle> letGo) {
-      for (int step = 0; step < steps; step++) {
+    public boolean advance(int limit, Predicate<Handle> letGo) {
+      for (int step = 0; step < limit; step++) {
         if (leftInMain < 0 && leftOnProbation-- > 0 && !probation.isEmpty()) {
           Handle handle = probation.remove();
           breakUp(handle);

@@ -17,7 +17,10 @@ final class MainQueue {
   static final int MAX_ROUNDS = 3;
 
   /** A round lasts at least this many of the gaps between a newcomer's uses. */
-  private static final int GAPS_IN_ROUND = 12;
+  private static final int GAPS_IN_ROUND = 16;
+
+  /** A longer probation must serve objects that are used this many times as often as victims. */
+  private static final int GAPS_OUTDONE = 8;
 
   /** After this many turns with no victim, all that is here counts as being in use. */
   private static final int MAX_FRUITLESS_TURNS = 4096;
@@ -60,8 +63,8 @@ final class MainQueue {
     return next != null && tick - next.queuedAtTick >= GAPS_IN_ROUND * newcomer.gapTicks;
   }
 
-  /** Returns whether a handle came back from an eviction sooner than the victims here are used. */
+  /** Returns whether a handle came back from an eviction far sooner than the victims here are used. */
   boolean isOutdoneBy(Handle handle) {
-    return handle.gapTicks != Handle.NO_GAP && handle.gapTicks <= idleTicks;
+    return handle.gapTicks != Handle.NO_GAP && GAPS_OUTDONE * handle.gapTicks <= idleTicks;
   }
 }

@@ -37,6 +37,9 @@ final class Probation {
   private int arrivals;
   private int arrivalsInLastTick;
 
+  /** It falls slowly. Each swing of the size would let some in, and then force others out. */
+  private double recent;
+
   static int sizeOf(Handle handle) {
     return handle.members == null ? 1 : 1 + handle.members.length;
   }
@@ -55,7 +58,7 @@ final class Probation {
 
   /** {@code fullCount} is how many handles a full cache has, at their present average weight. */
   void bound(double fullCount) {
-    int recent = Math.min(MAX_RECENT_ARRIVALS, arrivals + arrivalsInLastTick);
+    recent = Math.max(recent, Math.min(MAX_RECENT_ARRIVALS, arrivals + arrivalsInLastTick));
     least = Math.min(Math.max(MIN_SIZE, recent), fullCount / 10);
     target = Math.max(least, Math.min(target, fullCount / 2));
   }
@@ -137,6 +140,7 @@ final class Probation {
   void tick() {
     arrivalsInLastTick = arrivals;
     arrivals = 0;
+    recent *= 0.99;
     while (!aside.isEmpty()) {
       add(aside.remove());
     }
