@@ -179,7 +179,11 @@ final class RandomWorkload {
     if (world.oneIn(3)) {
       thread.increment(bucket);
     } else {
-      thread.lookUp(bucket);
+      if (world.oneIn(2)) {
+        thread.lookUp(bucket);
+      } else {
+        thread.lookUpInOneCall(bucket);
+      }
       if (!world.oneIn(10)) {
         section(thread, layout.valueIn(bucket).lock(), Mode.WRITE, new ArrayList<>());
       }

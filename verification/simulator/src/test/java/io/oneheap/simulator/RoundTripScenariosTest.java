@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +113,29 @@ class RoundTripScenariosTest extends Story {
     succeeds(holder.unlock(lock), next);
     assertThat(sim.trace.count("acquire")).isEqualTo(requests);
     succeeds(next.unlock(lock));
+  }
+
+  @Test
+  void aBusyNodeWakesAVisitorOnlyOnceItHasTheValuesLockOrHasWaitedLong() {
+    learn();
+    Session idle = newSession();
+    Session held = newSession();
+    var holder = ran(a.thread().lock(held.field.lock));
+    Session own = newSession();
+    succeeds(change(b.thread(), own));
+    for (int i = 0; i < 16; i++) {
+      SimulatedThread writer = b.thread().sleep(i * ONE_WAY_NANOS / 4);
+      IntStream.range(0, 1_000).forEach(again -> writer.increment(own.field));
+    }
+    aWhile();
+
+    long requests = sim.trace.count("acquire");
+    assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(idle.entry))).isEqualTo(2);
+    long lock = idle.field.lock;
+    assertThat(roundTrips(b, thread -> thread.lock(lock).unlock(lock))).isZero();
+    assertThat(sim.trace.count("acquire")).as("for the entry alone").isEqualTo(requests + 1);
+    assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(held.entry))).isBetween(2L, 3L);
+    succeeds(holder.unlock(held.field.lock));
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.oneheap.node.api;
 
+import io.oneheap.HeapException;
 import io.oneheap.node.engine.core.FinalReads;
+import io.oneheap.node.engine.core.LockedRead;
 import io.oneheap.node.engine.core.NodeCore;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.locks.KeptGrants;
@@ -16,7 +18,6 @@ import io.oneheap.protocol.Mode;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of concurrent maps and of volatile state, which need no lock of the caller's. */
@@ -42,9 +43,7 @@ public final class LookUps {
       return readInMoment(strand, () -> core.bucketToRead(map, id), node.handle(id));
     }
     Slots quiet = core.quietReads.readIfQuiet(strand, id, null);
-    return quiet != null
-        ? quiet
-        : readLocked(strand, () -> core.bucketToRead(map, id), lock -> lock);
+    return quiet != null ? quiet : readLocked(strand, core.lookUp(strand, map, id));
   }
 
   /** Makes the look-up with which an update begins. In the JDK that waits for the key's writer. */
@@ -64,7 +63,7 @@ public final class LookUps {
       return readInMoment(strand, () -> core.guardOf(object), object);
     }
     Slots quiet = core.quietReads.readIfQuiet(strand, Ids.guard(object.id()), object);
-    return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
+    return quiet != null ? quiet : readLocked(strand, core.readGuarded(strand, object));
   }
 
   private Slots readInMoment(Strand strand, Supplier<Handle> lock, Handle object) {
@@ -80,18 +79,23 @@ public final class LookUps {
     return strand.isTask() && runner.call(() -> strand.parents.keep(lock));
   }
 
-  private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
-    Slots version =
-        runner.call(
-            () -> {
-              Handle lock = locks.get();
-              return core.quietReads.tryReadLocked(strand, lock, objects.apply(lock));
-            });
-    if (version != null) {
-      return version;
+  private Slots readLocked(Strand strand, LockedRead read) {
+    try {
+      while (runner.blockFor(read::advance, strand, PATIENCE_NANOS) == null) {
+        if (runner.call(() -> withdraw(strand, read.lock()))) {
+          catchUpWithStripe(strand, read.lock());
+          return node.read(strand, read.object());
+        }
+      }
+    } catch (HeapException e) {
+      throw read.isLeaving() ? node.commitListeners.releaseFailed(strand, e) : e;
+    } finally {
+      if (read.isReading()) {
+        node.release(strand, read.lock());
+      }
     }
-    Handle lock = runner.call(locks);
-    return lockAndRead(strand, lock, objects.apply(lock));
+    Slots version = read.version();
+    return version != null ? version : lockAndRead(strand, read.lock(), read.object());
   }
 
   private Slots lockAndRead(Strand strand, Handle lock, Handle object) {
@@ -119,10 +123,14 @@ public final class LookUps {
     if (acquireUnlessKept(strand, lock, Mode.READ, PATIENCE_NANOS)) {
       return true;
     }
-    // The writer has published nothing yet, so what is saved now is the latest.
+    catchUpWithStripe(strand, lock);
+    return false;
+  }
+
+  /** The lock's writer has published nothing yet, so what is saved now is the latest. */
+  private void catchUpWithStripe(Strand strand, Handle lock) {
     runner.run(() -> core.quietReads.forgetSounding(strand));
     runner.blockUntil(() -> core.quietReads.hasSounded(strand, lock));
-    return false;
   }
 
   /**

@@ -226,6 +226,11 @@ public final class SimulatedThread {
         .unlock(bucket.lock);
   }
 
+  /** Does {@link #lookUp} as one call on the core, which is what a thread with no task does. */
+  public SimulatedThread lookUpInOneCall(LockedCell bucket) {
+    return expand(() -> step(new LookUp(cluster, node, bucket, steps::wake)::advance));
+  }
+
   /** Says what the thread is about to read, as an iterator does. */
   public SimulatedThread prefetch(List<LockedCell> cells) {
     return then(

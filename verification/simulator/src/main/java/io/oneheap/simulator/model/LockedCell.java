@@ -104,6 +104,20 @@ public final class LockedCell {
     return content;
   }
 
+  public int savedWrites() {
+    Version last = first();
+    while (last.next != null) {
+      last = last.next;
+    }
+    return last.count;
+  }
+
+  /** Returns whether these slots are those of a version with at least {@code count} writes. */
+  public boolean mayHold(Slots slots, int count) {
+    List<@Nullable Object> content = contentIn(slots);
+    return versions.stream().anyMatch(each -> each.count >= count && each.content.equals(content));
+  }
+
   /** Returns whether a version with at least {@code count} writes may be empty, or may not be. */
   boolean mayBe(boolean empty, int count) {
     for (int i = versions.size() - 1; i >= 0; i--) {

@@ -168,8 +168,7 @@ public final class Copies {
   }
 
   public void onCopy(long id, long stamp, int type, int hash, Input body) {
-    Slots slots =
-        stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, references);
+    Slots slots = stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, references);
     Handle handle = cache.arrive(id);
     if (slots != Slots.COLLECTED) { // A collected object's instance still needs these.
       handle.describe(type, hash);

@@ -63,7 +63,9 @@ final class MainQueue {
     return next != null && tick - next.queuedAtTick >= GAPS_IN_ROUND * newcomer.gapTicks;
   }
 
-  /** Returns whether a handle came back from an eviction far sooner than the victims here are used. */
+  /**
+   * Returns whether a handle came back from an eviction far sooner than the victims here are used.
+   */
   boolean isOutdoneBy(Handle handle) {
     return handle.gapTicks != Handle.NO_GAP && GAPS_OUTDONE * handle.gapTicks <= idleTicks;
   }

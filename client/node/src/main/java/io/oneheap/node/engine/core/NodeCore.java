@@ -85,6 +85,16 @@ public final class NodeCore {
     return bucket;
   }
 
+  /** Returns the call that reads a map's bucket under its lock. Any thread may ask for it. */
+  public LockedRead lookUp(Strand strand, Handle map, long bucket) {
+    return new LockedRead(this, node, strand, map, bucket);
+  }
+
+  /** Does {@link #lookUp} for an object and its {@linkplain #guardOf guard}. */
+  public LockedRead readGuarded(Strand strand, Handle object) {
+    return new LockedRead(this, node, strand, object, 0);
+  }
+
   /** Returns the lock for an object's volatile state, which is apart from its monitor. */
   public Handle guardOf(Handle object) {
     Handle guard = handle(Ids.guard(object.id()));
@@ -520,6 +530,7 @@ public final class NodeCore {
   /** The first half of a flush. It serves the calls that are due, and bounds the cache. */
   public void tidy() {
     node.executors.advanceDue();
+    node.grants.guesses.endOverdueWaits();
     node.cache.trim(node::letGo);
     node.copies.sendDrops();
   }

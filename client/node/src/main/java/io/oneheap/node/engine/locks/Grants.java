@@ -40,7 +40,7 @@ public final class Grants {
   private final Long2ObjectMap<Dependencies> unsettled = new Long2ObjectOpenHashMap<>();
   public final LastCalls lastCalls = new LastCalls();
   public final KeptGrants kept = new KeptGrants(this);
-  final Guesses guesses;
+  public final Guesses guesses;
   private final Memberships memberships;
   private final Cache cache;
   private final Occupants occupants;
@@ -58,7 +58,7 @@ public final class Grants {
       LongSupplier clock,
       LongPredicate servesCalls) {
     this.memberships = memberships;
-    this.guesses = new Guesses(memberships);
+    this.guesses = new Guesses(memberships, clock);
     this.cache = cache;
     this.occupants = occupants;
     this.changes = changes;
@@ -102,6 +102,8 @@ public final class Grants {
     if (Ids.isBucket(id)) {
       lock.cameEmpty = isEmpty(lock.handle);
       guesses.granted(lock.handle);
+    } else {
+      guesses.valueGranted(id);
     }
     writeGrants += mode == Mode.WRITE ? 1 : 0;
     lock.wakeAhead();
