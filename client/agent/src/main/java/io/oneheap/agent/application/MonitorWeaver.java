@@ -26,8 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LabelNode;
@@ -168,11 +170,7 @@ public final class MonitorWeaver {
     LabelNode end = new LabelNode();
     AbstractInsnNode exception = exceptionLoads.get(exit);
     if (exception == null) { // In a handler, a call that overflowed the stack would loop.
-      code.insertBefore(
-          exit.getPrevious(),
-          Code.listOf(
-              new VarInsnNode(ALOAD, monitor),
-              Code.hook(Additions.class, "leaving", VOID_TYPE, OBJECT)));
+      weaveLeaving(exit, variable, monitor);
     }
     code.insert(
         exit,
@@ -197,6 +195,40 @@ public final class MonitorWeaver {
       }
     }
     method.tryCatchBlocks = ranges;
+  }
+
+  /**
+   * The JIT refuses a whole method if one call in it could throw with a monitor still held. Kotlin
+   * ends the block's range ahead of its exit, so there the hook gets a range of its own.
+   */
+  private void weaveLeaving(AbstractInsnNode exit, int variable, int monitor) {
+    LabelNode start = new LabelNode();
+    LabelNode end = new LabelNode();
+    TryCatchBlockNode ended = rangeEndingBefore(exit, variable);
+    code.insertBefore(
+        exit.getPrevious(),
+        Code.listOf(
+            start,
+            new VarInsnNode(ALOAD, monitor),
+            Code.hook(Additions.class, "leaving", VOID_TYPE, OBJECT),
+            end));
+    if (ended != null) {
+      method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, ended.handler, null));
+    }
+  }
+
+  /** Returns the block's range, if that ends in the straight code that leads to an exit. */
+  private @Nullable TryCatchBlockNode rangeEndingBefore(AbstractInsnNode exit, int variable) {
+    for (AbstractInsnNode at = exit;
+        at != null && !(at instanceof FrameNode || at.getOpcode() == MONITORENTER);
+        at = at.getPrevious()) {
+      for (TryCatchBlockNode range : method.tryCatchBlocks) {
+        if (unlocks(range, variable) && (range.end == at || covers(range, at))) {
+          return range.end == at ? range : null;
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns the variable in which the compiler keeps the object that an instruction takes. */

@@ -34,6 +34,7 @@ final class SynchronizedMethods {
     InsnList code = method.instructions;
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
+    LabelNode unlocked = new LabelNode();
     LabelNode handler = new LabelNode();
     for (AbstractInsnNode instruction : code.toArray()) {
       if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
@@ -49,13 +50,14 @@ final class SynchronizedMethods {
             result.getSize() == 0 ? frame() : frame(Code.inFrame(result)),
             new VarInsnNode(ALOAD, 0),
             new InsnNode(MONITOREXIT),
+            unlocked,
             new InsnNode(result.getOpcode(IRETURN)),
             handler,
             frame(Type.getInternalName(Throwable.class)),
             new VarInsnNode(ALOAD, 0),
             new InsnNode(MONITOREXIT),
             new InsnNode(ATHROW)));
-    method.tryCatchBlocks.add(new TryCatchBlockNode(start, end, handler, null));
+    method.tryCatchBlocks.add(new TryCatchBlockNode(start, unlocked, handler, null));
   }
 
   private static FrameNode frame(Object... stack) {
