@@ -30,6 +30,9 @@ public final class Values {
   private static final int REF = 13;
   private static final int COMPOSITE = 14;
 
+  /** A tag, and 64 bits at seven to a byte. */
+  private static final int MAX_NUMBER_BYTES = 11;
+
   private Values() {}
 
   public static void write(Output out, @Nullable Object value) {
@@ -94,9 +97,58 @@ public final class Values {
     };
   }
 
-  /** Returns whether the next value is a string, a box or null. It consumes nothing. */
-  public static boolean isStringOrPrimitive(Input in) {
-    return in.hasRemaining() && in.array()[in.position()] < REF;
+  /**
+   * Returns how many bytes a string, a box or null takes. It returns 0 for anything else, also for
+   * what is malformed or does not fit in the array.
+   */
+  public static int sizeOfPlain(byte[] bytes, int at) {
+    int left = bytes.length - at;
+    int tag = left > 0 ? bytes[at] : REF;
+    long size;
+    if (tag == LATIN1 && left > 1 && bytes[at + 1] >= 0) {
+      size = 2L + bytes[at + 1];
+    } else if (tag == WIDE_LONG || tag == DOUBLE) {
+      size = 1 + Long.BYTES;
+    } else if (tag < NULL || tag >= REF) {
+      return 0;
+    } else if (tag <= TRUE) {
+      return 1;
+    } else {
+      int end = at + 1;
+      while (end < bytes.length && bytes[end] < 0) {
+        end++;
+      }
+      size = end - at + 1L;
+      if (size > Math.min(left, MAX_NUMBER_BYTES)) {
+        return 0;
+      } else if (tag >= LATIN1) {
+        long chars = varAt(bytes, at + 1);
+        size += chars < 0 || chars > left ? left : tag == UTF16 ? 2 * chars : chars;
+      }
+    }
+    return size <= left ? (int) size : 0;
+  }
+
+  /** Reads the bits of a box that has been checked, as an integer's or a float's. Null gives 0. */
+  public static long bitsAt(byte[] bytes, int at) {
+    int tag = bytes[at];
+    if (tag == WIDE_LONG || tag == DOUBLE) {
+      return (long) Output.LONGS.get(bytes, at + 1);
+    } else if (tag <= TRUE) {
+      return tag == TRUE ? 1 : 0;
+    }
+    long zigzag = varAt(bytes, at + 1);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  private static long varAt(byte[] bytes, int start) {
+    long value = 0;
+    for (int at = start, shift = 0; ; at++, shift += 7) {
+      value |= (long) (bytes[at] & 0x7F) << shift;
+      if (bytes[at] >= 0) {
+        return value;
+      }
+    }
   }
 
   /** Reads a value that has been checked. The commonest need no {@link Input}. */

@@ -10,6 +10,7 @@ import io.oneheap.node.engine.link.Stamps;
 import io.oneheap.node.engine.link.StripeLink;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NotedUses;
+import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.net.Network;
@@ -64,11 +65,11 @@ public final class FloorStress {
 
     /** Reads as a field's read does. */
     long read() {
-      Object[] values = handle.cleanValues();
-      if (values.length == 0 || !strand.reads.noted.tryToAdd(handle)) {
-        values = strand.readView().cleanValues(handle);
+      SlotSource source = handle.cleanSource();
+      if (source == null || !strand.reads.noted.showsAgain(handle)) {
+        source = strand.readView().cleanSource(handle);
       }
-      return values.length == 0 ? SLOW : (Long) values[0];
+      return source == null ? SLOW : source.bits(0);
     }
   }
 

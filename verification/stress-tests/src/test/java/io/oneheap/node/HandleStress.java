@@ -4,7 +4,9 @@ import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
+import org.jspecify.annotations.Nullable;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.JCStressTest;
 import org.openjdk.jcstress.annotations.Outcome;
@@ -15,17 +17,17 @@ import org.openjdk.jcstress.infra.results.LL_Result;
 public final class HandleStress {
   private HandleStress() {}
 
-  private static String show(Object[] values) {
-    return values.length == 0 ? "none" : values[0] + "+" + values[1];
+  private static String show(@Nullable SlotSource source) {
+    return source == null ? "none" : source.field(0) + "+" + source.field(1);
   }
 
-  /** A field's read uses the values, and other reads use the version. */
+  /** A field's read uses the source, and other reads use the version. */
   @JCStressTest
   @Outcome(
       id = {"none, none", "1+2, 1+2"},
       expect = ACCEPTABLE)
   @Outcome(id = "none, 1+2", expect = ACCEPTABLE, desc = "It opened between the reads.")
-  @Outcome(expect = FORBIDDEN, desc = "A version is half built, or its values lag behind it.")
+  @Outcome(expect = FORBIDDEN, desc = "A version is half built, or the source lags behind it.")
   @State
   public static class Open {
     private final Handle handle = Handle.create(1, 1);
@@ -38,7 +40,7 @@ public final class HandleStress {
     @Actor
     public void reader(LL_Result result) {
       Slots version = handle.clean();
-      Object[] values = handle.cleanValues();
+      SlotSource values = handle.cleanSource();
       result.r1 = version == null ? "none" : version.get(0) + "+" + version.get(1);
       result.r2 = show(values);
     }
@@ -68,9 +70,9 @@ public final class HandleStress {
 
     @Actor
     public void reader(LL_Result result) {
-      outdated.cleanValues(); // The compiler must not reuse this load.
-      Object[] first = fetched.cleanValues();
-      Object[] second = outdated.cleanValues();
+      outdated.cleanSource(); // The compiler must not reuse this load.
+      SlotSource first = fetched.cleanSource();
+      SlotSource second = outdated.cleanSource();
       result.r1 = show(first);
       result.r2 = show(second);
     }

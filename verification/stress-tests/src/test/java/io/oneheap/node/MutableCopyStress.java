@@ -3,6 +3,7 @@ package io.oneheap.node;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
+import io.oneheap.node.object.FieldSlots;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.RecentVersions;
 import io.oneheap.node.object.SlotSource;
@@ -30,6 +31,7 @@ public final class MutableCopyStress {
   /** Returns an open handle whose numbers, and stamp, are all 1. */
   private static Handle mutable() {
     Handle handle = Handle.create(1, 1);
+    handle.fields = new FieldSlots(new int[] {0, 1}, 0b11);
     handle.define(ZEROS);
     store(handle, ONES, 1);
     return handle;

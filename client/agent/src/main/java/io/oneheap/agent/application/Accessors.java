@@ -180,12 +180,15 @@ final class Accessors {
     if (node.signature != null) {
       node.signature += Type.getDescriptor(Shareable.class);
     }
-    node.visitField(
-        ACC_PROTECTED | ACC_TRANSIENT | ACC_SYNTHETIC,
-        Woven.STATE_FIELD,
-        Code.OBJECT.getDescriptor(),
-        null,
-        null);
+    // First, so that it shares a cache line with the object's header.
+    node.fields.add(
+        0,
+        new FieldNode(
+            ACC_PROTECTED | ACC_TRANSIENT | ACC_SYNTHETIC,
+            Woven.STATE_FIELD,
+            Code.OBJECT.getDescriptor(),
+            null,
+            null));
 
     GeneratorAdapter get = add(node, ACC_PUBLIC, new Method("oneheapHandle", HANDLE, new Type[0]));
     get.loadThis();

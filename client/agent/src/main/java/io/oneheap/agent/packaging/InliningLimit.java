@@ -41,7 +41,7 @@ public final class InliningLimit {
 
   /**
    * The start of a method's full name, after {@code io/oneheap/}. Nothing is here that woven code
-   * calls for an unshared object, nor what {@code FieldAccess.box} itself should inline.
+   * calls for an unshared object, nor what {@code FieldAccess.getObject} itself should inline.
    */
   private static final List<String> LIMITED =
       List.of(
@@ -51,8 +51,13 @@ public final class InliningLimit {
           "node/(?!object/|section/|engine/link/(Lease|Timeline)|host/StackRoom)",
           "node/object/(Batch|Dependencies|Edit|Lock[.]|Overlays|WireLeaf)",
           "node/object/Slots[.](build|values|with)",
+          "node/object/SlotSource[.]warm",
           "runtime/collections/buckets/",
-          "runtime/fields/FieldAccess[.](box|set)$",
+          "node/section/ReadView[.](source|checkedSource|enterCall)$",
+          "runtime/arrays/ArrayAccess[.](bits|element)$",
+          "runtime/calls/CallMoments[.]enterSharedCall",
+          "runtime/fields/FieldAccess[.](getObject|getLong|first.*|throughNode|set)$",
+          "runtime/sharing/QuietCode[.]lookUp",
           "runtime/sharing/Shared[.]newShell",
           "runtime/shipping/(Answer|Body|Parcel|Serving|Site|Surroundings)");
 

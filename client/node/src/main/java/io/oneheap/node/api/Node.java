@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(2);
   private static final Duration FAILOVER_LIMIT = Duration.ofSeconds(10);
-  private static final int MAX_WARMED = 16;
 
   public final LookUps lookUps;
   public final Blocks blocks;
@@ -327,12 +326,7 @@ public final class Node implements AutoCloseable {
   public void warm(Strand strand, Handle handle) {
     SlotSource clean = handle.cleanSource();
     if (clean != null) {
-      int sum = 0;
-      List<Handle> references = clean.references();
-      for (int i = 0; i < Math.min(references.size(), MAX_WARMED); i++) {
-        sum += references.get(i).touch();
-      }
-      strand.touched = sum;
+      strand.reads.noted.touched = clean.warmReferences();
     }
   }
 

@@ -17,7 +17,9 @@ public final class Boxes {
 
   /** Returns the bits of a box. Null gives 0, as a field that was never written does. */
   public static long bitsOf(@Nullable Object box) {
-    if (box instanceof Double number) {
+    if (box instanceof Long number) {
+      return number;
+    } else if (box instanceof Double number) {
       return Double.doubleToRawLongBits(number);
     } else if (box instanceof Float number) {
       return Float.floatToRawIntBits(number);

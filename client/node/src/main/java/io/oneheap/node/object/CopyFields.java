@@ -71,12 +71,17 @@ public abstract class CopyFields extends LockFreeFields {
    * whether it did.
    */
   public boolean copyInPlace(Slots version, RecentVersions recent) {
-    if (copy == null || version == copy || !MutableCopy.differInNumbers(copy, version)) {
+    if (copy == null || version == copy || copy.isEncoded()) {
+      return false;
+    }
+    Slots base = copy.unboxed(fields.primitives());
+    if (!MutableCopy.suits(base) || !MutableCopy.differInNumbers(base, version)) {
       return false;
     }
     close();
     if (mutable == null) {
-      mutable = new MutableCopy(copy, recent);
+      copy = base;
+      mutable = new MutableCopy(base, recent);
     }
     mutable.become(version);
     return true;

@@ -1,12 +1,12 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Ref;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handle} that any thread may use without the node's mutex. */
 public abstract class LockFreeFields extends Ref {
-  private static final int[] NO_FIELDS = {};
   private static final AtomicReferenceFieldUpdater<LockFreeFields, Object> INSTANCE =
       AtomicReferenceFieldUpdater.newUpdater(LockFreeFields.class, Object.class, "instance");
 
@@ -25,10 +25,8 @@ public abstract class LockFreeFields extends Ref {
 
   private volatile @Nullable SlotSource clean;
 
-  /** The first slots of {@link #clean}, or none. It saves a field's read two dependent loads. */
-  private volatile @Nullable Object[] cleanValues = Slots.NO_VALUES;
-
-  private volatile int[] fieldSlots = NO_FIELDS;
+  /** None until the runtime has said. It does so once a field is read. */
+  public FieldSlots fields = FieldSlots.NONE;
 
   /** True only while any thread could take this lock for reading, and would depend on nothing. */
   public volatile boolean quiet;
@@ -51,7 +49,6 @@ public abstract class LockFreeFields extends Ref {
   /** Lets every thread read this copy with no lock. */
   public void open(SlotSource copy) {
     if (clean != copy) {
-      cleanValues = copy.decodedValues();
       clean = copy;
     }
     if (!isOpen) {
@@ -71,17 +68,15 @@ public abstract class LockFreeFields extends Ref {
   void closeForGood() {
     close();
     if (clean != null) {
-      cleanValues = Slots.NO_VALUES;
       clean = null;
     }
   }
 
   /** Loads what a read of this object begins with, and returns a number that depends on it. */
-  public int touch() {
-    Object known = instance;
-    @Nullable Object[] values = cleanValues;
-    int found = known instanceof Ref ? 1 : 0; // Testing an object's class is what loads it.
-    return values.length > 0 && values[0] instanceof Ref ? found + 1 : found;
+  int touch() {
+    SlotSource copy = clean;
+    int found = instance instanceof Handle ? 1 : 0; // Testing an object's class is what loads it.
+    return copy == null ? found : found + copy.first.length + copy.numbers.length;
   }
 
   /** Sends every locked read to the slow path. */
@@ -101,27 +96,15 @@ public abstract class LockFreeFields extends Ref {
     return cleanSource() instanceof Slots version ? version : null;
   }
 
-  /** Returns the {@link SlotSource#decodedValues} of {@link #cleanSource}, or none. */
-  public @Nullable Object[] cleanValues() {
-    return isOpen ? cleanValues : Slots.NO_VALUES;
-  }
-
-  /** Returns the slot of each of the instance's fields, or none until the runtime has said. */
-  public int[] fieldSlots() {
-    return fieldSlots;
-  }
-
-  public void fieldSlots(int[] slots) {
-    fieldSlots = slots;
-  }
-
   public @Nullable Object instance() {
     return instance;
   }
 
   /** Attaches the Java object for this handle, and returns the first that was ever attached. */
   public Object attach(Object candidate) {
-    return INSTANCE.updateAndGet(this, first -> first == null ? candidate : first);
+    return INSTANCE.compareAndSet(this, null, candidate)
+        ? candidate
+        : Objects.requireNonNull(instance);
   }
 
   /** Returns what the runtime must still do before it stores a reference to this, or null. */

@@ -1,8 +1,6 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Body;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,61 +13,51 @@ import org.jspecify.annotations.Nullable;
  * is raised before a number changes. All else needs the node's mutex. Whoever wants more than one
  * slot gets an immutable {@link #version}.
  */
-public final class MutableCopy implements SlotSource {
-  private static final VarHandle BITS = MethodHandles.arrayElementVarHandle(long[].class);
-
+public final class MutableCopy extends SlotSource {
   /** An earlier version, which differs only in its numbers. */
   private final Slots base;
-
-  private final @Nullable Object[] values;
-
-  /** The numbers, in the order of their slots. */
-  private final long[] bits;
-
-  /** A bit for each slot that holds a number, and for each whose number may not be the base's. */
-  private final long numbers;
-
-  private long changed;
 
   private final RecentVersions recent;
   private long ticket;
 
-  /** The base has at most 64 slots. */
+  /** The base {@link #suits}. */
   MutableCopy(Slots base, RecentVersions recent) {
+    super(base.first, numbersIn(base), bitsIn(base), base.length, base.width);
     this.base = base;
     this.recent = recent;
-    @Nullable Object[] decoded = base.decodedValues();
-    values = decoded.length == 0 ? decoded : decoded.clone();
-    long found = 0;
-    for (int slot = 0; slot < base.length(); slot++) {
-      if (base.width() != Body.VALUES || Boxes.isBox(base.get(slot))) {
-        found |= 1L << slot;
-        if (slot < values.length) {
-          values[slot] = this;
-        }
-      }
-    }
-    numbers = found;
-    bits = new long[Long.bitCount(numbers)];
-    for (long left = numbers; left != 0; left &= left - 1) {
-      int slot = Long.numberOfTrailingZeros(left);
-      bits[indexOf(slot)] = bitsIn(base, slot);
-    }
   }
 
-  /** Returns whether two small versions differ in nothing but their numbers. */
+  private static long numbersIn(Slots base) {
+    return base.width == Body.VALUES ? base.unboxed : -1L >>> (Long.SIZE - base.length);
+  }
+
+  private static long[] bitsIn(Slots base) {
+    if (base.width == Body.VALUES) {
+      return base.numbers.clone();
+    }
+    long[] bits = new long[base.length];
+    for (int slot = 0; slot < bits.length; slot++) {
+      bits[slot] = base.bits(slot);
+    }
+    return bits;
+  }
+
+  /** Returns whether a version is small, and has numbers that are packed or unboxed. */
+  static boolean suits(Slots base) {
+    return base.width == Body.VALUES
+        ? base.unboxed != 0
+        : base.length > 0 && base.length <= Long.SIZE;
+  }
+
+  /** Returns whether a version differs in nothing but those numbers from one that suits. */
   static boolean differInNumbers(Slots base, Slots next) {
-    if (base.length() > Long.SIZE
-        || next.length() != base.length()
-        || next.width() != base.width()
-        || base == Slots.COLLECTED
-        || next == Slots.COLLECTED) {
+    if (next.length != base.length || next.width != base.width) {
       return false;
     }
-    for (int slot = 0; base.width() == Body.VALUES && slot < base.length(); slot++) {
-      Object before = base.get(slot);
+    for (int slot = 0; next.first != base.first && slot < base.first.length; slot++) {
+      Object before = base.first[slot];
       Object after = next.get(slot);
-      if (!Objects.equals(before, after) && !Boxes.areAlike(before, after)) {
+      if (base.isUnboxed(slot) ? !Boxes.areAlike(before, after) : !Objects.equals(before, after)) {
         return false;
       }
     }
@@ -78,13 +66,13 @@ public final class MutableCopy implements SlotSource {
 
   /** Takes the numbers of a version that {@link #differInNumbers differs} only in those. */
   void become(Slots next) {
-    for (long left = numbers; left != 0; left &= left - 1) {
-      int slot = Long.numberOfTrailingZeros(left);
-      long number = bitsIn(next, slot);
-      if (number != bits[indexOf(slot)]) {
-        changed |= 1L << slot;
-        BITS.setRelease(bits, indexOf(slot), number);
+    int index = 0;
+    for (long left = unboxed; left != 0; left &= left - 1) {
+      long number = next.bits(Long.numberOfTrailingZeros(left));
+      if (number != numbers[index]) {
+        NUMBERS.setRelease(numbers, index, number);
       }
+      index++;
     }
     ticket = recent.add(next);
   }
@@ -94,29 +82,22 @@ public final class MutableCopy implements SlotSource {
     Slots version = recent.find(ticket);
     if (version == null) {
       version =
-          base.width() == Body.VALUES
-              ? base.withNumbers(changed, this::get)
-              : Slots.packed(base.width(), bits.length, this::bits);
+          width == Body.VALUES
+              ? base.withNumbers(numbers.clone())
+              : Slots.packed(width, length, this::bits);
       ticket = recent.add(version);
     }
     return version;
   }
 
   @Override
-  public @Nullable Object get(int slot) {
-    Object value = base.get(slot);
-    return Boxes.isBox(value) ? Boxes.like(value, bits(slot)) : value;
-  }
-
-  /** Also returns the {@link Boxes#bitsOf bits} of a boxed number. */
-  @Override
-  public long bits(int slot) {
-    return (long) BITS.getAcquire(bits, indexOf(slot));
+  @Nullable Object getPastFirst(int slot, boolean keepsString) {
+    return null;
   }
 
   @Override
-  public @Nullable Object[] decodedValues() {
-    return values;
+  long otherBits(int slot) {
+    return Boxes.bitsOf(get(slot));
   }
 
   @Override
@@ -126,14 +107,6 @@ public final class MutableCopy implements SlotSource {
 
   @Override
   public long weightBytes() {
-    return base.weightBytes() + 88 + 8L * bits.length + 4L * values.length;
-  }
-
-  private int indexOf(int slot) {
-    return Long.bitCount(numbers & ((1L << slot) - 1));
-  }
-
-  private static long bitsIn(Slots version, int slot) {
-    return version.width() == Body.VALUES ? Boxes.bitsOf(version.get(slot)) : version.bits(slot);
+    return base.weightBytes() + 72 + 8L * numbers.length;
   }
 }

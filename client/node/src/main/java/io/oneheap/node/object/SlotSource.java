@@ -1,27 +1,112 @@
 package io.oneheap.node.object;
 
+import io.oneheap.protocol.Body;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a thread reads single slots from with no lock: a version, or a copy that changes in place.
+ *
+ * <p>Both keep a small object's primitive fields unboxed, in one array beside its other values. So
+ * a read is a load from one of two arrays, and two versions that differ in numbers share the other.
  */
-public sealed interface SlotSource permits Slots, MutableCopy {
-  /** Returns a slot of a body of values, or null past its end. */
-  @Nullable Object get(int slot);
+public abstract sealed class SlotSource permits Slots, MutableCopy {
+  static final VarHandle NUMBERS = MethodHandles.arrayElementVarHandle(long[].class);
+  static final long[] NO_NUMBERS = {};
 
-  /** Returns a slot of a packed body, extended with its sign. */
-  long bits(int slot);
+  private static final int MAX_WARMED_OBJECTS = 16;
+
+  /** The first values, perhaps none. An unboxed slot has a zero, which only gives its type. */
+  final @Nullable Object[] first;
+
+  /** A bit for each unboxed slot. */
+  final long unboxed;
+
+  /** The {@link Boxes#bitsOf bits} of those slots, in their order. */
+  final long[] numbers;
+
+  final int length;
+  final byte width;
+
+  SlotSource(@Nullable Object[] first, long unboxed, long[] numbers, int length, int width) {
+    this.first = first;
+    this.unboxed = unboxed;
+    this.numbers = numbers;
+    this.length = length;
+    this.width = (byte) width;
+  }
+
+  public final int length() {
+    return length;
+  }
+
+  /** Returns the bytes in a packed slot, or {@link Body#VALUES}. */
+  public final int width() {
+    return width;
+  }
+
+  /** Returns a slot of a body of values, or null past its end. */
+  public final @Nullable Object get(int slot) {
+    if (slot >= first.length) {
+      return getPastFirst(slot, true);
+    }
+    return isUnboxed(slot) ? Boxes.like(first[slot], bits(slot)) : first[slot];
+  }
+
+  /** Does {@link #get} for a field that is not primitive. Two calls may give equal strings. */
+  public final @Nullable Object field(int slot) {
+    return slot < first.length ? first[slot] : getPastFirst(slot, false);
+  }
+
+  /** Returns a packed slot, extended with its sign, or the {@link Boxes#bitsOf bits} of a value. */
+  public final long bits(int slot) {
+    return isUnboxed(slot) ? (long) NUMBERS.getAcquire(numbers, indexOf(slot)) : otherBits(slot);
+  }
+
+  final boolean isUnboxed(int slot) {
+    return slot < Long.SIZE && (unboxed >>> slot & 1) != 0;
+  }
+
+  /** Returns an unboxed slot's place in {@link #numbers}. */
+  final int indexOf(int slot) {
+    return Long.bitCount(unboxed & ((1L << slot) - 1));
+  }
 
   /**
-   * Returns the first values, perhaps none, in an array that nobody may change. A {@link
-   * MutableCopy} puts itself where it has a number.
+   * Loads the strings into the processor's cache, and returns a number that depends on them. In
+   * this short loop the waits for memory overlap, which they would not among a program's reads.
    */
-  @Nullable Object[] decodedValues();
+  public final int warmStrings() {
+    int sum = 0;
+    for (Object value : first) {
+      if (value instanceof String text) {
+        sum += text.length();
+      }
+    }
+    return sum;
+  }
+
+  /** Does {@link #warmStrings} for the objects that this refers to. */
+  public final int warmReferences() {
+    int sum = 0;
+    int left = MAX_WARMED_OBJECTS;
+    for (Object value : first) {
+      if (value instanceof Handle handle && left-- > 0) {
+        sum += handle.touch();
+      }
+    }
+    return sum;
+  }
+
+  abstract @Nullable Object getPastFirst(int slot, boolean keepsString);
+
+  abstract long otherBits(int slot);
 
   /** Returns what the first 64 slots refer to, directly or inside values. */
-  List<Handle> references();
+  public abstract List<Handle> references();
 
   /** Estimates the heap that this keeps alive. */
-  long weightBytes();
+  public abstract long weightBytes();
 }

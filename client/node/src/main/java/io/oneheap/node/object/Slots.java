@@ -28,10 +28,11 @@ import org.jspecify.annotations.Nullable;
  * object that came from the stripe is a {@link WireLeaf} instead, and a long one that has been
  * spliced in the middle is {@link RaggedLeaves}.
  */
-public final class Slots implements SlotSource {
+public final class Slots extends SlotSource {
   private static final int BITS = 6;
   private static final int FAN = 1 << BITS;
   private static final int MASK = FAN - 1;
+  private static final int BOX_BYTES = 24;
   public static final Object[] NO_VALUES = {};
 
   private static final VarHandle SHORTS = view(short[].class);
@@ -43,28 +44,31 @@ public final class Slots implements SlotSource {
 
   private final Object root;
 
-  /** The first leaf of a body of decoded values, which is all that a plain object has. */
-  private final @Nullable Object[] first;
-
-  private final int length;
   private final byte shift;
-  private final byte width;
   private final long weight;
 
   /** See {@link #references}. Threads that race to fill it find equal, immutable lists. */
   private @Nullable List<Handle> references;
 
   private Slots(Object root, int length, int width, long weight) {
+    this(root, length, width, weight, 0, NO_NUMBERS);
+  }
+
+  private Slots(Object root, int length, int width, long weight, long unboxed, long[] numbers) {
+    super(firstLeaf(root, length, width), unboxed, numbers, length, width);
     this.root = root;
-    this.length = length;
     this.shift = (byte) shiftFor(length);
-    this.width = (byte) width;
     this.weight = weight;
-    if (width == Body.VALUES && root instanceof Object[]) {
-      this.first = (Object[]) node(0, 0);
-    } else {
-      this.first = root instanceof RaggedLeaves ragged ? ragged.leading(FAN) : NO_VALUES;
+  }
+
+  private static @Nullable Object[] firstLeaf(Object root, int length, int width) {
+    if (width != Body.VALUES || !(root instanceof Object[] node)) {
+      return root instanceof RaggedLeaves ragged ? ragged.leading(FAN) : NO_VALUES;
     }
+    for (int level = shiftFor(length); level > 0; level -= BITS) {
+      node = (Object[]) node[0];
+    }
+    return node;
   }
 
   /** Returns a body of these values. */
@@ -146,34 +150,16 @@ public final class Slots implements SlotSource {
     }
   }
 
-  public int length() {
-    return length;
-  }
-
-  /** Returns the bytes in a packed slot, or {@link Body#VALUES}. */
-  public int width() {
-    return width;
-  }
-
   @Override
-  public @Nullable Object get(int slot) {
-    return slot < first.length ? first[slot] : getPastFirst(slot);
-  }
-
-  private @Nullable Object getPastFirst(int slot) {
+  @Nullable Object getPastFirst(int slot, boolean keepsString) {
     if (slot >= length) {
       return null;
     } else if (root instanceof WireLeaf leaf) {
-      return leaf.get(slot);
+      return leaf.get(slot, keepsString);
     }
     return root instanceof RaggedLeaves ragged
         ? ragged.get(slot)
         : ((Object[]) node(0, slot))[slot & MASK];
-  }
-
-  @Override
-  public @Nullable Object[] decodedValues() {
-    return first;
   }
 
   @Override
@@ -204,7 +190,16 @@ public final class Slots implements SlotSource {
   }
 
   @Override
-  public long bits(int slot) {
+  long otherBits(int slot) {
+    if (width != Body.VALUES) {
+      return packedBits(slot);
+    }
+    return root instanceof WireLeaf leaf && slot < length
+        ? leaf.bits(slot)
+        : Boxes.bitsOf(get(slot));
+  }
+
+  private long packedBits(int slot) {
     byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
     int low = (slot & MASK) * width;
     return switch (width) {
@@ -265,36 +260,67 @@ public final class Slots implements SlotSource {
   }
 
   public boolean isSameAt(int slot, Slots other) {
-    return width == Body.VALUES
-        ? Objects.equals(get(slot), other.get(slot))
-        : bits(slot) == other.bits(slot);
+    if (width != Body.VALUES) {
+      return bits(slot) == other.bits(slot);
+    } else if (first == other.first && isUnboxed(slot) && bits(slot) == other.bits(slot)) {
+      return true;
+    }
+    return Objects.equals(get(slot), other.get(slot));
   }
 
   @Override
   public long weightBytes() {
     long slots = (long) length * (width == Body.VALUES ? 4 : width);
-    return 56 + (root instanceof WireLeaf leaf ? leaf.weightBytes() : slots + weight);
+    return 72 + (root instanceof WireLeaf leaf ? leaf.weightBytes() : slots + weight);
   }
 
-  /** Returns an equal version that is not {@link #isEncoded encoded}. */
+  /** Returns an equal version that is neither {@link #isEncoded encoded} nor unboxed. */
   public Slots decoded() {
-    return isEncoded() ? values(length, this::get) : this;
+    return isEncoded() || unboxed != 0 ? values(length, this::get) : this;
   }
 
-  /** Returns a new version of one leaf, with other numbers in the slots whose bits are set. */
-  Slots withNumbers(long slots, IntFunction<@Nullable Object> number) {
-    Slots plain = decoded();
-    @Nullable Object[] leaf = plain.first.clone();
-    for (long left = slots; left != 0; left &= left - 1) {
-      int slot = Long.numberOfTrailingZeros(left);
-      leaf[slot] = number.apply(slot);
+  /**
+   * Returns an equal version that is not encoded. If it is small, the numbers in the slots whose
+   * bits are set have no boxes.
+   */
+  public Slots unboxed(long primitives) {
+    if (unboxed != 0 || width != Body.VALUES || length > FAN) {
+      return this;
     }
-    return new Slots(leaf, length, width, plain.weight);
+    Slots plain = decoded();
+    long found = 0;
+    for (long left = primitives; left != 0; left &= left - 1) {
+      found |= Boxes.isBox(plain.get(Long.numberOfTrailingZeros(left))) ? left & -left : 0;
+    }
+    if (found == 0) {
+      return plain;
+    }
+    @Nullable Object[] leaf = plain.first.clone();
+    long[] bits = new long[Long.bitCount(found)];
+    int index = 0;
+    for (long left = found; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      bits[index++] = Boxes.bitsOf(leaf[slot]);
+      leaf[slot] = Boxes.like(leaf[slot], 0);
+    }
+    long saved = (long) (BOX_BYTES - Long.BYTES) * bits.length;
+    return new Slots(leaf, length, width, plain.weight - saved, found, bits);
+  }
+
+  /** Returns a new version that keeps this array for its unboxed slots. */
+  Slots withNumbers(long[] bits) {
+    Slots next = new Slots(root, length, width, weight, unboxed, bits);
+    next.references = references;
+    return next;
   }
 
   /** Applies {@link io.oneheap.protocol.Changes.Visitor#set}. */
   public Slots with(int slot, @Nullable Object value) {
-    if (isEncoded()) {
+    if (isUnboxed(slot) && Boxes.areAlike(first[slot], value)) {
+      long[] bits = numbers.clone();
+      bits[indexOf(slot)] = Boxes.bitsOf(value);
+      return withNumbers(bits);
+    } else if (isEncoded() || isUnboxed(slot)) {
       return decoded().with(slot, value);
     } else if (slot >= length) {
       return splice(length, 0, slot + 1 - length).with(slot, value);
@@ -305,7 +331,7 @@ public final class Slots implements SlotSource {
         root instanceof RaggedLeaves ragged
             ? ragged.with(slot, value)
             : copyPath(root, shift, slot, value);
-    Slots next = new Slots(changed, length, width, weight + gained);
+    Slots next = new Slots(changed, length, width, weight + gained, unboxed, numbers);
     next.references = mayRefer(old) || mayRefer(value) ? null : references;
     return next;
   }
@@ -329,7 +355,7 @@ public final class Slots implements SlotSource {
 
   /** Applies {@link io.oneheap.protocol.Changes.Visitor#splice}. */
   public Slots splice(int wantedIndex, int wantedRemoved, int inserted) {
-    if (isEncoded()) {
+    if (isEncoded() || unboxed != 0) {
       return decoded().splice(wantedIndex, wantedRemoved, inserted);
     }
     int index = Math.min(wantedIndex, length);
@@ -376,7 +402,10 @@ public final class Slots implements SlotSource {
   }
 
   private boolean has(int level, int slot) {
-    return level <= shift && slot < length && !(root instanceof RaggedLeaves || isEncoded());
+    return level <= shift
+        && slot < length
+        && unboxed == 0
+        && !(root instanceof RaggedLeaves || isEncoded());
   }
 
   /** Returns the branch, or at level 0 the leaf, that holds a slot. */
@@ -437,6 +466,6 @@ public final class Slots implements SlotSource {
     } else if (value instanceof Composite composite) {
       return 192 + composite.parts().stream().mapToLong(Slots::weigh).sum();
     }
-    return value == null ? 0 : 24;
+    return value == null ? 0 : BOX_BYTES;
   }
 }

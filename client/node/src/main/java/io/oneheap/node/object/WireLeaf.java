@@ -5,8 +5,8 @@ import io.oneheap.protocol.Values;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Decoded, each string or number is one or two Java objects, which the JVM's collector moves for
  * as long as they are cached. Most objects that a node fetches are used once, so a value is decoded
- * only when it is read. It is then kept, since the next read must give the same instance.
+ * only when it is read. A field's string is not even kept, until the object is read over and over.
  */
 final class WireLeaf {
   /** A body of fewer bytes would be no smaller like this. */
@@ -26,8 +26,9 @@ final class WireLeaf {
 
   private static final VarHandle SHORTS =
       MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.nativeOrder());
-
   private static final VarHandle VALUES = MethodHandles.arrayElementVarHandle(Object[].class);
+  private static final AtomicReferenceFieldUpdater<WireLeaf, Object[]> KEPT =
+      AtomicReferenceFieldUpdater.newUpdater(WireLeaf.class, Object[].class, "kept");
 
   /**
    * Two bytes for each slot, then the values. They give a value's offset, or ~index in {@link
@@ -38,38 +39,43 @@ final class WireLeaf {
   /** The references and composites, which are decoded once. */
   private final @Nullable Object[] whole;
 
-  /** By slot, the strings and numbers that have been read. */
-  private final @Nullable Object[] decoded;
+  /** By slot, the strings and boxes that later reads must give again. Empty until the first. */
+  private volatile @Nullable Object[] kept = Slots.NO_VALUES;
 
-  private final int decodedWeight;
+  private final int length;
+  private final int weightBytes;
+
+  /** How many strings were made and not kept. Threads that race may miscount. */
+  private int unkept;
 
   /** Checks and consumes {@code length} values, which must {@link #suit}. */
   WireLeaf(Input in, int length, LongFunction<Handle> handles) {
-    int start = in.position();
-    int index = length * Short.BYTES;
-    bytes = new byte[index + in.remaining()];
-    System.arraycopy(in.array(), start, bytes, index, in.remaining());
-    List<@Nullable Object> found = new ArrayList<>(0);
-    int weight = 0;
+    int at = length * Short.BYTES;
+    int size = in.remaining();
+    bytes = new byte[at + size];
+    System.arraycopy(in.array(), in.position(), bytes, at, size);
+    @Nullable Object[] found = Slots.NO_VALUES;
+    int count = 0;
+    long weight = 80 + bytes.length;
     for (int slot = 0; slot < length; slot++) {
-      if (Values.isStringOrPrimitive(in)) {
-        int at = in.position();
-        SHORTS.set(bytes, slot * Short.BYTES, (short) (index + at - start));
-        Values.skip(in);
-        weight += weighDecoded(in.position() - at);
+      int valueBytes = Values.sizeOfPlain(bytes, at);
+      if (valueBytes > 0) {
+        SHORTS.set(bytes, slot * Short.BYTES, (short) at);
+        weight += valueBytes == 1 ? 0 : 40 + valueBytes; // Null and booleans become no object.
+        at += valueBytes;
       } else {
-        SHORTS.set(bytes, slot * Short.BYTES, (short) ~found.size());
-        found.add(Values.read(in, handles));
+        Input rest = new Input(bytes, at, bytes.length - at);
+        found = count == 0 ? new Object[length - slot] : found;
+        found[count] = Values.read(rest, handles);
+        weight += 4 + Slots.weigh(found[count]);
+        SHORTS.set(bytes, slot * Short.BYTES, (short) ~count++);
+        at = rest.position();
       }
     }
-    whole = found.toArray(Slots.NO_VALUES);
-    decoded = new Object[length];
-    decodedWeight = weight;
-  }
-
-  /** Null and booleans take one byte, and become no object. Anything else may be a string. */
-  private static int weighDecoded(int encodedBytes) {
-    return encodedBytes == 1 ? 0 : 40 + encodedBytes;
+    in.skip(size - (bytes.length - at));
+    whole = count == found.length ? found : Arrays.copyOf(found, count);
+    this.length = length;
+    weightBytes = (int) weight;
   }
 
   /** Returns whether the rest of a body is worth keeping as bytes. */
@@ -77,23 +83,37 @@ final class WireLeaf {
     return values.remaining() >= MIN_BYTES && values.remaining() <= MAX_BYTES;
   }
 
-  @Nullable Object get(int slot) {
-    int at = (short) SHORTS.get(bytes, slot * Short.BYTES);
+  @Nullable Object get(int slot, boolean keepsString) {
+    int at = offsetOf(slot);
     if (at < 0) {
       return whole[~at];
     }
-    Object known = decoded[slot];
-    if (known != null) {
-      return known;
+    @Nullable Object[] known = kept;
+    if (slot < known.length && known[slot] != null) {
+      return known[slot];
     }
     Object value = Values.readAt(bytes, at);
-    Object first = VALUES.compareAndExchange(decoded, slot, (Object) null, value);
+    boolean isKept = value != null && (keepsString || !(value instanceof String));
+    return isKept || ++unkept > 2 * length ? keep(slot, value) : value;
+  }
+
+  private @Nullable Object keep(int slot, @Nullable Object value) {
+    if (kept.length == 0) {
+      KEPT.compareAndSet(this, Slots.NO_VALUES, new Object[length]);
+    }
+    Object first =
+        value == null ? null : VALUES.compareAndExchange(kept, slot, (Object) null, value);
     return first != null ? first : value;
   }
 
-  /** Returns the strings and numbers that have been read, by slot. */
-  @Nullable Object[] decoded() {
-    return decoded;
+  /** Returns the {@link Boxes#bitsOf bits} of a number, which it does not box. */
+  long bits(int slot) {
+    int at = offsetOf(slot);
+    return at < 0 ? Boxes.bitsOf(whole[~at]) : Values.bitsAt(bytes, at);
+  }
+
+  private int offsetOf(int slot) {
+    return (short) SHORTS.get(bytes, slot * Short.BYTES);
   }
 
   /** Returns the values that may refer to objects, in an array that nobody may change. */
@@ -101,12 +121,8 @@ final class WireLeaf {
     return whole;
   }
 
-  /** Counts each value as if it had been read. */
+  /** Counts each value as if it were kept. */
   long weightBytes() {
-    long sum = 64L + bytes.length + decodedWeight;
-    for (Object value : whole) {
-      sum += 4 + Slots.weigh(value);
-    }
-    return sum;
+    return weightBytes;
   }
 }

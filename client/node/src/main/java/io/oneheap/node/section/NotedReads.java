@@ -3,20 +3,26 @@ package io.oneheap.node.section;
 import io.oneheap.node.engine.link.Stamps;
 import io.oneheap.node.engine.link.Timeline;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.SlotSource;
+import java.util.Arrays;
 
 /**
- * What a strand's earlier reads of fields have settled for the next: which copies it may show, that
- * the lease is good, and which objects its section has listed. This refers to nothing in the heap,
- * and so may outlive its strand.
+ * What a strand's earlier reads have settled for the next: which copies it may show, that the lease
+ * is good, and which objects it has already noted wherever reads are noted. This refers to nothing
+ * in the heap, and so may outlive its strand.
  */
 public final class NotedReads {
   private static final int PLACES = 16;
+
+  /** After this many of an object's strings in a row, the rest are likely to be read too. */
+  private static final int STRINGS_BEFORE_WARMING = 2;
 
   // Woven code ends a call by clearing one of these, since a store cannot overflow the stack.
   final boolean[] inCall = {false};
   final boolean[] inRendering = {false};
 
-  public final Seal seal = new Seal(inRendering);
+  /** The ids of some objects whose next read has nothing to note, or 0. */
+  private final long[] known = new long[PLACES];
 
   /** The id of the thread that uses this. The runtime sets it. */
   public long threadId;
@@ -24,14 +30,11 @@ public final class NotedReads {
   /** The {@link Timeline#bitOf bit} of each object that the moment has shown. */
   public long shown;
 
-  /** The runtime sets this at a sleep or a wait, for {@link EarlyReads}. */
-  public boolean hasPaused;
-
-  /** Whether {@link Strand#expose} has anything to do. */
-  public boolean hasUnexposedHold;
-
   /** The newest stamp that a read may show. */
   private long limit;
+
+  /** The thread held no unshared lock in this {@link UnsharedLocks#stretch}, nor will it again. */
+  private long stretch;
 
   /** The set of the stripes that have reached that stamp, and whose leases were checked. */
   private long stripes;
@@ -42,13 +45,19 @@ public final class NotedReads {
   /** That holds until the node's floor passes this. */
   private long highestFloor;
 
-  /** Whether the first read of each object must go into a section's list. */
-  private boolean isListing;
+  /** How many strings the thread has read since it came to another object. */
+  private int strings;
 
-  /** Some that have. An id counts only while its place's bit is set in {@link #used}. */
-  private final long[] listed = new long[PLACES];
+  /** Never read: storing it keeps the JIT from dropping the loads that warm an object. */
+  public int touched;
 
-  private int used;
+  /** The runtime sets this at a sleep or a wait, for {@link EarlyReads}. */
+  public boolean hasPaused;
+
+  /** Whether {@link Strand#expose} has anything to do. */
+  public boolean hasUnexposedHold;
+
+  public final Seal seal = new Seal(inRendering);
 
   private final Stamps stamps;
   private final EarlyReads early;
@@ -58,24 +67,41 @@ public final class NotedReads {
     this.stamps = stamps;
   }
 
-  /** Notes the read of the copy that was just loaded, or returns false if that takes more. */
-  public boolean tryToAdd(Handle handle) {
-    long id = handle.id();
-    boolean suits =
-        handle.since <= limit
-            && !handle.watched
-            && (stripes >>> handle.stripe & 1) != 0
-            && (inCall[0] || inRendering[0] || isVouchedFor(handle))
-            && !early.locks.any()
-            && (!isListing || isListed(id));
-    if (suits) {
-      shown |= Timeline.bitOf(id);
-    }
-    return suits;
+  /** Gives the strand to the current thread. */
+  public void moveTo(long thread, UnsharedLocks locks) {
+    early.locks = locks;
+    threadId = thread;
+    forget();
   }
 
-  private boolean isVouchedFor(Handle handle) {
-    return (vouched >>> handle.stripe & 1) != 0 && stamps.floor() <= highestFloor;
+  /**
+   * Returns whether the thread may use what it has just loaded from an object's open copy, with
+   * nothing to note. If not, it asks its {@link ReadView}. Nearly every read ends here.
+   */
+  public boolean showsAgain(Handle handle) {
+    long id = handle.id();
+    return known[placeOf(id)] == id
+        && handle.since <= limit
+        && !handle.watched
+        && early.locks.stretch == stretch
+        && isCurrent(handle);
+  }
+
+  /** Returns whether the copy that was just loaded needs no check of its stripe or of the lease. */
+  boolean admits(Handle handle) {
+    return (stripes >>> handle.stripe & 1) != 0 && handle.since <= limit && isCurrent(handle);
+  }
+
+  private boolean isCurrent(Handle handle) {
+    return isInCallOrRendering()
+        || ((vouched >>> handle.stripe & 1) != 0 && stamps.floor() <= highestFloor);
+  }
+
+  /** Follows the read of a string. */
+  public void readString(SlotSource source) {
+    if (++strings == STRINGS_BEFORE_WARMING) {
+      touched = source.warmStrings();
+    }
   }
 
   public boolean isInCall() {
@@ -86,38 +112,41 @@ public final class NotedReads {
     return inRendering[0];
   }
 
-  /** Notes a read that took the full path. */
-  void add(Handle handle, long newest, long vouchedStripes, long floor, boolean listing) {
+  public boolean isInCallOrRendering() {
+    return inCall[0] || inRendering[0];
+  }
+
+  public boolean holdsUnsharedLock() {
+    return early.locks.any();
+  }
+
+  /** Notes that an object's stripe has reached a stamp, and that its lease is good. */
+  void checked(Handle handle, long newest, long vouchedStripes, long floor) {
     if (newest != limit) {
-      forgetStripes(); // They were checked against another stamp.
+      forget(); // The others were checked against another stamp.
     }
     limit = newest;
     stripes |= 1L << handle.stripe;
     vouched = vouchedStripes;
     highestFloor = floor;
-    isListing = listing;
-    int place = placeOf(handle.id());
-    listed[place] = handle.id();
-    used |= 1 << place;
   }
 
-  /** Call this whenever the moment changes, or the sections for which reads are listed. */
+  /** Follows the noting of a read that this {@link #admits}, made under no unshared lock. */
+  void add(Handle handle) {
+    known[placeOf(handle.id())] = handle.id();
+    stretch = early.locks.stretch;
+    strings = 0;
+  }
+
+  /** Call this when the floor, the moment or the locks change, or the lists that take reads. */
   void forget() {
-    forgetStripes();
-    used = 0;
-  }
-
-  /** Call this whenever the floor or the moment's stamp rises. */
-  void forgetStripes() {
-    stripes = 0;
-  }
-
-  private boolean isListed(long id) {
-    int place = placeOf(id);
-    return listed[place] == id && (used & 1 << place) != 0;
+    if (stripes != 0) {
+      stripes = 0;
+      Arrays.fill(known, 0);
+    }
   }
 
   private static int placeOf(long id) {
-    return Timeline.placeOf(id) & (PLACES - 1);
+    return Timeline.placeOf(id) >>> 2;
   }
 }

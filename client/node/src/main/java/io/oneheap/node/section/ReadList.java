@@ -81,10 +81,16 @@ public final class ReadList {
   private boolean hasOlder;
   private long olderBytes;
 
-  /** Call it under the node's mutex, when no thread is adding. */
+  /** Call it when no thread is adding. Others may be looking. */
   void clear() {
     count = 0;
     unsaved = null;
+    if (table != null || presumed != null || unfollowed != null || hasOlder) {
+      clearRest();
+    }
+  }
+
+  private synchronized void clearRest() {
     table = null;
     presumed = null;
     unfollowed = null;

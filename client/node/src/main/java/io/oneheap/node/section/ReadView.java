@@ -33,6 +33,7 @@ public final class ReadView {
   private final Memberships memberships;
   private final NotedUses uses;
   private final Reads reads;
+  private final NotedReads noted;
   private final Holds holds;
   private final Section section;
 
@@ -85,15 +86,16 @@ public final class ReadView {
   public final Forks forks = new Forks(this);
 
   ReadView(Memberships memberships, NotedUses uses, Reads reads, Holds holds, Section section) {
-    inCall = reads.noted.inCall;
-    inRendering = reads.noted.inRendering;
+    noted = reads.noted;
+    inCall = noted.inCall;
+    inRendering = noted.inRendering;
     this.uses = uses;
     this.reads = reads;
     this.memberships = memberships;
     this.shown = new ShownStripes(memberships.count());
     this.holds = holds;
     this.section = section;
-    seal = reads.noted.seal;
+    seal = noted.seal;
   }
 
   /** Returns the floor for whoever is ordered after this thread. */
@@ -109,7 +111,7 @@ public final class ReadView {
   /** Has the next read of each stripe check it against the node's floor. */
   void recheckStripes() {
     takeFloor();
-    reads.noted.forgetStripes();
+    noted.forget();
   }
 
   /** Begins a call that the strand runs for another thread. */
@@ -125,14 +127,14 @@ public final class ReadView {
   /** Ends a release. Later reads show those of these batches that are saved. */
   public void follow(Dependencies batches) {
     raiseFloor(batches.stamp());
-    reads.noted.forgetStripes(); // A lock that has been left vouches for no more reads.
+    noted.forget(); // A lock that has been left vouches for no more reads.
   }
 
   /** Has later reads show nothing older than a stamp, once any open moment has ended. */
   public void raiseFloor(long seen) {
     if (seen > floor) {
       floor = seen;
-      reads.noted.forgetStripes();
+      noted.forget();
       if (memberships.isStriped()) {
         memberships.stamps.raiseFloor(seen);
       }
@@ -200,10 +202,7 @@ public final class ReadView {
 
   /** Returns the version that this thread would read, or null: then ask the node. */
   public @Nullable Slots clean(Handle handle) {
-    Membership owner = memberships.of(handle.id());
-    long through = throughOf(owner);
-    Slots version = handle.clean();
-    return version != null && shows(handle, owner, through) ? version : null;
+    return (Slots) source(handle, true);
   }
 
   /**
@@ -211,14 +210,52 @@ public final class ReadView {
    * unshared lock it gives nothing, since the node must note the slot in the {@link SeenValues}.
    */
   public @Nullable SlotSource cleanSource(Handle handle) {
+    return source(handle, false);
+  }
+
+  /** Most objects are on a stripe that an earlier read has checked, and then need only be noted. */
+  private @Nullable SlotSource source(Handle handle, boolean isWhole) {
+    if (!isInMoment()) {
+      reads.catchUp();
+    }
+    SlotSource source = isWhole ? handle.clean() : handle.cleanSource();
+    if (source == null
+        || !noted.admits(handle)
+        || section.owed != null
+        || reads.early.locks.any()) {
+      return checkedSource(handle, isWhole);
+    }
+    noteRead(handle);
+    noted.add(handle);
+    return source;
+  }
+
+  private @Nullable SlotSource checkedSource(Handle handle, boolean isWhole) {
     Membership owner = memberships.of(handle.id());
     long through = throughOf(owner);
-    SlotSource source = handle.cleanSource();
-    if (source == null || reads.early.locks.any() || !shows(handle, owner, through)) {
+    SlotSource source = isWhole ? handle.clean() : handle.cleanSource();
+    boolean hasUnsharedLock = reads.early.locks.any();
+    // The handle's stamp is loaded after the copy, and so is that copy's or a later one.
+    if (source == null
+        || (hasUnsharedLock && !isWhole)
+        || !admits(owner.stripe, handle.since, through)) {
       return null;
     }
-    noteForLaterReads(handle);
+    noteRead(handle);
+    if (!hasUnsharedLock) {
+      // What is noted outlives a call, and then serves its section only if it was at the floor.
+      long vouched = inSnapshot ? -1L : limit() == floor ? holds.stripes() : 0;
+      noted.checked(handle, limit(), vouched, inSnapshot || servesCalls ? Long.MAX_VALUE : floor);
+      noted.add(handle);
+    }
     return source;
+  }
+
+  private void noteRead(Handle handle) {
+    noteShown(handle.id());
+    reads.add(handle.id());
+    reads.report(this, handle);
+    uses.note(handle);
   }
 
   /**
@@ -226,25 +263,6 @@ public final class ReadView {
    */
   public boolean stillShows(Handle handle) {
     return handle.since <= limit();
-  }
-
-  /** Returns the {@link SlotSource#decodedValues} of {@link #cleanSource}, or none. */
-  public @Nullable Object[] cleanValues(Handle handle) {
-    Membership owner = memberships.of(handle.id());
-    long through = throughOf(owner);
-    @Nullable Object[] values = handle.cleanValues();
-    if (values.length == 0 || reads.early.locks.any() || !shows(handle, owner, through)) {
-      return Slots.NO_VALUES;
-    }
-    noteForLaterReads(handle);
-    return values;
-  }
-
-  private void noteForLaterReads(Handle handle) {
-    // What is noted outlives a call, and then serves its section only if it was at the floor.
-    long vouched = inSnapshot ? -1L : limit() == floor ? holds.stripes() : 0;
-    long highestFloor = inSnapshot || servesCalls ? Long.MAX_VALUE : floor;
-    reads.noted.add(handle, limit(), vouched, highestFloor, reads.isListing());
   }
 
   /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */
@@ -340,7 +358,7 @@ public final class ReadView {
 
   /** Notes that all that the moment has shown is still the latest. */
   public void catchUp() {
-    reads.noted.forget();
+    noted.forget();
     reads.catchUp();
     openedNanos = memberships.nowNanos();
   }
@@ -364,8 +382,7 @@ public final class ReadView {
    */
   public void pinIfShown(Set<Handle> written) {
     if (isOpen()
-        && written.stream()
-            .anyMatch(each -> (reads.noted.shown & Timeline.bitOf(each.id())) != 0)) {
+        && written.stream().anyMatch(each -> (noted.shown & Timeline.bitOf(each.id())) != 0)) {
       pin();
     }
   }
@@ -396,7 +413,7 @@ public final class ReadView {
   }
 
   public void noteShown(long id) {
-    reads.noted.shown |= Timeline.bitOf(id);
+    noted.shown |= Timeline.bitOf(id);
     shown.addObject(id);
   }
 
@@ -408,7 +425,7 @@ public final class ReadView {
   private void moveTo(long later) {
     stamp = later;
     raiseFloor(later);
-    reads.noted.forgetStripes();
+    noted.forget();
   }
 
   /** Closes the moment, because the thread is now ordered after what it may lack. */
@@ -424,9 +441,9 @@ public final class ReadView {
   }
 
   void close() {
-    reads.noted.forget();
+    noted.forget();
     stamp = NOT_OPEN;
-    reads.noted.shown = 0;
+    noted.shown = 0;
     shown.clear();
     leased = 0;
     awaitedStamp = 0;
@@ -468,17 +485,5 @@ public final class ReadView {
   /** The release of a lock checks its stripe's lease, and so vouches for what was read there. */
   private boolean hasLease(Membership owner) {
     return (holds.stripes() & owner.bit()) != 0 || owner.lease.isValid();
-  }
-
-  /** Call it after loading the copy. The handle's stamp is then that copy's, or a later one. */
-  private boolean shows(Handle handle, Membership owner, long through) {
-    boolean suits = admits(owner.stripe, handle.since, through);
-    if (suits) {
-      noteShown(handle.id());
-      reads.add(handle.id());
-      reads.report(this, handle);
-      uses.note(handle);
-    }
-    return suits;
   }
 }

@@ -60,9 +60,6 @@ public final class Strand {
   /** Counts its requests for write locks and for the program's read locks. */
   public long lockRequests;
 
-  /** Never read: storing it keeps the JIT from dropping the loads that warm an object. */
-  public int touched;
-
   /** Set while the strand runs a section that was shipped to it. */
   public @Nullable ShippedBody shipped;
 

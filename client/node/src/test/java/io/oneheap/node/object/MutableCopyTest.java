@@ -4,24 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Output;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MutableCopyTest {
   private static final String TEXT = "x".repeat(100);
+  private static final int BOXED_SLOT = 11;
 
   private final Handle handle = Handle.create(1, 1);
   private final RecentVersions recent = new RecentVersions();
 
+  @BeforeEach
+  void allButOneFieldArePrimitive() {
+    handle.fields = new FieldSlots(new int[0], ~(1L << BOXED_SLOT));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void everyKindOfNumberChangesInPlaceAndEarlierVersionsDoNot(boolean encoded) {
+  void everyKindOfNumberChangesInPlaceAndEarlierVersionsDoNot(boolean unboxed) {
     Object[] before = {TEXT, 1L, 1, (short) 1, (byte) 1, 'a', false, 0f, 0d, null, handle};
     Object[] after = {
       TEXT, Long.MIN_VALUE, -2, (short) -3, (byte) -4, '\uffff', true, -0f, -0d, null, handle
     };
-    Slots first = encoded ? fromBytes(Slots.of(before)) : Slots.of(before);
+    Slots first = unboxed ? fromBytes(Slots.of(before)).unboxed(-1L) : Slots.of(before);
     handle.copy(first);
 
     assertThat(handle.copyInPlace(fromBytes(Slots.of(after)), recent)).isTrue();
@@ -60,6 +67,16 @@ class MutableCopyTest {
     assertThat(handle.copyInPlace(Slots.of("a", 2L, 3L), recent)).isFalse();
     assertThat(handle.copyInPlace(Slots.of("a", 2L), recent)).isFalse();
     assertThat(handle.source()).isSameAs(first);
+  }
+
+  @Test
+  void aFieldThatHoldsABoxKeepsIt() {
+    Slots first = Slots.of(1L).with(BOXED_SLOT, 1000L);
+    handle.copy(first);
+
+    assertThat(handle.copyInPlace(first.with(BOXED_SLOT, 2000L), recent)).isFalse();
+    assertThat(handle.copyInPlace(first.with(0, 2L), recent)).isTrue();
+    assertThat(handle.source().field(BOXED_SLOT)).isSameAs(first.get(BOXED_SLOT));
   }
 
   private Slots fromBytes(Slots version) {

@@ -1,8 +1,11 @@
 package io.oneheap.node.object;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises.Scope;
 import java.util.ArrayList;
@@ -107,6 +110,69 @@ class SlotsTest {
     assertThat(slots.weightBytes()).isGreaterThan(slots.decoded().weightBytes());
     assertThat(slots.with(1, 2L).references()).containsExactly(child, child);
     assertThat(slots.with(2, null).references()).containsExactly(child);
+  }
+
+  @Test
+  void aFieldOfAnEncodedVersionIsReadWithoutKeepingIt() {
+    Object[] values = {
+      "x".repeat(200),
+      -1L << 40,
+      Long.MIN_VALUE,
+      -7,
+      (short) -3,
+      (byte) -4,
+      '\uffff',
+      true,
+      -0f,
+      -0d,
+      null,
+      "\u20ac"
+    };
+    Output out = new Output();
+    Slots.of(values).write(out);
+    Slots slots = Slots.read(out.toInput(), id -> Handle.create(id, 1));
+
+    for (int slot = 1; slot < values.length - 1; slot++) {
+      assertThat(slots.bits(slot)).isEqualTo(Boxes.bitsOf(values[slot]));
+    }
+    assertThat(slots.bits(values.length)).isZero();
+    assertThat(slots.field(1)).as("a box").isSameAs(slots.field(1));
+    assertThat(slots.field(0)).isEqualTo(values[0]).isNotSameAs(slots.field(0));
+    IntStream.range(0, 2 * values.length).forEach(round -> slots.field(11));
+    assertThat(slots.field(11)).as("once it is read often").isSameAs(slots.field(11));
+  }
+
+  @Test
+  void aBodyThatIsCutShortIsRefused() {
+    Output out = new Output();
+    Slots.of("x".repeat(70), 1L << 40, "y".repeat(200), "\u20ac", "z", 0.5).write(out);
+    Input whole = out.toInput();
+    for (int size = 0; size < whole.remaining(); size++) {
+      Input cut = new Input(whole.array(), whole.position(), size);
+      assertThatThrownBy(() -> Slots.read(cut, id -> Handle.create(id, 1)))
+          .isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void anUnboxedVersionTakesAnyStepAsABoxedOneDoes() {
+    Object[] choices = {null, "a", "b", 1L, 1000L, 7, 0d, -0d, Double.NaN, true};
+    Random random = new Random(1);
+    Slots boxed = Slots.values(20, slot -> choices[random.nextInt(choices.length)]);
+    Slots unboxed = boxed;
+    for (int step = 0; step < 2_000; step++) {
+      Slots boxedBefore = boxed;
+      Slots before = unboxed.unboxed(random.nextLong());
+      int slot = random.nextInt(21);
+      Object value = choices[random.nextInt(choices.length)];
+      boolean splices = random.nextInt(10) == 0;
+      boxed = splices ? boxed.splice(slot, 2, 1) : boxed.with(slot, value);
+      unboxed = splices ? before.splice(slot, 2, 1) : before.with(slot, value);
+
+      assertThat(contents(unboxed)).isEqualTo(contents(boxed));
+      assertThat(contents(before)).isEqualTo(contents(boxedBefore));
+      assertThat(diff(before, unboxed)).isEqualTo(diff(boxedBefore, boxed));
+    }
   }
 
   @Test

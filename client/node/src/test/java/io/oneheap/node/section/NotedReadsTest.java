@@ -11,30 +11,73 @@ class NotedReadsTest {
   private static final long BOTH = 0b11;
 
   private final Stamps stamps = new Stamps();
-  private final NotedReads noted = new NotedReads(stamps, new EarlyReads());
+  private final EarlyReads early = new EarlyReads();
+  private final NotedReads noted = new NotedReads(stamps, early);
   private final Handle debit = on(0);
   private final Handle credit = on(1);
 
   @Test
   void aStripeThatHasReachedOneStampIsNotTakenToHaveReachedALaterOne() {
-    noted.add(credit, 5, BOTH, 5, false);
-    assertThat(noted.tryToAdd(credit)).isTrue();
+    read(credit, 5);
+    assertThat(noted.showsAgain(credit)).isTrue();
 
-    noted.add(debit, 9, BOTH, 9, false);
+    read(debit, 9);
 
-    assertThat(noted.tryToAdd(debit)).isTrue();
-    assertThat(noted.tryToAdd(credit)).isFalse();
+    assertThat(noted.showsAgain(debit)).isTrue();
+    assertThat(noted.showsAgain(credit)).isFalse();
   }
 
   @Test
   void aReadOutsideAnyCallNoticesThatAnotherThreadHasRaisedTheFloor() {
-    noted.add(credit, 5, BOTH, 5, false);
+    read(credit, 5);
     stamps.raiseFloor(5);
-    assertThat(noted.tryToAdd(credit)).isTrue();
+    assertThat(noted.showsAgain(credit)).isTrue();
 
     stamps.raiseFloor(6);
 
-    assertThat(noted.tryToAdd(credit)).isFalse();
+    assertThat(noted.showsAgain(credit)).isFalse();
+  }
+
+  @Test
+  void anObjectsFirstReadIsNeverSkipped() {
+    read(credit, 5);
+    Handle other = Handle.create(7, 1);
+    other.stripe = credit.stripe;
+
+    assertThat(noted.admits(other)).isTrue();
+    assertThat(noted.showsAgain(other)).isFalse();
+  }
+
+  @Test
+  void noReadIsSkippedUnderAnUnsharedLock() {
+    read(credit, 5);
+    early.locks.entered();
+
+    assertThat(noted.showsAgain(credit)).isFalse();
+  }
+
+  @Test
+  void aStrandForgetsItsReadsAsItMovesToAnotherThread() {
+    read(credit, 5);
+    noted.moveTo(2, new UnsharedLocks());
+
+    assertThat(noted.showsAgain(credit)).isFalse();
+  }
+
+  @Test
+  void aNewerCopyAndAWatchedOneTakeTheSlowerPath() {
+    read(credit, 5);
+    read(debit, 5);
+    credit.since = 6;
+    debit.watched = true;
+
+    assertThat(noted.showsAgain(credit)).isFalse();
+    assertThat(noted.showsAgain(debit)).isFalse();
+  }
+
+  private void read(Handle handle, long floor) {
+    noted.checked(handle, floor, BOTH, floor);
+    noted.add(handle);
   }
 
   private static Handle on(int stripe) {

@@ -2,7 +2,9 @@ package io.oneheap.runtime.arrays;
 
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.NotedReads;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.ArrayFilter;
@@ -11,6 +13,7 @@ import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.ThreadReads;
 import org.jspecify.annotations.Nullable;
 
 /** What woven code calls in place of the JVM's array loads and stores. Not for programs. */
@@ -149,9 +152,7 @@ public final class ArrayAccess {
 
   public static @Nullable Object load(@Nullable Object[] array, int index) {
     Handle handle = handleOf(array, OBJECT, array.length, index);
-    return handle == null
-        ? array[index]
-        : Shared.load(Places.sawSlot(handle, readAt(handle, index), index), index);
+    return handle == null ? array[index] : element(handle, index);
   }
 
   public static void store(@Nullable Object[] array, int index, @Nullable Object value) {
@@ -178,12 +179,25 @@ public final class ArrayAccess {
     }
   }
 
-  private static Slots readAt(Handle handle, int index) {
-    Node node = Shared.node();
-    return node.read(node.strand(), handle, version -> index);
+  /** The build keeps the compiler from inlining this and the next into the program. */
+  private static @Nullable Object element(Handle handle, int index) {
+    Slots version = ThreadReads.again(handle);
+    if (version == null) {
+      Node node = Shared.node();
+      version = Places.sawSlot(handle, node.read(node.strand(), handle, any -> index), index);
+    }
+    return Shared.load(version, index);
   }
 
   private static long bits(Handle handle, int index) {
+    NotedReads noted = ThreadReads.current();
+    SlotSource source = handle.cleanSource();
+    if (source != null && noted != null) {
+      long bits = source.bits(index);
+      if (noted.showsAgain(handle)) {
+        return bits;
+      }
+    }
     Node node = Shared.node();
     return node.readBits(node.strand(), handle, index);
   }

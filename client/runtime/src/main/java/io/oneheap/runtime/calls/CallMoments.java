@@ -64,7 +64,11 @@ public final class CallMoments {
   /** Begins a call on something that is known to be shared. */
   public static boolean @Nullable [] enterSharedCall() {
     Node joined = node;
-    return joined == null ? null : joined.strand().readView().enterCall();
+    if (joined == null) {
+      return null;
+    }
+    NotedReads noted = ThreadReads.current();
+    return noted != null && noted.isInCallOrRendering() ? null : ThreadReads.view().enterCall();
   }
 
   /** Begins to write any object out, since an unshared one may hold shared ones. */

@@ -2,13 +2,14 @@ package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.object.Boxes;
+import io.oneheap.node.object.FieldSlots;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.MutableCopy;
+import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.NotedReads;
+import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
-import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
@@ -86,9 +87,6 @@ public final class FieldAccess {
     }
     Strand strand = Shared.writer(layout.label(number));
     Object encoded = Shared.encode(value, Ids.partition(handle.id()), layout.label(number));
-    if (HeapBoxes.isUncached(encoded) && !layout.isPrimitive(number)) {
-      handle.isReadWhole = true; // So that its copy keeps this box, and not just the number.
-    }
     Shared.node().set(strand, handle, layout.slot(number), encoded);
   }
 
@@ -107,61 +105,67 @@ public final class FieldAccess {
     return layout.value(Places.sawSlot(handle, Guard.read(handle), layout.slot(number)), number);
   }
 
+  /**
+   * Every read of a field calls this or {@link #getLong}. The build keeps the compiler from
+   * inlining them, and their slower paths.
+   */
   public static @Nullable Object getObject(Handle handle, int number) {
-    Object value = box(handle, number);
-    if (value instanceof MutableCopy || HeapBoxes.isUncached(value)) {
-      value = keptBox(handle, number, value);
+    NotedReads noted = ThreadReads.current();
+    SlotSource source = handle.cleanSource();
+    int[] slots = handle.fields.slots();
+    if (source == null || noted == null || number >= slots.length || !noted.showsAgain(handle)) {
+      return firstObject(handle, number);
+    }
+    Object value = source.field(slots[number]);
+    if (value instanceof String text) {
+      noted.readString(source);
+      return text;
     }
     return Shared.load(value);
   }
 
-  /** A copy whose numbers change in place would make a new box for each read. */
-  private static @Nullable Object keptBox(Handle handle, int number, @Nullable Object found) {
-    handle.isReadWhole = true;
-    return found instanceof MutableCopy || handle.isMutable()
-        ? Shared.read(handle).get(slotOf(handle, number))
-        : found;
-  }
-
-  /**
-   * Returns a slot's value or, for a number that changes in place, its {@link MutableCopy}. Every
-   * read of a field calls this: the build keeps the compiler from inlining it.
-   */
-  private static @Nullable Object box(Handle handle, int number) {
+  /** Also gives the {@link Boxes#bitsOf bits} of any other primitive. */
+  public static long getLong(Handle handle, int number) {
     NotedReads noted = ThreadReads.current();
-    int slot = slotOf(handle, number);
-    @Nullable Object[] values = handle.cleanValues();
-    return slot < values.length && noted != null && noted.tryToAdd(handle)
-        ? values[slot]
-        : SlowRead.firstBox(handle, number);
-  }
-
-  /** Does {@link #box} for an object that is encoded, or that the thread has not noted. */
-  static @Nullable Object firstBox(Handle handle, int number) {
-    NotedReads noted = ThreadReads.current();
-    int slot = slotOf(handle, number);
-    Slots version = handle.clean();
-    if (version != null && slot < version.length() && noted != null && noted.tryToAdd(handle)) {
-      return version.get(slot);
+    SlotSource source = handle.cleanSource();
+    int[] slots = handle.fields.slots();
+    if (source != null && noted != null && number < slots.length) {
+      long bits = source.bits(slots[number]); // It may change in place, so the check comes after.
+      if (noted.showsAgain(handle)) {
+        return bits;
+      }
     }
-    Strand strand = Shared.node().strand();
-    ThreadReads.use(strand);
-    @Nullable Object[] values = strand.readView().cleanValues(handle);
-    return slot < values.length ? values[slot] : SlowRead.of(handle, number);
+    return firstBits(handle, number);
+  }
+
+  private static @Nullable Object firstObject(Handle handle, int number) {
+    int slot = slotOf(handle, number);
+    SlotSource source = ThreadReads.view().cleanSource(handle);
+    return Shared.load(source != null ? source.field(slot) : throughNode(handle, number));
+  }
+
+  private static long firstBits(Handle handle, int number) {
+    int slot = slotOf(handle, number);
+    ReadView view = ThreadReads.view();
+    SlotSource source = view.cleanSource(handle);
+    long bits = source == null ? 0 : source.bits(slot);
+    return source != null && view.stillShows(handle)
+        ? bits
+        : Boxes.bitsOf(throughNode(handle, number));
   }
 
   private static int slotOf(Handle handle, int number) {
-    int[] slots = handle.fieldSlots();
-    return number < slots.length ? slots[number] : Integer.MAX_VALUE;
+    FieldSlots fields = handle.fields;
+    if (number >= fields.slots().length) {
+      fields = layoutOf(handle).fieldSlots();
+      handle.fields = fields;
+    }
+    return fields.slots()[number];
   }
 
-  /** Reads a field's slot value through the node. */
-  static @Nullable Object slotValue(Handle handle, int number) {
-    if (handle.fieldSlots().length == 0) {
-      handle.fieldSlots(layoutOf(handle).slots());
-    }
+  private static @Nullable Object throughNode(Handle handle, int number) {
     Strand strand = Shared.node().strand();
-    int slot = handle.fieldSlots()[number];
+    int slot = slotOf(handle, number);
     // A final field is never stale, and a thread in trouble must still find the lock to leave.
     Slots cached = layoutOf(handle).isFinal(number) ? handle.shape() : null;
     Slots inOutage = cached != null && slot < cached.length() ? cached : null;
@@ -171,56 +175,31 @@ public final class FieldAccess {
     return Shared.node().readSlot(strand, handle, slot, inOutage);
   }
 
-  /** Finishes the read of a number for which {@link #box} found no box. */
-  private static long bits(Handle handle, int number, @Nullable Object found) {
-    return found == null ? 0 : SlowRead.bitsOf(handle, number, found);
-  }
-
-  static long bitsInPlace(Handle handle, int number, Object copy) {
-    long bits = ((MutableCopy) copy).bits(handle.fieldSlots()[number]);
-    boolean inTime = Shared.node().strand().readView().stillShows(handle);
-    return inTime ? bits : Boxes.bitsOf(slotValue(handle, number));
-  }
-
   public static boolean getBoolean(Handle handle, int number) {
-    Object value = box(handle, number);
-    return value instanceof Boolean box ? box : bits(handle, number, value) != 0;
+    return getLong(handle, number) != 0;
   }
 
   public static byte getByte(Handle handle, int number) {
-    Object value = box(handle, number);
-    return value instanceof Byte box ? box : (byte) bits(handle, number, value);
+    return (byte) getLong(handle, number);
   }
 
   public static char getChar(Handle handle, int number) {
-    Object value = box(handle, number);
-    return value instanceof Character box ? box : (char) bits(handle, number, value);
+    return (char) getLong(handle, number);
   }
 
   public static short getShort(Handle handle, int number) {
-    Object value = box(handle, number);
-    return value instanceof Short box ? box : (short) bits(handle, number, value);
+    return (short) getLong(handle, number);
   }
 
   public static int getInt(Handle handle, int number) {
-    Object value = box(handle, number);
-    return value instanceof Integer box ? box : (int) bits(handle, number, value);
-  }
-
-  public static long getLong(Handle handle, int number) {
-    Object value = box(handle, number);
-    return value instanceof Long box ? box : bits(handle, number, value);
+    return (int) getLong(handle, number);
   }
 
   public static float getFloat(Handle handle, int number) {
-    Object value = box(handle, number);
-    return value instanceof Float box
-        ? box
-        : Float.intBitsToFloat((int) bits(handle, number, value));
+    return Float.intBitsToFloat((int) getLong(handle, number));
   }
 
   public static double getDouble(Handle handle, int number) {
-    Object value = box(handle, number);
-    return value instanceof Double box ? box : Double.longBitsToDouble(bits(handle, number, value));
+    return Double.longBitsToDouble(getLong(handle, number));
   }
 }

@@ -30,7 +30,9 @@ public final class Places {
 
   /** Follows the read of a field, of an array's element or of an atomic. Returns the version. */
   public static Slots sawSlot(Handle object, Slots version, int slot) {
-    LocalLockCheck.saw(Shared.node().strand(), object, version, slot);
+    if (ThreadReads.mayHoldUnsharedLock()) {
+      LocalLockCheck.saw(Shared.node().strand(), object, version, slot);
+    }
     return version;
   }
 
@@ -51,8 +53,8 @@ public final class Places {
 
   /** Follows the read of a map's key or a list's index. */
   public static void sawKey(long id, @Nullable Object key, Slots version, int slot) {
-    Strand strand = Shared.node().strand();
-    if (strand.reads.early.isOn()) {
+    Strand strand = ThreadReads.mayHoldUnsharedLock() ? Shared.node().strand() : null;
+    if (strand != null && strand.reads.early.isOn()) {
       strand.reads.saw(strand.readView(), id, SeenValues.digest(key), digest(version, slot));
     }
   }

@@ -5,10 +5,13 @@ import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.UnguardedCode;
 import java.lang.StackWalker.StackFrame;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows the classes whose code may run while {@link Additions} wait. Either it has their hooks, or
@@ -26,22 +29,18 @@ public final class QuietCode {
           ".*(Synchronized|Locking|Bucket|Concurrent|Vector|Stack|Hashtable|Properties|Scanner"
               + "|\\.Formatter|Timer|SetFromMap|AsLIFOQueue|Checked).*");
 
-  private static final ClassValue<Boolean> IS_QUIET =
+  private static final ClassValue<Optional<WeakReference<Class<?>>>> IF_QUIET =
       new ClassValue<>() {
         @Override
-        protected Boolean computeValue(Class<?> type) {
-          Class<?> parent = type.getSuperclass();
-          if (Proxy.isProxyClass(type)) {
-            return false;
-          } else if (isNamed(type)) {
-            return !UnguardedCode.isIn(type) && (parent == null || isQuietParent(parent));
-          }
-          // A substitute goes by the JDK's class that it extends.
-          String name =
-              (Shareable.class.isAssignableFrom(type) && parent != null ? parent : type).getName();
-          return QUIET.matcher(name).matches() && !EXCEPT.matcher(name).matches();
+        protected Optional<WeakReference<Class<?>>> computeValue(Class<?> type) {
+          return isQuiet(type) ? Optional.of(new WeakReference<>(type)) : Optional.empty();
         }
       };
+
+  /** Some quiet classes, by hash. Under a lock, each call through an interface looks here. */
+  @SuppressWarnings("unchecked")
+  private static final @Nullable WeakReference<Class<?>>[] RECENT =
+      (WeakReference<Class<?>>[]) new WeakReference<?>[1 << 10];
 
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
@@ -49,7 +48,34 @@ public final class QuietCode {
   private QuietCode() {}
 
   static boolean isAllOf(Class<?> type) {
-    return IS_QUIET.get(type);
+    WeakReference<Class<?>> recent = RECENT[placeOf(type)];
+    return (recent != null && recent.get() == type) || lookUp(type);
+  }
+
+  /** The build keeps the compiler from inlining this into each of the program's calls. */
+  private static boolean lookUp(Class<?> type) {
+    WeakReference<Class<?>> weak = IF_QUIET.get(type).orElse(null);
+    if (weak != null) {
+      RECENT[placeOf(type)] = weak;
+    }
+    return weak != null;
+  }
+
+  private static int placeOf(Class<?> type) {
+    return System.identityHashCode(type) & (RECENT.length - 1);
+  }
+
+  private static boolean isQuiet(Class<?> type) {
+    Class<?> parent = type.getSuperclass();
+    if (Proxy.isProxyClass(type)) {
+      return false;
+    } else if (isNamed(type)) {
+      return !UnguardedCode.isIn(type) && (parent == null || isQuietParent(parent));
+    }
+    // A substitute goes by the JDK's class that it extends.
+    String name =
+        (Shareable.class.isAssignableFrom(type) && parent != null ? parent : type).getName();
+    return QUIET.matcher(name).matches() && !EXCEPT.matcher(name).matches();
   }
 
   /**
@@ -61,7 +87,7 @@ public final class QuietCode {
         frames ->
             frames
                 .dropWhile(frame -> !isNamed(frame.getDeclaringClass()))
-                .takeWhile(QuietCode::isQuiet)
+                .takeWhile(QuietCode::isQuietFrame)
                 .map(frame -> frame.getClassName() + "." + frame.getMethodName())
                 .takeWhile(method -> !Methods.UNHOOKED.contains(method))
                 .anyMatch(
@@ -70,7 +96,7 @@ public final class QuietCode {
                             || (isInSharedMonitor && Methods.SYNCHRONIZING.contains(method))));
   }
 
-  private static boolean isQuiet(StackFrame frame) {
+  private static boolean isQuietFrame(StackFrame frame) {
     Class<?> type = frame.getDeclaringClass();
     return isNamed(type) || type.getName().startsWith(Packages.RUNTIME_PREFIX) || isAllOf(type);
   }

@@ -55,7 +55,8 @@ public final class Shared {
 
   /** Returns one version of an object. It may wait for a copy. */
   public static Slots read(Handle handle) {
-    return node().read(node().strand(), handle);
+    Slots version = ThreadReads.again(handle);
+    return version != null ? version : node().read(node().strand(), handle);
   }
 
   /** Returns the Java value in a slot, fit for any caller. */
@@ -69,7 +70,9 @@ public final class Shared {
   }
 
   public static @Nullable Object load(@Nullable Object value) {
-    if (value instanceof Handle handle) {
+    if (value instanceof String) {
+      return value;
+    } else if (value instanceof Handle handle) {
       return instanceOf(handle);
     } else if (value instanceof Composite composite) {
       return instanceOf(composite);

@@ -1,6 +1,9 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.NotedReads;
+import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.JdkInternals;
 import org.jspecify.annotations.Nullable;
@@ -40,14 +43,33 @@ public final class ThreadReads {
   public static void use(Strand strand) {
     NotedReads noted = strand.reads.noted;
     if (current() != noted) {
-      strand.reads.early.locks = ThreadLocks.current();
-      noted.threadId = JdkInternals.currentThreadId();
+      noted.moveTo(JdkInternals.currentThreadId(), ThreadLocks.current());
       if (!isUsed) {
         isUsed = true;
       }
       OWN.set(noted);
       BY_THREAD[placeOf(noted.threadId)] = noted;
     }
+  }
+
+  /** Returns the view of the current thread, for a read that its notes could not serve. */
+  public static ReadView view() {
+    Strand strand = Shared.node().strand();
+    use(strand);
+    return strand.readView();
+  }
+
+  /** Returns the version of an object, if the thread may read that with nothing to note. */
+  public static @Nullable Slots again(Handle handle) {
+    NotedReads noted = current();
+    Slots version = handle.clean();
+    return version != null && noted != null && noted.showsAgain(handle) ? version : null;
+  }
+
+  /** Returns false if the thread is known to hold no unshared lock. */
+  static boolean mayHoldUnsharedLock() {
+    NotedReads noted = current();
+    return noted == null || noted.holdsUnsharedLock();
   }
 
   private static int placeOf(long threadId) {

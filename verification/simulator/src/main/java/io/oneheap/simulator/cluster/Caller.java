@@ -8,6 +8,7 @@ import io.oneheap.OutcomeUnknownException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.engine.moments.MomentLostException;
 import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.object.FieldSlots;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * that returns false or null must be repeated after the strand's next wake-up.
  */
 public final class Caller {
+  private static final FieldSlots ALL_PRIMITIVE = new FieldSlots(new int[0], -1L);
+
   /** A lock that the thread holds, perhaps several times over. */
   private static final class Held {
     final Claims.Hold hold;
@@ -325,10 +328,15 @@ public final class Caller {
   }
 
   private @Nullable Slots readClean(Handle handle, int slot) {
-    if (slot == Parents.ANY_SLOT || !handle.isMutable()) {
-      return strand.readView().clean(handle);
+    // As the runtime does, it first tries what its earlier reads have settled.
+    boolean isWhole = slot == Parents.ANY_SLOT || !handle.isMutable();
+    SlotSource source = isWhole ? handle.clean() : handle.cleanSource();
+    if (source == null || !strand.reads.noted.showsAgain(handle)) {
+      source = isWhole ? strand.readView().clean(handle) : strand.readView().cleanSource(handle);
     }
-    SlotSource source = strand.readView().cleanSource(handle);
+    if (isWhole) {
+      return (Slots) source;
+    }
     return source == null ? null : Slots.values(slot + 1, source::get);
   }
 
@@ -344,6 +352,9 @@ public final class Caller {
     // place.
     int slot =
         cell.kind == LockedCell.Kind.FIELD && cell.object % 2 == 0 ? cell.slot : Parents.ANY_SLOT;
+    if (slot != Parents.ANY_SLOT) {
+      handle.fields = ALL_PRIMITIVE;
+    }
     Slots clean = lockFree && !repeatingRead ? readClean(handle, slot) : null;
     repeatingRead = false;
     Slots slots = clean != null ? clean : node.core.read(strand, handle, slot);

@@ -239,7 +239,7 @@ public final class Cache {
 
   private void decodeIfBusy(Handle handle) {
     if (handle.closeUses == DECODING_USES && isEncoded(handle)) {
-      handle.copy(Objects.requireNonNull(handle.copy()).decoded());
+      handle.copy(Objects.requireNonNull(handle.copy()).unboxed(handle.fields.primitives()));
       reweigh(handle);
     }
   }

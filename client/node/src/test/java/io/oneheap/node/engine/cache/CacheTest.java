@@ -3,6 +3,7 @@ package io.oneheap.node.engine.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.node.engine.garbage.JvmCollector;
+import io.oneheap.node.object.FieldSlots;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Standing;
@@ -175,6 +176,7 @@ class CacheTest {
   @Test
   void aLastingCopyChangesInPlaceUntilItIsReadWhole() {
     Handle handle = cache.handle(1);
+    handle.fields = new FieldSlots(new int[1], 1);
     cache.store(handle, Slots.of(1L));
     LongStream.range(2, 500).forEach(this::use);
 

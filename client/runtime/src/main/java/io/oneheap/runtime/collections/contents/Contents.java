@@ -14,6 +14,7 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -134,7 +135,8 @@ public final class Contents {
    */
   public Slots read(ToIntFunction<Slots> finder) {
     catchUp();
-    return onlyVersion != null ? onlyVersion : node().read(node().strand(), handle, finder);
+    Slots version = onlyVersion != null ? onlyVersion : ThreadReads.again(handle);
+    return version != null ? version : node().read(node().strand(), handle, finder);
   }
 
   /** Does {@link #read} for a call that uses only the size and the keys. */
