@@ -29,10 +29,51 @@ public final class Exposures {
     this.blocks = blocks;
   }
 
+  /**
+   * The same blocks, in an array that is used again. A lock is old, so the JVM's collector would
+   * have to move each new set that it held. Thread-safe.
+   */
+  public static final class Log {
+    private long[] blocks = NONE.blocks;
+    private int size;
+
+    /** Does {@link Exposures#plus(long, long)} in place. */
+    public void add(long time, long stamp) {
+      if (time != NEVER) {
+        addExposed(time, stamp);
+      }
+    }
+
+    private synchronized void addExposed(long time, long stamp) {
+      if (stamp > stampAt(blocks, size, time)) {
+        if (blocks.length < size + 2) {
+          blocks = Arrays.copyOf(blocks, size == 0 ? 4 : 2 * MAX_BLOCKS + 2);
+        }
+        size = insert(blocks, size, time, stamp);
+      }
+    }
+
+    public synchronized void set(Exposures all) {
+      size = all.blocks.length;
+      if (blocks.length < size) {
+        blocks = new long[size <= 4 ? 4 : 2 * MAX_BLOCKS + 2];
+      }
+      System.arraycopy(all.blocks, 0, blocks, 0, size);
+    }
+
+    public synchronized Exposures get() {
+      return size == 0 ? NONE : new Exposures(Arrays.copyOf(blocks, size));
+    }
+  }
+
   /** Returns the stamp that a rendering which began at this time must show, or 0. */
   public long stampAt(long time) {
+    return stampAt(blocks, blocks.length, time);
+  }
+
+  private static long stampAt(long[] blocks, int size, long time) {
     long stamp = 0;
-    for (int i = 0; i < blocks.length && blocks[i] <= time; i += 2) {
+    for (int i = 0; i < size && blocks[i] <= time; i += 2) {
       stamp = blocks[i + 1];
     }
     return stamp;
@@ -44,24 +85,29 @@ public final class Exposures {
       return this;
     }
     long[] more = Arrays.copyOf(blocks, blocks.length + 2);
-    int size = 0;
-    while (size < blocks.length && blocks[size] < time) {
-      size += 2;
+    return new Exposures(Arrays.copyOf(more, insert(more, blocks.length, time, stamp)));
+  }
+
+  /** Puts a block into an array that has room for it, and returns the new size. */
+  private static int insert(long[] blocks, int oldSize, long time, long stamp) {
+    int place = 0;
+    while (place < oldSize && blocks[place] < time) {
+      place += 2;
     }
-    int uncovered = size;
-    while (uncovered < blocks.length && blocks[uncovered + 1] <= stamp) {
+    int uncovered = place;
+    while (uncovered < oldSize && blocks[uncovered + 1] <= stamp) {
       uncovered += 2;
     }
-    more[size++] = time;
-    more[size++] = stamp;
-    System.arraycopy(blocks, uncovered, more, size, blocks.length - uncovered);
-    size += blocks.length - uncovered;
+    System.arraycopy(blocks, uncovered, blocks, place + 2, oldSize - uncovered);
+    blocks[place] = time;
+    blocks[place + 1] = stamp;
+    int size = place + 2 + oldSize - uncovered;
     if (size > 2 * MAX_BLOCKS) {
-      int first = closestPair(more, size);
+      int first = closestPair(blocks, size);
       size -= 2;
-      System.arraycopy(more, first + 3, more, first + 1, size - first - 1);
+      System.arraycopy(blocks, first + 3, blocks, first + 1, size - first - 1);
     }
-    return new Exposures(Arrays.copyOf(more, size));
+    return size;
   }
 
   /** Finds the block that is nearest to the next, for its age. Most renderings began lately. */

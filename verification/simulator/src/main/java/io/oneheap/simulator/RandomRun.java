@@ -27,6 +27,7 @@ final class RandomRun {
     boolean hasGarden = world.oneIn(stripes == 1 ? 2 : 3);
     Simulation simulation = new Simulation(world, drawSetup(world, stripes, hasGarden), lines);
     simulation.trace.note("", "seeds", seed, simulation.setup);
+    simulation.tryLanes(world.pick(List.of(0.0, 0.5, 0.9, 1.0, 1.0)), seed);
     long delayNanos = world.pick(List.of(100, 500, 2000)) * World.MICROSECOND;
     Runnable normalNetwork = () -> simulation.network.setDelay(delayNanos / 10, delayNanos);
     normalNetwork.run();

@@ -30,7 +30,7 @@ class SetAsideScenariosTest extends Story {
     slow.isHeldUp = false;
 
     sim.await("the call", setAside::isIdle);
-    sim.await("the drafts to go", () -> b.handle(one.link().object).drafts == 0);
+    sim.await("the drafts to go", () -> b.handle(one.link().object).drafts() == 0);
     assertThat(setAside.failures).isEmpty();
   }
 

@@ -4,6 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapSetupException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.NodeStatistics;
+import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.engine.conflicts.Names;
 import io.oneheap.node.engine.core.NodeCore;
 import io.oneheap.node.engine.core.NodeSettings;
@@ -12,6 +13,7 @@ import io.oneheap.node.engine.delegation.Run;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.locks.HotLocks;
 import io.oneheap.node.engine.locks.PartlySaved;
+import io.oneheap.node.engine.sections.Lanes;
 import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.host.Parker;
 import io.oneheap.node.host.StackRoom;
@@ -53,7 +55,7 @@ public final class Node implements AutoCloseable {
   private final Tasks tasks;
   private final SkippedReleases skippedReleases;
   private final Rewrites rewrites;
-  private final Reentries reentries;
+  private final LaneCalls lanes;
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
   private final Strands strands = new Strands(() -> tasks().forStartedThread(blankStrand()));
@@ -67,7 +69,7 @@ public final class Node implements AutoCloseable {
     lockSets = new LockSets(this, runner);
     skippedReleases = new SkippedReleases(runner);
     rewrites = new Rewrites(this, runner);
-    reentries = new Reentries(runner);
+    lanes = new LaneCalls(runner);
     tasks = new Tasks(runner, strands);
   }
 
@@ -218,7 +220,7 @@ public final class Node implements AutoCloseable {
     version = readFor(strand, handle, Edit.SHAPE);
     if (strand.isTask()
         || handle.hasOverlays
-        || handle.drafts > (strand.drafts.get(handle) == null ? 0 : 1)) {
+        || handle.drafts() > (strand.drafts.get(handle) == null ? 0 : 1)) {
       int read = Edit.SHAPE;
       int slot = finder.applyAsInt(version);
       while (slot >= 0 && slot != read) { // A wait may have moved the element.
@@ -241,6 +243,10 @@ public final class Node implements AutoCloseable {
     if (clean != null && strand.readView().stillShows(handle)) {
       return value;
     }
+    Object drafted = core.lanes.readSlot(strand, handle, slot);
+    if (drafted != Lanes.DECLINED) {
+      return drafted;
+    }
     return inOutage == null
         ? readFor(strand, handle, slot).get(slot)
         : runner.block(() -> core.finalReads.read(strand, handle, slot, inOutage)).get(slot);
@@ -250,13 +256,17 @@ public final class Node implements AutoCloseable {
   public long readBits(Strand strand, Handle handle, int slot) {
     SlotSource clean = strand.readView().cleanSource(handle);
     long bits = clean == null ? 0 : clean.bits(slot);
-    return clean != null && strand.readView().stillShows(handle)
-        ? bits
+    if (clean != null && strand.readView().stillShows(handle)) {
+      return bits;
+    }
+    return core.lanes.readSlot(strand, handle, slot) instanceof Long drafted
+        ? drafted
         : readFor(strand, handle, slot).bits(slot);
   }
 
   private Slots readFor(Strand strand, Handle handle, int slot) {
-    return runner.block(() -> core.read(strand, handle, slot));
+    Slots drafted = core.lanes.read(strand, handle);
+    return drafted != null ? drafted : runner.block(() -> core.read(strand, handle, slot));
   }
 
   /** Asks for copies without waiting for them. */
@@ -269,7 +279,7 @@ public final class Node implements AutoCloseable {
   public void set(Strand strand, Handle handle, int slot, @Nullable Object value) {
     StackRoom.forStep();
     try {
-      if (!strand.setAgain(handle, slot, value)) {
+      if (!strand.setAgain(handle, slot, value) && !lanes.set(strand, handle, slot, value)) {
         runner.blockUntil(() -> core.set(strand, handle, slot, value));
       }
     } catch (OutOfMemoryError e) {
@@ -280,7 +290,9 @@ public final class Node implements AutoCloseable {
   /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
   public void splice(Strand strand, Handle handle, int index, int removed, int inserted) {
     try {
-      runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
+      if (!lanes.splice(strand, handle, index, removed, inserted)) {
+        runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
+      }
     } catch (OutOfMemoryError e) {
       throw breakDown(e);
     }
@@ -292,12 +304,14 @@ public final class Node implements AutoCloseable {
     if (mode == Mode.READ) {
       strand.readView().seal.check();
     }
-    if (reentries.enter(strand, handle, mode)) {
+    if (lanes.reenter(strand, handle, mode)) {
       return;
     }
     strand.additions.save();
     commitListeners.beforeAcquire(strand, mode);
-    if (BodyLocks.mayBlock(strand)) {
+    if (lanes.enter(strand, handle, mode)) {
+      return;
+    } else if (BodyLocks.mayBlock(strand)) {
       BodyLocks.acquire(runner, strand, handle, mode);
     } else {
       runner.blockUntil(() -> core.acquire(strand, handle, mode), strand);
@@ -335,7 +349,8 @@ public final class Node implements AutoCloseable {
       throws InterruptedException {
     strand.noteRequest(mode);
     commitListeners.beforeAcquire(strand, mode);
-    if (reentries.enter(strand, handle, mode)
+    if (lanes.reenter(strand, handle, mode)
+        || lanes.enter(strand, handle, mode)
         || (limitNanos == Parker.FOREVER
             && BodyLocks.acquireWhileKept(this, runner, strand, handle, mode))) {
       return true;
@@ -348,7 +363,8 @@ public final class Node implements AutoCloseable {
   public boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
     StackRoom.forLock();
     commitListeners.beforeAcquire(strand, mode);
-    return runner.block(() -> core.acquireUnlessUsed(strand, handle, mode));
+    return lanes.enter(strand, handle, mode)
+        || runner.block(() -> core.acquireUnlessUsed(strand, handle, mode));
   }
 
   /**
@@ -443,7 +459,8 @@ public final class Node implements AutoCloseable {
 
   /** Takes a lock only if its grant is here and no thread is in the way. */
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
-    return runner.call(() -> core.tryAcquire(strand, handle, mode));
+    return lanes.enter(strand, handle, mode)
+        || runner.call(() -> core.tryAcquire(strand, handle, mode));
   }
 
   /** Asks for a grant without waiting for it. */
@@ -458,8 +475,9 @@ public final class Node implements AutoCloseable {
       saveAdditions(strand, handle);
       commitListeners.beforeRelease(strand, handle);
       PartlySaved.locate(strand, handle);
-      if (!reentries.leave(strand, handle)) {
-        runner.leave(strand, () -> core.release(strand, handle));
+      if (!lanes.leave(strand, handle, true)) {
+        EncodedBatch prepared = core.lanes.prepare(strand, handle);
+        runner.leave(strand, () -> core.release(strand, handle, prepared));
       }
     } catch (HeapUnavailableException e) {
       // After a breakdown, the core is not asked.
@@ -495,7 +513,9 @@ public final class Node implements AutoCloseable {
   public void releaseUnchanged(Strand strand, Handle handle) {
     try {
       saveAdditions(strand, handle);
-      runner.leave(strand, () -> core.releaseUnchanged(strand, handle));
+      if (!lanes.leave(strand, handle, false)) {
+        runner.leave(strand, () -> core.releaseUnchanged(strand, handle));
+      }
     } catch (Error e) {
       throw breakDown(e);
     } finally {

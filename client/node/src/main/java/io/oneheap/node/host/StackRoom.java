@@ -48,7 +48,7 @@ public final class StackRoom {
   }
 
   /** For a call of the core, which may have to load and link classes. */
-  static void forCore() {
+  public static void forCore() {
     CORE.applyAsInt(1);
   }
 

@@ -12,6 +12,13 @@ public final class Batch {
   /** Stands for the stripe of a batch that has a part on each of several. */
   public static final int SEVERAL = -1;
 
+  /**
+   * A table by unsettled batch keeps this much room, or it would shrink and grow with each save.
+   */
+  public static final int OFTEN_UNSETTLED = 128;
+
+  private static final long[] NO_LOCKS = {};
+
   /** Orders all of a node's batches. Unlike the number, it does not restart at a new join. */
   final long order;
 
@@ -28,7 +35,7 @@ public final class Batch {
   public @Nullable Object author;
 
   /** The ids of the locks that its thread held, for errors. */
-  public long[] locks = {};
+  public long[] locks = NO_LOCKS;
 
   /** Stands for the strands whose task it was. */
   public List<?> parents = List.of();
@@ -59,8 +66,13 @@ public final class Batch {
 
   private List<Lock> pinned = List.of();
   private List<Lock> pinnedByReaders = List.of();
-  private @Nullable List<Waiter> waiters;
-  private final List<Lock> leftLocks = new ArrayList<>(1);
+
+  // Most batches have one waiter and one lock, and so need no lists.
+  private @Nullable Waiter firstWaiter;
+  private @Nullable List<Waiter> laterWaiters;
+  private @Nullable Lock firstLeft;
+  private @Nullable List<Lock> laterLeft;
+
   private boolean settled;
   private @Nullable Supplier<HeapException> failure;
 
@@ -85,11 +97,10 @@ public final class Batch {
   }
 
   public void wakeWhenSettled(Waiter waiter) {
-    if (waiters == null) {
-      waiters = new ArrayList<>(1);
-    }
-    if (!waiters.contains(waiter)) {
-      waiters.add(waiter);
+    if (firstWaiter == null) {
+      firstWaiter = waiter;
+    } else if (firstWaiter != waiter && (laterWaiters == null || !laterWaiters.contains(waiter))) {
+      laterWaiters = plus(laterWaiters, waiter);
     }
   }
 
@@ -99,6 +110,7 @@ public final class Batch {
       pinned = new ArrayList<>(2);
     }
     pinned.add(lock);
+    lock.closeLane();
     lock.pins++;
     lock.handle.disturb();
   }
@@ -118,6 +130,7 @@ public final class Batch {
       pinnedByReaders = new ArrayList<>(2);
     }
     pinnedByReaders.add(lock);
+    lock.closeLane();
     lock.readerPins++;
   }
 
@@ -130,7 +143,17 @@ public final class Batch {
 
   /** Notes a lock whose next holder would depend on this and on nothing newer. */
   void leftBehind(Lock lock) {
-    leftLocks.add(lock);
+    if (firstLeft == null) {
+      firstLeft = lock;
+    } else {
+      laterLeft = plus(laterLeft, lock);
+    }
+  }
+
+  private static <T> List<T> plus(@Nullable List<T> list, T element) {
+    List<T> all = list == null ? new ArrayList<>(2) : list;
+    all.add(element);
+    return all;
   }
 
   /** Any thread may call this. */
@@ -147,20 +170,33 @@ public final class Batch {
     settled = true;
     failure = cause;
     dependencies = Dependencies.NONE;
-    for (Lock lock : leftLocks) {
-      lock.expose(exposedAt, stamp);
-      Batch awaited = lock.dependencies().newestUnsettled();
-      if (awaited == null) {
-        lock.handedOnAt = Math.max(lock.handedOnAt, settledAt);
-        lock.dependencies(Dependencies.NONE);
-      } else if (awaited.order < order) { // Another stripe is slower.
-        awaited.leftBehind(lock);
-      }
+    if (firstLeft != null) {
+      handOn(firstLeft);
+      firstLeft = null;
     }
-    leftLocks.clear();
-    if (waiters != null) {
-      waiters.forEach(Waiter::wake);
-      waiters = null;
+    if (laterLeft != null) {
+      laterLeft.forEach(this::handOn);
+      laterLeft = null;
+    }
+    if (firstWaiter != null) {
+      firstWaiter.wake();
+      firstWaiter = null;
+    }
+    if (laterWaiters != null) {
+      laterWaiters.forEach(Waiter::wake);
+      laterWaiters = null;
+    }
+  }
+
+  private void handOn(Lock lock) {
+    lock.expose(exposedAt, stamp);
+    Batch awaited = lock.dependencies().newestUnsettled();
+    if (awaited == null) {
+      lock.handedOn(settledAt);
+      lock.dependencies(Dependencies.NONE);
+      lock.openLaneIfIdle();
+    } else if (awaited.order < order) { // Another stripe is slower.
+      awaited.leftBehind(lock);
     }
   }
 }

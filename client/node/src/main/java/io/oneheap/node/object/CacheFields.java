@@ -11,7 +11,7 @@ public abstract class CacheFields extends CopyFields {
   /** Its place in the table of handles, or -1 while it has none. */
   public int place = -1;
 
-  /** Counts the drafts, unacknowledged batches and fetches that forbid eviction. */
+  /** Counts the unacknowledged batches and fetches that forbid eviction. Drafts do too. */
   public int pins;
 
   /** What the cache counts for this; 0 while it is not in the cache. */

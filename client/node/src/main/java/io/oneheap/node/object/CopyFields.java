@@ -1,6 +1,7 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Premises.Scope;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handle} that has the object's copy, and this node's unsaved changes. */
@@ -38,9 +39,6 @@ public abstract class CopyFields extends LockFreeFields {
 
   /** Whether this node has unacknowledged edits of the object. */
   public boolean hasOverlays;
-
-  /** How many strands have a draft of the object. */
-  public int drafts;
 
   CopyFields(long id, Creation creation) {
     super(id);
@@ -85,6 +83,18 @@ public abstract class CopyFields extends LockFreeFields {
     }
     mutable.become(version);
     return true;
+  }
+
+  /** Returns whether the copy changes in place, and an edit sets only its numbers. */
+  public boolean mayTakeInPlace(Edit edit) {
+    return mutable != null && !isReadWhole && mutable.mayTake(edit);
+  }
+
+  /**
+   * Applies such an edit, and builds no version. Close the handle and raise {@link #since} first.
+   */
+  public void takeInPlace(Edit edit) {
+    Objects.requireNonNull(mutable).take(edit);
   }
 
   public boolean isMutable() {

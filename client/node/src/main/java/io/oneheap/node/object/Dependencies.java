@@ -30,6 +30,11 @@ public final class Dependencies {
     return new Dependencies(new Batch[] {batch}, 0);
   }
 
+  /** Adds a batch that has just been published. */
+  public Dependencies plusNew(Batch batch) {
+    return this == NONE ? on(batch) : plus(on(batch));
+  }
+
   /**
    * Adds the unsettled batches of {@code more}, and its {@link #stamp}. Forgets saved batches, but
    * never failed ones.

@@ -1,5 +1,8 @@
 package io.oneheap.node.object;
 
+import io.oneheap.node.object.Step.Splice;
+import io.oneheap.node.object.Step.Write;
+import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
@@ -18,10 +21,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thread's steps on one object: first its draft, then part of a batch. It keeps the steps, not
  * just their result, so that it can be laid over a newer version.
+ *
+ * <p>Over a copy that changes in place it has no result, and each write keeps only the value that
+ * it replaces. No version is built until one is {@linkplain #over asked for}.
  */
 public final class Edit {
   /** Up to this many steps are searched one by one. */
   private static final int FEW_STEPS = 8;
+
+  /** Room for the old values of a few numbers. */
+  private static final int SEEN_BYTES = 40;
 
   /** Stands for all of an object's slots. */
   public static final int ANY_SLOT = -1;
@@ -42,8 +51,8 @@ public final class Edit {
     final int steps;
     final int firstSinceSplice;
     final @Nullable Basis resizeBasis;
-    final Slots base;
-    final Slots result;
+    final SlotSource base;
+    final @Nullable Slots result;
     final List<Write> writes = new ArrayList<>(4);
     boolean resized;
 
@@ -72,12 +81,12 @@ public final class Edit {
   private int firstSinceSplice;
   private @Nullable Int2ObjectOpenHashMap<Write> writesSinceSplice;
 
-  // The last result, and the version beneath it.
-  private Slots base;
-  private Slots result;
+  // The last result, if the base is a version.
+  private SlotSource base;
+  private @Nullable Slots result;
 
   /** The last version that the steps were found to suit. */
-  private Slots suited;
+  private SlotSource suited;
 
   private final Scope scope;
 
@@ -93,16 +102,21 @@ public final class Edit {
   private @Nullable Basis resizeBasis;
 
   /** A set relies on the object as far as {@code scope} says. */
-  public Edit(Slots base, Scope scope) {
+  public Edit(SlotSource base, Scope scope) {
     this.base = base;
-    this.result = base;
+    this.result = base instanceof Slots version ? version : null;
     this.suited = base;
     this.scope = scope;
   }
 
-  /** Says what the steps that follow are based on. */
-  public void basedOn(Slots version, @Nullable HeldLock held) {
-    over(version);
+  /** Says what the steps that follow are based on. Only sets of fields may rest on no version. */
+  public void basedOn(SlotSource source, @Nullable HeldLock held) {
+    if (source instanceof Slots version) {
+      over(version);
+    } else {
+      base = source;
+      result = null;
+    }
     locks = held;
   }
 
@@ -111,7 +125,7 @@ public final class Edit {
   }
 
   /** Returns whether a collection's slots may have moved beneath the steps. */
-  public boolean mayNotSuit(Slots version) {
+  public boolean mayNotSuit(SlotSource version) {
     return version != suited && scope != Scope.FIELDS;
   }
 
@@ -131,8 +145,43 @@ public final class Edit {
   /** Returns the slots that an edit sets, unless it {@link #isResizing}. */
   public int[] slots() {
     int[] slots = new int[steps.size()];
-    Arrays.setAll(slots, i -> ((Write) steps.get(i)).slot);
+    Arrays.setAll(slots, this::slotOfStep);
     return slots;
+  }
+
+  /** Returns a bit for each slot that an edit sets, or 0 if it resizes or sets any past 63. */
+  public long lowSlots() {
+    long slots = 0;
+    for (int i = 0; !isResizing() && highestWritten < Long.SIZE && i < steps.size(); i++) {
+      slots |= 1L << slotOfStep(i);
+    }
+    return slots;
+  }
+
+  /** This and {@link #valueOfStep} are for an edit that does not resize. */
+  int slotOfStep(int index) {
+    return ((Write) steps.get(index)).slot;
+  }
+
+  @Nullable Object valueOfStep(int index) {
+    return ((Write) steps.get(index)).value;
+  }
+
+  /** Returns a {@linkplain SlotSource#boxed boxed} slot of such an edit over a copy. */
+  public @Nullable Object boxedOver(SlotSource copy, int slot) {
+    Write write = earlierWrite(slot);
+    return write == null ? copy.boxed(slot) : copy.asStored(write.value);
+  }
+
+  /** Returns whether a copy is sure to have all that the steps rely on. */
+  public boolean restsOn(SlotSource copy) {
+    boolean same = resizeBasis == null || resizeBasis.version == copy;
+    for (int i = 0; same && i < steps.size() && steps.get(i) instanceof Write write; i++) {
+      same =
+          (write.base == copy && copy instanceof Slots)
+              || (scope == Scope.FIELDS && Objects.equals(write.seen(), copy.boxed(write.slot)));
+    }
+    return same;
   }
 
   /** Returns whether this may change a slot, {@link #ANY_SLOT} or the {@link #SHAPE}. */
@@ -144,9 +193,9 @@ public final class Edit {
   public @Nullable Conflict findConflict(Finder finder) {
     Conflict found = resizeBasis == null ? null : finder.find(ANY_SLOT, resizeBasis);
     for (int i = 0; found == null && i < steps.size() && steps.get(i) instanceof Write write; i++) {
-      found = finder.find(write.slot, write.basis);
+      found = finder.find(write.slot, write.basis());
       if (found == null && scope == Scope.ENTRIES && write.slot > 0) {
-        found = finder.find(write.slot - 1, write.basis);
+        found = finder.find(write.slot - 1, write.basis());
       }
     }
     return found;
@@ -157,32 +206,45 @@ public final class Edit {
     if (isResizing()) {
       return new Base(id, stamp, Scope.WHOLE, 0);
     }
-    Output seen = new Output();
+    Output seen = new Output(SEEN_BYTES);
     if (scope != Scope.FIELDS) {
-      seen.writeVar(((Write) steps.get(0)).basis.version.length());
+      seen.writeVar(((Write) steps.get(0)).base.length());
     }
-    for (int slot : scope.slotsBehind(slots())) {
-      Write write = earlierWrite(slot);
-      Objects.requireNonNull(write == null ? earlierWrite(slot + 1) : write)
-          .basis
-          .version
-          .write(seen, slot);
+    long low = scope == Scope.ENTRIES ? 0 : lowSlots(); // These need no sorting.
+    for (long left = low; left != 0; left &= left - 1) {
+      writeSeen(seen, Long.numberOfTrailingZeros(left));
+    }
+    if (low == 0) {
+      for (int slot : scope.slotsBehind(slots())) {
+        writeSeen(seen, slot);
+      }
     }
     return new Base(id, stamp, scope, Premises.digest(seen));
   }
 
-  /** Returns the version that the steps were last laid over. */
-  public Slots beneath() {
-    return base;
+  private void writeSeen(Output out, int slot) {
+    Write found = earlierWrite(slot);
+    Write write = Objects.requireNonNull(found == null ? earlierWrite(slot + 1) : found);
+    if (write.base instanceof Slots || write.base.width() != Body.VALUES) {
+      write.version().write(out, slot);
+    } else {
+      Values.write(out, write.seen);
+    }
   }
 
+  /** Returns the version that the steps were last laid over. */
+  public Slots beneath() {
+    return (Slots) base;
+  }
+
+  /** Returns what they made of that. */
   public Slots result() {
-    return result;
+    return Objects.requireNonNull(result);
   }
 
   /** Returns the length of the last result. */
   public int length() {
-    return result.length();
+    return result == null ? base.length() : result.length();
   }
 
   /** Returns a copy, in which the same steps can be undone. */
@@ -192,7 +254,7 @@ public final class Edit {
     copy.resizeBasis = resizeBasis;
     for (Step step : steps) {
       if (step instanceof Write write) {
-        Write same = copy.add(new Write(write.slot, write.basis));
+        Write same = copy.add(new Write(write.slot, write.base, write.seen, write.locks));
         if (write.isUndoable) {
           same.value = write.valueBefore;
           copy.remember(same);
@@ -246,27 +308,30 @@ public final class Edit {
 
   public Slots over(Slots version) {
     if (version != base) {
-      base = version;
-      result = version;
-      for (Step step : steps) {
-        result = step.applyTo(result);
+      Slots next = version;
+      for (int i = 0; i < steps.size(); i++) {
+        next = steps.get(i).applyTo(next);
       }
+      base = version;
+      result = next;
     }
-    return result;
+    return result();
   }
 
   /** Writing a slot again replaces the earlier write, so a loop ships only its last value. */
   public void set(int slot, @Nullable Object value) {
     Write write = earlierWrite(slot);
     if (write == null) {
-      write = add(new Write(slot, new Basis(base, locks)));
+      write = add(new Write(slot, base, result == null ? base.boxed(slot) : null, locks));
     }
-    if (scope != Scope.FIELDS && slot >= result.length()) {
+    if (scope != Scope.FIELDS && slot >= length()) {
       resize();
     }
     remember(write);
     write.value = value;
-    result = write.applyTo(result);
+    if (result != null) {
+      result = write.applyTo(result);
+    }
   }
 
   /** Keeps a write's present value for an undo. */
@@ -282,7 +347,7 @@ public final class Edit {
     Splice splice = new Splice(index, removed, inserted);
     add(splice);
     resize();
-    result = splice.applyTo(result);
+    result = splice.applyTo(result());
   }
 
   /** Does {@link #changes} while the edit's own thread may be writing. It may err towards true. */
@@ -305,7 +370,7 @@ public final class Edit {
         .mapToInt(
             step ->
                 step instanceof Write write
-                        && (scope == Scope.FIELDS || write.slot < write.basis.version.length())
+                        && (scope == Scope.FIELDS || write.slot < write.base.length())
                     ? write.slot
                     : SHAPE);
   }
@@ -332,13 +397,14 @@ public final class Edit {
       undo.resized = true;
     }
     if (resizeBasis == null) {
-      resizeBasis = new Basis(base, locks);
+      resizeBasis = new Basis(beneath(), locks);
     }
   }
 
   /** Encodes the steps, and shows {@code stored} each value that they store. */
   public void write(Output out, Consumer<@Nullable Object> stored) {
-    for (Step step : steps) {
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
       if (step instanceof Write write) {
         stored.accept(write.value);
         Changes.set(out, write.slot);
@@ -351,10 +417,11 @@ public final class Edit {
 
   private @Nullable Write earlierWrite(int slot) {
     if (writesSinceSplice == null && steps.size() - firstSinceSplice > FEW_STEPS) {
-      writesSinceSplice = new Int2ObjectOpenHashMap<>();
+      Int2ObjectOpenHashMap<Write> bySlot = new Int2ObjectOpenHashMap<>();
       for (Step step : steps.subList(firstSinceSplice, steps.size())) {
-        writesSinceSplice.put(((Write) step).slot, (Write) step);
+        bySlot.put(((Write) step).slot, (Write) step);
       }
+      writesSinceSplice = bySlot; // Only now, since a reader's stack may overflow.
     }
     if (writesSinceSplice != null) {
       return writesSinceSplice.get(slot);
@@ -365,36 +432,5 @@ public final class Edit {
       }
     }
     return null;
-  }
-
-  private sealed interface Step {
-    Slots applyTo(Slots slots);
-  }
-
-  private static final class Write implements Step {
-    final int slot;
-    @Nullable Object value;
-    @Nullable Object valueBefore;
-    boolean isUndoable;
-
-    /** That of the first write to the slot. */
-    final Basis basis;
-
-    Write(int slot, Basis basis) {
-      this.slot = slot;
-      this.basis = basis;
-    }
-
-    @Override
-    public Slots applyTo(Slots slots) {
-      return slots.with(slot, value);
-    }
-  }
-
-  private record Splice(int index, int removed, int inserted) implements Step {
-    @Override
-    public Slots applyTo(Slots slots) {
-      return slots.splice(index, removed, inserted);
-    }
   }
 }

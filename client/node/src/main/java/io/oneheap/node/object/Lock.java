@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A lock soon belongs to the JVM's old generation, where each stored reference is work for the
  * next young collection. So its modes are numbers, and its dependencies are in a table.
  */
-public final class Lock {
+public final class Lock extends LockWord {
   /** A turn after a recall serves at most this many of the threads that were waiting... */
   private static final int TURN_ENTRIES = 256;
 
@@ -37,6 +37,9 @@ public final class Lock {
   public final byte stripe;
   public long token;
 
+  /** Its place in the node's list of locks. */
+  public int place;
+
   /** At or above all that the lock's writers have seen or saved. */
   private long stamp;
 
@@ -44,10 +47,10 @@ public final class Lock {
   private long readersStamp;
 
   /** Those that came with the grant, by its stripe's clock. */
-  public Exposures grantedExposures = Exposures.NONE;
+  public final Exposures.Log grantedExposures = new Exposures.Log();
 
   /** Those of this node's blocks since, by the node's clock. */
-  private Exposures ownExposures = Exposures.NONE;
+  private final Exposures.Log ownExposures = new Exposures.Log();
 
   private long foundTakenAt = Exposures.NEVER;
 
@@ -60,7 +63,7 @@ public final class Lock {
   private boolean hasDependencies;
 
   /** By this count of the node's changes, all else that was published under it was saved. */
-  public long handedOnAt;
+  private long handedOnAt;
 
   /** Whether another node is likely to want a write grant next, so it should not lie idle. */
   public boolean passesOn;
@@ -87,9 +90,6 @@ public final class Lock {
 
   private long turnEndNanos;
 
-  /** The number of readers, or -1 for a writer. Never 0 while any strand holds the lock. */
-  private int holders;
-
   /** The threads that have read under it with an unshared lock, and for which the grant stays. */
   private @Nullable List<Waiter> keepers;
 
@@ -114,6 +114,7 @@ public final class Lock {
   }
 
   public void requested(Mode mode) {
+    closeLane();
     requested = code(mode);
   }
 
@@ -133,6 +134,7 @@ public final class Lock {
 
   /** Keeps the dependencies until they are all settled. Then {@link #handedOnAt} covers them. */
   public void dependencies(Dependencies next) {
+    closeLane();
     raiseStamp(Mode.WRITE, (next == Dependencies.NONE ? dependencies() : next).stamp());
     Batch newest = next.newestUnsettled();
     if (newest != null) {
@@ -146,17 +148,20 @@ public final class Lock {
 
   /** Returns this node's exposed blocks, with those that are not saved yet. */
   public Exposures ownExposures() {
-    return ownExposures.plus(dependencies().exposedAt(), Exposures.UNSAVED);
+    return ownExposures.get().plus(dependencies().exposedAt(), Exposures.UNSAVED);
   }
 
-  /** Notes a block that others could know of from this time on, and a stamp that covers it. */
+  /**
+   * Notes a block that others could know of from this time on, and a stamp that covers it. The
+   * lock's writer may do so with no mutex.
+   */
   public void expose(long time, long covering) {
-    ownExposures = ownExposures.plus(time, covering);
+    ownExposures.add(time, covering);
   }
 
   /** Notes that some thread is about to find the lock taken, which exposes a writer. */
   public void foundTaken(long now) {
-    foundTakenAt = holders < 0 ? Math.min(foundTakenAt, now) : foundTakenAt;
+    foundTakenAt = holders() < 0 ? Math.min(foundTakenAt, now) : foundTakenAt;
   }
 
   /** Follows the release by a writer that may have been exposed, and have heard of a stamp. */
@@ -164,14 +169,25 @@ public final class Lock {
     long first = Math.min(time, foundTakenAt);
     if (first != Exposures.NEVER) {
       foundTakenAt = Exposures.NEVER;
-      expose(first, Math.max(stamp, heard));
+      expose(first, Math.max(stampFor(Mode.READ), heard));
       dependencies().expose(first);
     }
   }
 
   /** Returns the floor of a thread that takes the lock, apart from what it will depend on. */
   public long stampFor(Mode mode) {
-    return mode == Mode.WRITE ? Math.max(stamp, readersStamp) : stamp;
+    long ofWriters = Math.max(stamp, laneStamp);
+    return mode == Mode.WRITE
+        ? Math.max(ofWriters, Math.max(readersStamp, laneReadersStamp))
+        : ofWriters;
+  }
+
+  public long handedOnAt() {
+    return Math.max(handedOnAt, laneLeftAt);
+  }
+
+  public void handedOn(long time) {
+    handedOnAt = Math.max(handedOnAt, time);
   }
 
   /** Notes what a holder in this mode has seen or saved. */
@@ -188,12 +204,30 @@ public final class Lock {
     return granted() == Mode.NONE && !isInUse();
   }
 
-  public boolean isHeld() {
-    return holders != 0;
+  /**
+   * Lets threads take and leave the lock with no mutex, if none of its rules has anything to do. A
+   * new grant stays closed, since its first use has.
+   */
+  public void openLaneIfIdle() {
+    if (queue == null
+        && usedSinceGrant
+        && !hasDependencies
+        && granted() != Mode.NONE
+        && requested() == Mode.NONE
+        && !isRecalled()
+        && !isPinned()
+        && !isKept()
+        && !passesOn
+        && !isExpected
+        && !(cameEmpty && granted() == Mode.WRITE)
+        && foundTakenAt == Exposures.NEVER) {
+      handle.disturb();
+      openLane(granted());
+    }
   }
 
   public boolean isInUse() {
-    return isHeld() || isPinned() || queue != null || isKept() || requested() != Mode.NONE;
+    return holders() != 0 || isPinned() || queue != null || isKept() || requested() != Mode.NONE;
   }
 
   public boolean isKept() {
@@ -209,6 +243,7 @@ public final class Lock {
   }
 
   public void keepFor(Waiter waiter) {
+    closeLane();
     keepers = keepers == null ? new ArrayList<>(1) : keepers;
     if (!keepers.contains(waiter)) {
       keepers.add(waiter);
@@ -260,7 +295,7 @@ public final class Lock {
         return true;
       }
     }
-    return isHeld() && (mode == Mode.WRITE || holders < 0 || isRecalled());
+    return isHeld() && (mode == Mode.WRITE || holders() < 0 || isRecalled());
   }
 
   public boolean isAwaitedForWriting() {
@@ -268,6 +303,7 @@ public final class Lock {
   }
 
   public void enqueue(Waiter waiter, Mode mode) {
+    closeLane();
     if (waiter.queuedFor == Mode.NONE) {
       if (queue == null) {
         queue = new ArrayDeque<>(4);
@@ -304,12 +340,12 @@ public final class Lock {
   }
 
   public boolean mayEnter(Waiter waiter, Mode mode) {
-    boolean closed = mode == Mode.WRITE ? holders != 0 || isPinned() : holders < 0 || pins > 0;
+    boolean closed = mode == Mode.WRITE ? holders() != 0 || isPinned() : holders() < 0 || pins > 0;
     if (closed || !granted().covers(mode)) {
       return false;
     } else if (isKeptBy(waiter) && isRecalled()) {
       return true; // The grant stays for this thread alone.
-    } else if (holders > 0 && handle.isOnlyTried) {
+    } else if (holders() > 0 && handle.isOnlyTried) {
       return true;
     }
     return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
@@ -323,7 +359,8 @@ public final class Lock {
 
   /** Returns whether threads, and not only unsaved batches, keep a recalled grant here. */
   public boolean isKeptByThreads() {
-    return isRecalled() && (turnEntries > 0 || holders < 0 || (holders > 0 && keep() == Mode.NONE));
+    return isRecalled()
+        && (turnEntries > 0 || holders() < 0 || (holders() > 0 && keep() == Mode.NONE));
   }
 
   /** Returns whether more threads will use the lock before it leaves. */
@@ -365,21 +402,23 @@ public final class Lock {
   public void enter(Waiter waiter, Mode mode) {
     bypasses = queue == null || waiter == next() ? 0 : bypasses + 1;
     dequeue(waiter);
-    holders = mode == Mode.WRITE ? -1 : holders + 1;
+    holders(holders() + (mode == Mode.WRITE ? -1 : 1));
     usedSinceGrant = true;
     isExpected = false;
   }
 
   /** Turns the writer into the only reader. */
   public void downgrade() {
-    holders = 1;
+    closeLane();
+    holders(1);
   }
 
   public void exit() {
-    holders = Math.max(0, holders - 1);
+    holders(Math.max(0, holders() - 1));
   }
 
   public void grant(Mode mode, long newToken, long nowNanos) {
+    closeLane();
     granted = code(mode);
     token = newToken;
     usedSinceGrant = false;
@@ -390,6 +429,7 @@ public final class Lock {
   }
 
   public void recall(Mode mode, long nowNanos) {
+    closeLane();
     if (!isRecalled()) {
       startTurn(nowNanos);
     }
@@ -413,7 +453,7 @@ public final class Lock {
     return !isPinned()
             && !isKept()
             && turnEntries == 0
-            && (holders == 0 || (holders > 0 && keep() == Mode.READ))
+            && (holders() == 0 || (holders() > 0 && keep() == Mode.READ))
         ? keep()
         : null;
   }
@@ -429,12 +469,13 @@ public final class Lock {
 
   /** Notes that the grant is now only {@code kept}. */
   public void reduce(Mode kept) {
+    closeLane();
     granted = code(kept);
     passesOn = false;
     keep = code(Mode.WRITE);
     if (kept == Mode.NONE) {
       dependencies(Dependencies.NONE);
-      ownExposures = Exposures.NONE;
+      ownExposures.set(Exposures.NONE);
     }
   }
 

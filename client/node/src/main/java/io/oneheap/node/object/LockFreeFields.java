@@ -2,11 +2,17 @@ package io.oneheap.node.object;
 
 import io.oneheap.protocol.Ref;
 import java.util.Objects;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handle} that any thread may use without the node's mutex. */
 public abstract class LockFreeFields extends Ref {
+  private static final int OPEN = 1;
+  private static final int ONE_DRAFT = 2;
+  private static final VarHandle STATE = Fields.find(MethodHandles.lookup(), "state", int.class);
+  
   private static final AtomicReferenceFieldUpdater<LockFreeFields, Object> INSTANCE =
       AtomicReferenceFieldUpdater.newUpdater(LockFreeFields.class, Object.class, "instance");
 
@@ -18,10 +24,11 @@ public abstract class LockFreeFields extends Ref {
   public volatile @Nullable InstanceEntry entry;
 
   /**
-   * True only while every thread would read exactly {@link #clean}. That stays while this is false,
-   * since storing it again would dirty an old handle for the JVM's collector.
+   * Has {@link #OPEN} only while every thread would read exactly {@link #clean} but for drafts, and
+   * counts those above it. The copy stays while this is closed, since storing it again would dirty
+   * an old handle for the JVM's collector.
    */
-  private volatile boolean isOpen;
+  private volatile int state;
 
   private volatile @Nullable SlotSource clean;
 
@@ -46,22 +53,45 @@ public abstract class LockFreeFields extends Ref {
     super(id);
   }
 
-  /** Lets every thread read this copy with no lock. */
+  /** Lets every thread read this copy with no lock, whenever it has no draft. */
   public void open(SlotSource copy) {
     if (clean != copy) {
       clean = copy;
     }
-    if (!isOpen) {
-      isOpen = true;
+    if ((state & OPEN) == 0) {
+      add(OPEN);
     }
   }
 
   /** Sends every read to the slow path. */
   public void close() {
     disturb();
-    if (isOpen) {
-      isOpen = false;
+    if ((state & OPEN) != 0) {
+      add(-OPEN);
     }
+  }
+
+  /** Counts the strands that have a draft of the object. While any has, no read is lock-free. */
+  public int drafts() {
+    return state / ONE_DRAFT;
+  }
+
+  public void countDrafts(int change) {
+    add(change * ONE_DRAFT);
+  }
+
+  /** Counts a draft if the handle is open and has no other. */
+  public boolean tryToCountSoleDraft() {
+    return STATE.compareAndSet(this, OPEN, OPEN + ONE_DRAFT);
+  }
+
+  /** Returns the latest copy if nothing but this many drafts lies over it, or null. */
+  public @Nullable SlotSource sourceBeneath(int drafts) {
+    return state == OPEN + drafts * ONE_DRAFT ? clean : null;
+  }
+
+  private void add(int change) {
+    STATE.getAndAdd(this, change);
   }
 
   /** Closes, and lets go of the copy that was open. */
@@ -88,7 +118,7 @@ public abstract class LockFreeFields extends Ref {
 
   /** Returns the latest copy, or null. It is a hint: to read, ask a read view. */
   public @Nullable SlotSource cleanSource() {
-    return isOpen ? clean : null;
+    return state == OPEN ? clean : null;
   }
 
   /** Returns {@link #cleanSource} if it is an immutable version, or null. */

@@ -77,6 +77,25 @@ public final class MutableCopy extends SlotSource {
     ticket = recent.add(next);
   }
 
+  boolean mayTake(Edit edit) {
+    boolean may = !edit.isResizing();
+    for (int i = 0; may && i < edit.stepCount(); i++) {
+      int slot = edit.slotOfStep(i);
+      may = isUnboxed(slot) && (width != Body.VALUES || Boxes.areAlike(first[slot], edit.valueOfStep(i)));
+    }
+    return may;
+  }
+
+  void take(Edit edit) {
+    for (int i = 0; i < edit.stepCount(); i++) {
+      int slot = edit.slotOfStep(i);
+      NUMBERS.setRelease(numbers, indexOf(slot), Boxes.bitsOf(asStored(edit.valueOfStep(i))));
+    }
+    ticket = RecentVersions.NO_TICKET;
+  }
+
+  
+
   /** Returns the copy as it is now. Two calls may give equal versions, but never the base. */
   Slots version() {
     Slots version = recent.find(ticket);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecentVersions {
   private static final int SIZE = 256;
 
+  /** Finds no version. */
+  static final long NO_TICKET = -SIZE;
+
   private final @Nullable Slots[] ring = new Slots[SIZE];
   private long lastTicket;
 

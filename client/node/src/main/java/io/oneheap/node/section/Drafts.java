@@ -2,26 +2,40 @@ package io.oneheap.node.section;
 
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One strand's unpublished edits, in the order that it first wrote each object. */
+/**
+ * One strand's unpublished edits, in the order that it first wrote each object. A plain strand adds
+ * its first few with no mutex, and other threads may {@link #get} them meanwhile.
+ */
 public final class Drafts {
+  /** Up to this many are searched one by one. */
+  private static final int FEW = 16;
+
   /** Set from the block's first signal until all that it has written is saved or dropped. */
   public volatile @Nullable SignalledWrites signalled;
 
   /** Set while another thread waits for these. */
   DraftWait.@Nullable Awaited awaited;
 
-  private final Map<Handle, Edit> edits = new LinkedHashMap<>();
+  private @Nullable Handle[] handles = new Handle[FEW];
+  private @Nullable Edit[] edits = new Edit[FEW];
+  private volatile int size;
+
+  /** Null until there are more than a few. */
+  private @Nullable Object2IntMap<Handle> places;
 
   /** The edits as they were when each open atomic stretch began, innermost last. */
   private final List<Map<Handle, Edit>> marks = new ArrayList<>(0);
@@ -36,36 +50,117 @@ public final class Drafts {
   private @Nullable Edit last;
 
   public boolean isEmpty() {
-    return edits.isEmpty();
+    return size == 0;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public Handle handle(int place) {
+    return Objects.requireNonNull(handles[place]);
+  }
+
+  public Edit edit(int place) {
+    return Objects.requireNonNull(edits[place]);
   }
 
   public @Nullable Edit get(Handle handle) {
-    return edits.get(handle);
+    int place = placeOf(handle);
+    return place < 0 ? null : edits[place];
   }
 
-  public Set<Handle> handles() {
-    return edits.keySet();
+  private int placeOf(Handle handle) {
+    if (places != null) {
+      return places.getOrDefault(handle, -1);
+    }
+    int place = size - 1;
+    while (place >= 0 && handle(place).id() != handle.id()) {
+      place--;
+    }
+    return place;
   }
 
-  public Set<Map.Entry<Handle, Edit>> entries() {
-    return edits.entrySet();
+  /** Returns a copy. */
+  public List<Handle> handles() {
+    List<Handle> all = new ArrayList<>(size);
+    for (int place = 0; place < size; place++) {
+      all.add(handle(place));
+    }
+    return all;
   }
 
   public void forEach(BiConsumer<Handle, Edit> action) {
-    edits.forEach(action);
+    for (int place = 0; place < size; place++) {
+      action.accept(handle(place), edit(place));
+    }
   }
 
+  /** Returns whether one more can be added with no mutex. */
+  public boolean hasRoom() {
+    return size < FEW && places == null;
+  }
+
+  /** Adds the edit of an object that has none. */
   public void put(Handle handle, Edit edit) {
-    edits.put(handle, edit);
+    int place = size;
+    if (!hasRoom()) {
+      index(handle, place);
+    }
+    handles[place] = handle;
+    edits[place] = edit;
+    size = place + 1;
+  }
+
+  private void index(Handle handle, int place) {
+    if (places == null) {
+      places = new Object2IntOpenHashMap<>();
+      for (int earlier = 0; earlier < place; earlier++) {
+        places.put(handle(earlier), earlier);
+      }
+    }
+    places.put(handle, place);
+    if (place == handles.length) {
+      handles = Arrays.copyOf(handles, 2 * place);
+      edits = Arrays.copyOf(edits, 2 * place);
+    }
+  }
+
+  /** Removes an edit. Those after it move up, and are mostly few: undone edits are the latest. */
+  private void remove(Handle handle) {
+    int last = size - 1;
+    for (int place = placeOf(handle); place < last; place++) {
+      handles[place] = handles[place + 1];
+      edits[place] = edits[place + 1];
+      if (places != null) {
+        places.put(handle(place), place);
+      }
+    }
+    if (places != null) {
+      places.removeInt(handle);
+    }
+    handles[last] = null;
+    edits[last] = null;
+    size = last;
   }
 
   public void clear() {
     SignalledWrites writes = signalled;
     if (writes != null) {
-      edits.forEach(writes::release);
+      forEach(writes::release);
     }
     endWaits();
-    edits.clear();
+    if (places != null) {
+      places = null;
+      handles = new Handle[FEW];
+      edits = new Edit[FEW];
+    } else {
+      for (int place = size - 1; place >= 0; place--) {
+        handles[place] = null;
+        edits[place] = null;
+      }
+    }
+    size = 0;
     forgetLast();
   }
 
@@ -134,14 +229,16 @@ public final class Drafts {
   /** Undoes those writes. Reports each object that no longer has an edit. */
   public void undo(Consumer<Handle> undrafted) {
     forgetLast();
-    undoable.forEach(
-        (handle, edit) -> {
-          edit.undo();
-          if (edit.isEmpty()) {
-            edits.remove(handle);
-            undrafted.accept(handle);
-          }
-        });
+    List<Handle> touched = new ArrayList<>(undoable.keySet());
+    Collections.reverse(touched);
+    for (Handle handle : touched) {
+      Edit edit = Objects.requireNonNull(undoable.get(handle));
+      edit.undo();
+      if (edit.isEmpty()) {
+        remove(handle);
+        undrafted.accept(handle);
+      }
+    }
     keepUndoable();
   }
 
@@ -152,7 +249,7 @@ public final class Drafts {
   /** Remembers the edits as they are. */
   public void mark() {
     Map<Handle, Edit> mark = new HashMap<>();
-    edits.forEach((handle, edit) -> mark.put(handle, edit.copy()));
+    forEach((handle, edit) -> mark.put(handle, edit.copy()));
     marks.add(mark);
   }
 
@@ -164,15 +261,18 @@ public final class Drafts {
   public void resetToMark(Consumer<Handle> undrafted) {
     Map<Handle, Edit> mark = marks.remove(marks.size() - 1);
     forgetLast();
-    for (Handle handle : List.copyOf(edits.keySet())) {
-      Edit marked = edits.compute(handle, (same, edit) -> mark.get(handle));
+    for (int place = size - 1; place >= 0; place--) {
+      Handle handle = handle(place);
+      Edit marked = mark.get(handle);
+      edits[place] = marked;
       undoable.compute(
           handle, (same, edit) -> marked != null && marked.isUndoable() ? marked : null);
       if (marked == null) {
+        remove(handle);
         undrafted.accept(handle);
       }
     }
-    if (edits.isEmpty()) {
+    if (isEmpty()) {
       endWaits();
     }
   }

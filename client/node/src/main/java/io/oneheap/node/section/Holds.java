@@ -4,7 +4,12 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Lock;
 import io.oneheap.protocol.Mode;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -12,21 +17,25 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The locks that one strand holds, in the order that it took them. Only its own calls change them.
+ * The locks that one strand holds, in the order that it took them. Only its own calls change them,
+ * perhaps with no mutex. Other threads may then use {@link #on} and {@link #snapshot}.
  */
 public final class Holds {
+  private static final VarHandle HOLDS = MethodHandles.arrayElementVarHandle(Hold[].class);
+
   /** The write locks that were left within an atomic stretch, and are released after it. */
   public final Set<Handle> kept = new LinkedHashSet<>();
 
-  /** Whether the node's list of strands that hold or await a lock has this one. */
-  public boolean isListed;
+  public final Listing listing = new Listing();
 
   /** Whether this is a thread's own strand, whose locks no other thread would release. */
   public boolean endWithThread;
 
   public @Nullable MonitorBlock innermostBlock;
 
-  private final List<Hold> holds = new ArrayList<>(2);
+  private @Nullable Hold[] holds = new Hold[4];
+  private int count;
+
   private int writeHolds;
   private long stripes;
 
@@ -36,7 +45,22 @@ public final class Holds {
   private int chained;
 
   public int count() {
-    return holds.size();
+    return count;
+  }
+
+  /** Returns a hold by its place, which must be below the {@link #count}. */
+  public Hold get(int index) {
+    return Objects.requireNonNull(holds[index]);
+  }
+
+  /** Returns whether one more hold can be added with no mutex. */
+  public boolean hasRoom() {
+    return count < holds.length;
+  }
+
+  /** Returns whether a hold can be removed with no mutex. At most one other then moves. */
+  public boolean isAmongLastTwo(Hold hold) {
+    return holds[count - 1] == hold || holds[count - 2] == hold;
   }
 
   int writeCount() {
@@ -45,39 +69,61 @@ public final class Holds {
 
   /** Returns the set of the stripes of these locks, and of those left since {@link #vouched}. */
   public long stripes() {
-    return holds.isEmpty() ? 0 : stripes;
+    return count == 0 ? 0 : stripes;
   }
 
   /** Notes that a release has checked the leases behind all that was read so far. */
   public void vouched() {
     long held = 0;
-    for (int i = 0; i < holds.size() && held != stripes; i++) {
-      held |= holds.get(i).stripes;
+    for (int i = 0; i < count && held != stripes; i++) {
+      held |= get(i).stripes;
     }
     stripes = held;
   }
 
+  /** Returns a view, for the strand's own calls and for those of its tasks. */
   public List<Hold> all() {
-    return holds;
+    return new AbstractList<>() {
+      @Override
+      public Hold get(int index) {
+        return Holds.this.get(Objects.checkIndex(index, count));
+      }
+
+      @Override
+      public int size() {
+        return count;
+      }
+    };
+  }
+
+  /** Returns those that the strand keeps throughout the call, and perhaps some others. */
+  public List<Hold> snapshot() {
+    List<Hold> found = new ArrayList<>();
+    for (int index = count - 1; index >= 0; index--) {
+      Hold hold = (Hold) HOLDS.getAcquire(holds, index);
+      if (hold != null && (found.isEmpty() || found.get(found.size() - 1) != hold)) {
+        found.add(hold);
+      }
+    }
+    Collections.reverse(found);
+    return found;
   }
 
   public @Nullable Hold on(Handle handle) {
     // Only this strand's own calls can change the answer, so a stale read of the lock is harmless.
-    Lock lock = handle.lock;
-    int index = lock != null && lock.isHeld() ? indexOf(lock) : -1;
-    return index < 0 ? null : holds.get(index);
-  }
-
-  /** Blocks leave their newest lock first, and a bulk write leaves the oldest of its many. */
-  private int indexOf(Lock lock) {
-    if (!holds.isEmpty() && holds.get(0).lock == lock) {
-      return 0;
+    Lock lock = count == 0 ? null : handle.lock;
+    if (lock == null || !lock.isHeld()) {
+      return null;
     }
-    int index = holds.size() - 1;
-    while (index >= 0 && holds.get(index).lock != lock) {
-      index--;
+    // Blocks leave their newest lock first, and a bulk write leaves the oldest of its many.
+    Hold hold = holds[0];
+    for (int index = count - 1; hold == null || hold.lock != lock; index--) {
+      if (index < 0) {
+        return null;
+      }
+      hold = (Hold) HOLDS.getAcquire(holds, index); // Downwards, as holds move.
     }
-    return index;
+    return hold;
   }
 
   public Hold require(Handle handle) {
@@ -90,7 +136,10 @@ public final class Holds {
 
   public void add(Hold hold) {
     stripes = stripes() | hold.stripes;
-    holds.add(hold);
+    if (!hasRoom()) {
+      holds = Arrays.copyOf(holds, 2 * count);
+    }
+    holds[count++] = hold;
     writeHolds += hold.mode == Mode.WRITE ? 1 : 0;
   }
 
@@ -108,10 +157,10 @@ public final class Holds {
     writeHolds--;
   }
 
-  /** Returns the write locks. Call it under the node's mutex. */
+  /** Returns the write locks. If the strand has tasks, call it under the node's mutex. */
   public @Nullable HeldLock writeLocks() {
-    for (; chained < holds.size(); chained++) {
-      Hold hold = holds.get(chained);
+    for (; chained < count; chained++) {
+      Hold hold = get(chained);
       if (hold.mode == Mode.WRITE) {
         chain = new HeldLock(hold.lock.handle.id(), hold.horizon, chain);
       }
@@ -125,26 +174,35 @@ public final class Holds {
   }
 
   public void remove(Hold hold) {
-    holds.remove(indexOf(hold.lock));
+    int last = count - 1;
+    int index = holds[0] == hold ? 0 : last;
+    while (holds[index] != hold) {
+      index--;
+    }
+    if (index < last) {
+      System.arraycopy(holds, index + 1, holds, index, last - index);
+    }
+    HOLDS.setRelease(holds, last, (Hold) null);
+    count = last;
     forgetChain();
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
   }
 
   void noticed(long now) {
-    for (int i = holds.size() - 1; i >= 0 && holds.get(i).noticedAt > now; i--) {
-      holds.get(i).noticedAt = now;
+    for (int i = count - 1; i >= 0 && get(i).noticedAt > now; i--) {
+      get(i).noticedAt = now;
     }
   }
 
   /** Notes that the work so far, which makes this many {@link Writes#steps}, leaves to be saved. */
   public void sendingPart(long now, long steps) {
-    for (int i = holds.size() - 1; i >= 0 && holds.get(i).partSentAt > now; i--) {
-      holds.get(i).partSentAt = now;
-      holds.get(i).stepsInPart = steps;
+    for (int i = count - 1; i >= 0 && get(i).partSentAt > now; i--) {
+      get(i).partSentAt = now;
+      get(i).stepsInPart = steps;
     }
   }
 
   public boolean isAnyBackdated() {
-    return holds.stream().anyMatch(hold -> hold.isBackdated);
+    return all().stream().anyMatch(hold -> hold.isBackdated);
   }
 }

@@ -8,7 +8,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NotedUses;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,7 +202,7 @@ public final class ReadView {
 
   /** Returns the version that this thread would read, or null: then ask the node. */
   public @Nullable Slots clean(Handle handle) {
-    return (Slots) source(handle, true);
+    return (Slots) source(handle, true, 0);
   }
 
   /**
@@ -210,30 +210,30 @@ public final class ReadView {
    * unshared lock it gives nothing, since the node must note the slot in the {@link SeenValues}.
    */
   public @Nullable SlotSource cleanSource(Handle handle) {
-    return source(handle, false);
+    return source(handle, false, 0);
   }
 
   /** Most objects are on a stripe that an earlier read has checked, and then need only be noted. */
-  private @Nullable SlotSource source(Handle handle, boolean isWhole) {
+  private @Nullable SlotSource source(Handle handle, boolean isWhole, int ownDrafts) {
     if (!isInMoment()) {
       reads.catchUp();
     }
-    SlotSource source = isWhole ? handle.clean() : handle.cleanSource();
+    SlotSource source = isWhole ? handle.clean() : handle.sourceBeneath(ownDrafts);
     if (source == null
         || !noted.admits(handle)
         || section.owed != null
         || reads.early.locks.any()) {
-      return checkedSource(handle, isWhole);
+      return checkedSource(handle, isWhole, ownDrafts);
     }
     noteRead(handle);
     noted.add(handle);
     return source;
   }
 
-  private @Nullable SlotSource checkedSource(Handle handle, boolean isWhole) {
+  private @Nullable SlotSource checkedSource(Handle handle, boolean isWhole, int ownDrafts) {
     Membership owner = memberships.of(handle.id());
     long through = throughOf(owner);
-    SlotSource source = isWhole ? handle.clean() : handle.cleanSource();
+    SlotSource source = isWhole ? handle.clean() : handle.sourceBeneath(ownDrafts);
     boolean hasUnsharedLock = reads.early.locks.any();
     // The handle's stamp is loaded after the copy, and so is that copy's or a later one.
     if (source == null
@@ -256,6 +256,20 @@ public final class ReadView {
     reads.add(handle.id());
     reads.report(this, handle);
     uses.note(handle);
+}
+
+  /** Does {@link #cleanSource} for a plain strand whose own drafts, if any, are the only ones. */
+  public @Nullable SlotSource beneathDrafts(Handle handle, int ownDrafts) {
+    return source(handle, false, ownDrafts);
+  }
+
+  /** See {@link Strand#isPlain}. */
+  boolean isPlain() {
+    return !keepsItsMoment()
+        && shownBatches == null
+        && !hasSignals
+        && !servesCalls
+        && !forks.isOfSnapshot;
   }
 
   /**
@@ -380,7 +394,7 @@ public final class ReadView {
    * Precedes the saving of the thread's own writes to these objects. A moment that may have shown
    * the old values must not move past that batch, to changes that others made after seeing it.
    */
-  public void pinIfShown(Set<Handle> written) {
+  public void pinIfShown(List<Handle> written) {
     if (isOpen()
         && written.stream().anyMatch(each -> (noted.shown & Timeline.bitOf(each.id())) != 0)) {
       pin();

@@ -46,8 +46,11 @@ public final class Reads {
   private @Nullable ChangeClock changes;
 
   private boolean inSection;
-  private long start;
-  private long startStamp;
+  
+/** The engine sees a section that a lane begins, or that section sees all that came before. */
+private volatile long start = Long.MAX_VALUE;
+
+private long startStamp;
 
   /** A read of a good copy now shows every change up to this time. */
   private long time;
@@ -60,9 +63,7 @@ public final class Reads {
     noted.forget();
     changes = clock;
     inSection = true;
-    start = clock.now();
-    startStamp = clock.stamp();
-    time = start;
+    time = clock.now(); startStamp = clock.stamp(); start = time;
     own.clear();
   }
 
@@ -71,7 +72,7 @@ public final class Reads {
     shippedReads.clear();
     noted.forget();
     noted.hasUnexposedHold = false;
-    inSection = false;
+    inSection = false; start = Long.MAX_VALUE;
     drafts.clear();
     own.clear();
     early.forget();
@@ -98,7 +99,7 @@ public final class Reads {
 
   /** Returns when the section began, or the largest time if there is none. */
   public long start() {
-    return inSection ? start : Long.MAX_VALUE;
+    return start;
   }
 
   /** Returns a stamp up to which the section's reads of good copies lack no change. */

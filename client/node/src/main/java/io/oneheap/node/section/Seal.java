@@ -106,7 +106,7 @@ public final class Seal {
   public long stampOwedTo(Lock lock, StripeTime time) {
     return Math.max(
         lock.ownExposures().stampAt(beganAt),
-        lock.grantedExposures.stampAt(time.latestAt(beganOn[lock.stripe])));
+        lock.grantedExposures.get().stampAt(time.latestAt(beganOn[lock.stripe])));
   }
 
   /** Notes that the thread takes a lock, or reads volatile state. */

@@ -13,6 +13,9 @@ public final class Stall {
   boolean waiting;
   long sinceNanos;
 
+  /** Its place in the list of {@link Stalls}, while it waits. */
+  int place;
+
   public boolean isWaiting() {
     return waiting;
   }

@@ -7,8 +7,8 @@ import io.oneheap.node.engine.link.Lease;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Waiter;
 import io.oneheap.protocol.Mode;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 public final class Stalls {
   private static final int TICKS_BETWEEN_LOOKS = 4;
 
-  private final Set<Strand> stalled = new LinkedHashSet<>();
+  private final List<Strand> stalled = new ArrayList<>();
   private final Memberships memberships;
   private final LongSupplier clock;
   private final long limitNanos;
@@ -39,6 +39,7 @@ public final class Stalls {
       strand.stall.waiting = true;
       strand.stall.sinceNanos = clock.getAsLong();
       strand.waiter.holderSeenNanos = strand.stall.sinceNanos;
+      strand.stall.place = stalled.size();
       stalled.add(strand);
       return true;
     }
@@ -49,7 +50,11 @@ public final class Stalls {
     if (strand.stall.waiting) {
       strand.stall.waiting = false;
       strand.stall.endsWithService = false;
-      stalled.remove(strand);
+      Strand last = stalled.remove(stalled.size() - 1);
+      if (last != strand) {
+        last.stall.place = strand.stall.place;
+        stalled.set(last.stall.place, last);
+      }
     }
   }
 

@@ -235,6 +235,23 @@ public final class Strand {
         && shipped == null;
   }
 
+  /**
+   * Returns whether the strand is <i>plain</i>: no failure, unsaved batch, wait, task, signal,
+   * call, snapshot, rendering or unshared lock is in play. Then no rule has work to do for it, and
+   * no other thread reads through its drafts, so it may use lanes.
+   */
+  public boolean isPlain() {
+    return isUntroubled()
+        && dependencies == Dependencies.NONE
+        && !stall.waiting
+        && !waiter.awaitsLock()
+        && asParent == null
+        && drafts.signalled == null
+        && readView.isPlain()
+        && !reads.early.locks.any()
+        && !isTask();
+  }
+
   /** Returns whether a section on this lock could run elsewhere, with the strand's drafts. */
   public boolean mayOffer(Handle lock) {
     return isUntroubled() && !holds(lock) && mayCallElsewhere();

@@ -120,11 +120,13 @@ public final class Caller {
       ahead = cluster.claims.inside(lock);
     }
     Boolean taken =
-        switch (patience) {
-          case ENDLESS -> node.core.acquire(strand, handle, mode) ? Boolean.TRUE : null;
-          case FOR_MESSAGES -> node.core.acquireUnlessUsed(strand, handle, mode);
-          case NONE -> Boolean.valueOf(node.core.tryAcquire(strand, handle, mode));
-        };
+        node.calls.enterLane(strand, handle, mode)
+            ? Boolean.TRUE
+            : switch (patience) {
+              case ENDLESS -> node.core.acquire(strand, handle, mode) ? Boolean.TRUE : null;
+              case FOR_MESSAGES -> node.core.acquireUnlessUsed(strand, handle, mode);
+              case NONE -> Boolean.valueOf(node.core.tryAcquire(strand, handle, mode));
+            };
     if (taken == null) {
       return false;
     }
@@ -182,6 +184,10 @@ public final class Caller {
     if (mode == Mode.WRITE) {
       cluster.claims.token(hold, node.core.fencingToken(strand, node.handle(lock)));
     }
+  }
+
+  void prepareRelease(long lock) {
+    node.calls.prepare(strand, node.handle(lock));
   }
 
   /** With {@code unchanged}, the thread says that it wrote nothing under this lock. */
@@ -253,8 +259,8 @@ public final class Caller {
 
   private boolean release(Handle handle, boolean unchanged) {
     return unchanged
-        ? node.core.releaseUnchanged(strand, handle)
-        : node.core.release(strand, handle);
+        ? node.calls.releaseUnchanged(strand, handle)
+        : node.calls.release(strand, handle);
   }
 
   /** Reads a cell, by the lock-free path if that is wanted and open. */
@@ -328,6 +334,7 @@ public final class Caller {
   }
 
   private @Nullable Slots readClean(Handle handle, int slot) {
+if (strand.drafts.get(handle) != null) { return node.calls.readDraft(strand, handle, slot); }
     // As the runtime does, it first tries what its earlier reads have settled.
     boolean isWhole = slot == Parents.ANY_SLOT || !handle.isMutable();
     SlotSource source = isWhole ? handle.clean() : handle.cleanSource();

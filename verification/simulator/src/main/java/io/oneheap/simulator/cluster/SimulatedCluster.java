@@ -13,6 +13,7 @@ import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -45,6 +46,10 @@ public class SimulatedCluster {
 
   public final List<SimulatedNode> nodes = new ArrayList<>();
 
+  // Apart from the world's, so that the share changes no delay or fault.
+  private SplittableRandom laneRandom = new SplittableRandom(0);
+  private double laneShare = 1;
+
   /** Starts the servers, and has a node create the layout's objects and leave. */
   public SimulatedCluster(World world, Setup setup, @Nullable Consumer<String> lines) {
     this.world = world;
@@ -76,6 +81,16 @@ public class SimulatedCluster {
   /** Returns the stripe that owns an object or a lock. */
   public SimulatedStripe stripeOf(long id) {
     return stripes.get(topology.stripeOf(id));
+  }
+
+  /** Has threads try a lane in only this share of their calls. */
+  public void tryLanes(double share, long seed) {
+    laneShare = share;
+    laneRandom = new SplittableRandom(seed);
+  }
+
+  boolean triesLane() {
+    return laneRandom.nextDouble() < laneShare;
   }
 
   public SimulatedStripe drawStripe() {

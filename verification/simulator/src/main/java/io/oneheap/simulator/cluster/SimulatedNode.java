@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process that runs the real node core. */
@@ -33,6 +34,7 @@ public final class SimulatedNode {
   private static final long BLIND_NANOS = 2 * NodeCore.TICK_NANOS;
 
   public final NodeCore core;
+  public final ThreadCalls calls;
   public final SimulatedCollector collector = new SimulatedCollector();
   public final long cacheBytes;
   public final List<SimulatedThread> threads = new ArrayList<>();
@@ -42,6 +44,9 @@ public final class SimulatedNode {
 
   /** For each lock, the unsaved batches of this node that its next holder is ordered after. */
   final Map<Long, List<KnownBatch>> behindLocks = new HashMap<>();
+
+  /** Hears the arguments of each batch that the node sends. */
+  public Consumer<List<Object>> batchListener = arguments -> {};
 
   /** Whether a batch of this node's was refused for naming a collected object. */
   boolean storedGarbage;
@@ -96,6 +101,7 @@ public final class SimulatedNode {
                 process::wallMillis,
                 cluster.world.random().split(),
                 collector));
+    calls = new ThreadCalls(cluster, core);
     collector.addRoot(core);
     process.afterEachPass(core::flush);
     process.execute(core::tick);
@@ -270,6 +276,7 @@ public final class SimulatedNode {
         forgetGrants(wire.stripe);
       }
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
+      case "batch" -> batchListener.accept(message.arguments());
       case "giveBack" -> grants.put(message.id(), (Mode) message.arguments().get(2));
       default -> {}
     }

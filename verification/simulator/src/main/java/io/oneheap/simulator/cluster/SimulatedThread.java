@@ -136,7 +136,7 @@ public final class SimulatedThread {
   }
 
   public SimulatedThread unlock(long lock) {
-    return step(() -> caller.release(lock, false));
+    return then(() -> caller.prepareRelease(lock)).step(() -> caller.release(lock, false));
   }
 
   /**
@@ -205,7 +205,7 @@ public final class SimulatedThread {
   /** Makes the batch large, by filling the slot after a cell that is alone in its object. */
   public SimulatedThread pad(LockedCell cell, int bytes) {
     String filler = "x".repeat(bytes);
-    return step(() -> node.core.set(caller.strand, node.handle(cell.object), 1, filler));
+    return step(() -> node.calls.set(caller.strand, node.handle(cell.object), 1, filler));
   }
 
   /** Adds one to each cell in one section, under the lock of the first. */
@@ -275,7 +275,7 @@ public final class SimulatedThread {
         });
     Handle root = node.create(HeapLayout.rootOn(stripe), Slots.of(objects.toArray()));
     return lock(root.id())
-        .step(() -> node.core.set(caller.strand, root, objects.size(), null))
+        .step(() -> node.calls.set(caller.strand, root, objects.size(), null))
         .unlock(root.id());
   }
 
@@ -302,13 +302,14 @@ public final class SimulatedThread {
       int slot = cell.slot + index;
       Strand strand = caller.strand;
       step(
-          () -> strand.setAgain(handle, slot, value) || node.core.set(strand, handle, slot, value));
+          () ->
+              strand.setAgain(handle, slot, value) || node.calls.set(strand, handle, slot, value));
     }
 
     void splice(int index, int removed, int inserted) {
       content.subList(index, Math.min(content.size(), index + removed)).clear();
       content.addAll(index, Collections.nCopies(inserted, null));
-      step(() -> node.core.splice(caller.strand, handle, cell.slot + index, removed, inserted));
+      step(() -> node.calls.splice(caller.strand, handle, cell.slot + index, removed, inserted));
     }
   }
 

@@ -48,9 +48,9 @@ public final class Bystander extends Worker {
     world.after(LIMIT_NANOS, () -> checkServed(sections > section, beganNanos, "still waits"));
     Handle handle = node.handle(bucket);
     read(strand, bucket, unused -> {});
-    steps.add(() -> core.acquire(strand, handle, Mode.WRITE));
-    steps.add(() -> core.set(strand, handle, 0, true));
-    steps.add(() -> core.release(strand, handle));
+    steps.add(() -> calls.acquire(strand, handle, Mode.WRITE));
+    steps.add(() -> calls.set(strand, handle, 0, true));
+    steps.add(() -> calls.release(strand, handle));
     run(() -> sections++);
   }
 
@@ -60,7 +60,7 @@ public final class Bystander extends Worker {
     checkServed(cluster.storeMayFill(), sinceNanos, "got " + failure);
     Handle handle = node.handle(bucket);
     if (strand.holds(handle)) {
-      steps.add(() -> core.release(strand, handle));
+      steps.add(() -> calls.release(strand, handle));
     }
   }
 

@@ -71,7 +71,7 @@ public final class Cashier extends TillWorker {
     } else if (parcel.length > 1) {
       RacedSection.serve(this, current.strand(), parcel, answer -> marker[0] = answer);
     } else {
-      steps.add(() -> core.set(current.strand(), current.lock(), 0, parcel[0]));
+      steps.add(() -> calls.set(current.strand(), current.lock(), 0, parcel[0]));
     }
     run(
         () -> {

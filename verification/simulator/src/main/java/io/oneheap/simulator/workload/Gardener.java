@@ -168,7 +168,7 @@ final class Gardener {
     steps.add(
         () -> {
           try {
-            Slots version = core.read(strand, handle);
+            Slots version = node.calls.read(strand, handle);
             if (version != null) {
               steps.insert(() -> then.accept(version));
             }
@@ -215,19 +215,20 @@ final class Gardener {
     boolean inBucket = plant == null || world.oneIn(3);
     Handle target =
         plant == null ? bed() : inBucket ? node.handle(Garden.bucketOf(plant.id())) : plant;
-    steps.add(() -> core.acquire(strand, target, Mode.WRITE));
+    steps.add(() -> node.calls.acquire(strand, target, Mode.WRITE));
     run(() -> locked = target);
     if (inBucket && value == null) {
-      steps.add(() -> core.splice(strand, target, 0, VALUE + 1, 0));
+      steps.add(() -> node.calls.splice(strand, target, 0, VALUE + 1, 0));
     } else {
       if (inBucket) {
         steps.add(
-            () -> core.set(strand, target, 0, plant == null ? node.handle(Garden.MAP) : plant));
+            () ->
+                node.calls.set(strand, target, 0, plant == null ? node.handle(Garden.MAP) : plant));
       }
       int slot = inBucket || world.oneIn(2) ? VALUE : 1;
-      steps.add(() -> core.set(strand, target, slot, value == null ? null : value.kept()));
+      steps.add(() -> node.calls.set(strand, target, slot, value == null ? null : value.kept()));
     }
-    steps.add(() -> core.release(strand, target));
+    steps.add(() -> node.calls.release(strand, target));
   }
 
   private Holding grow() {
@@ -274,7 +275,7 @@ final class Gardener {
     }
     Handle lock = locked;
     if (lock != null && strand.holds(lock)) {
-      steps.add(() -> core.release(strand, lock));
+      steps.add(() -> node.calls.release(strand, lock));
     }
     run(this::endMoment);
     rest();

@@ -112,15 +112,15 @@ public final class Payer extends Worker {
       return;
     }
     Handle wallet = node.handle(transfer.wallet);
-    steps.add(() -> core.acquire(strand, wallet, Mode.WRITE));
+    steps.add(() -> calls.acquire(strand, wallet, Mode.WRITE));
     read(strand, transfer.wallet, transfers::checkWhole);
-    steps.add(() -> core.set(strand, wallet, TRANSFER_SLOT, transfer.number));
+    steps.add(() -> calls.set(strand, wallet, TRANSFER_SLOT, transfer.number));
     Handle note = garden.isOpen() && garden.hasRoom() && world.oneIn(4) ? newNote(transfer) : null;
     if (transfers.isRush() && world.oneIn(4)) {
       peek(transfer.account);
     }
     pay(transfer, note);
-    steps.add(() -> core.release(strand, wallet));
+    steps.add(() -> calls.release(strand, wallet));
   }
 
   /** Makes an object that only the call refers to, with a draft of its own. */
@@ -128,7 +128,7 @@ public final class Payer extends Worker {
     long id = garden.newPlant();
     Handle note = core.create(id, 1, Slots.of(id, null, null));
     inHand.add(note);
-    steps.add(() -> core.set(strand, note, TransferBody.NOTE_SLOT, transfer.number));
+    steps.add(() -> calls.set(strand, note, TransferBody.NOTE_SLOT, transfer.number));
     return note;
   }
 
@@ -188,7 +188,7 @@ public final class Payer extends Worker {
       for (long id : locks) {
         Handle lock = node.handle(id);
         for (int left = strand.depth(lock); left > 0; left--) {
-          steps.add(() -> core.release(strand, lock));
+          steps.add(() -> calls.release(strand, lock));
         }
       }
     }

@@ -35,7 +35,7 @@ record RacedSection(Worker worker, Strand strand, long lock, long object, int sl
   }
 
   void get(Consumer<@Nullable Object> then) {
-    worker.steps.add(() -> worker.core.acquire(strand, worker.node.handle(lock), Mode.WRITE));
+    worker.steps.add(() -> worker.calls.acquire(strand, worker.node.handle(lock), Mode.WRITE));
     worker.read(strand, object, version -> leave(() -> then.accept(version.get(slot))));
   }
 
@@ -44,7 +44,7 @@ record RacedSection(Worker worker, Strand strand, long lock, long object, int sl
    * other change, and so must be refused. The answer is whether it wrote.
    */
   void set(String expected, String value, Consumer<Boolean> then) {
-    worker.steps.add(() -> worker.core.acquire(strand, worker.node.handle(lock), Mode.WRITE));
+    worker.steps.add(() -> worker.calls.acquire(strand, worker.node.handle(lock), Mode.WRITE));
     worker.read(
         strand,
         object,
@@ -53,14 +53,14 @@ record RacedSection(Worker worker, Strand strand, long lock, long object, int sl
           boolean writes = present.equals(expected) || !RaceCheck.haveOneLock(present, value);
           if (writes) {
             worker.steps.add(
-                () -> worker.core.set(strand, worker.node.handle(object), slot, value));
+                () -> worker.calls.set(strand, worker.node.handle(object), slot, value));
           }
           leave(() -> then.accept(writes));
         });
   }
 
   private void leave(Runnable then) {
-    worker.steps.add(() -> worker.core.release(strand, worker.node.handle(lock)));
+    worker.steps.add(() -> worker.calls.release(strand, worker.node.handle(lock)));
     worker.run(then);
   }
 }

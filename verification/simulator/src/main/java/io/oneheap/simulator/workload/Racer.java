@@ -96,12 +96,12 @@ final class Racer extends Worker {
   private void updateInService() {
     run(unshared::entered);
     await(
-        () -> core.read(strand, node.handle(object), slot),
+        () -> calls.read(strand, node.handle(object), slot),
         version -> {
           Write write = begin(version.get(slot), Common.NONE);
           sleep(5 * World.MILLISECOND);
           acquire(INNER_LOCK);
-          steps.add(() -> core.set(strand, node.handle(object), slot, write.value));
+          steps.add(() -> calls.set(strand, node.handle(object), slot, write.value));
           release(INNER_LOCK);
           run(unshared::exited);
           run(() -> returned(write, "racer saves under an unshared lock"));
@@ -209,9 +209,9 @@ final class Racer extends Worker {
     boolean ships = races.ships() && world.oneIn(2);
     Write write = begin(read, ships ? Common.HOT : Common.NONE);
     if (ofList) {
-      steps.add(() -> core.splice(strand, node.handle(object), slot, 1, 1));
+      steps.add(() -> calls.splice(strand, node.handle(object), slot, 1, 1));
     }
-    steps.add(() -> core.set(strand, node.handle(object), slot, write.value));
+    steps.add(() -> calls.set(strand, node.handle(object), slot, write.value));
     if (ships) {
       shipWith(write);
     }
@@ -242,11 +242,11 @@ final class Racer extends Worker {
   }
 
   private void acquire(long lock) {
-    steps.add(() -> core.acquire(strand, node.handle(lock), Mode.WRITE));
+    steps.add(() -> calls.acquire(strand, node.handle(lock), Mode.WRITE));
   }
 
   private void release(long lock) {
-    steps.add(() -> core.release(strand, node.handle(lock)));
+    steps.add(() -> calls.release(strand, node.handle(lock)));
   }
 
   private Write begin(@Nullable Object read, Common lock) {

@@ -69,8 +69,8 @@ final class TillCustomer extends TillWorker {
     incarnation = node.incarnation();
     Handle purse = call.purse == 0 ? null : node.handle(call.purse);
     if (purse != null) {
-      steps.add(() -> core.acquire(strand, purse, Mode.WRITE));
-      steps.add(() -> core.set(strand, purse, 0, call.number));
+      steps.add(() -> calls.acquire(strand, purse, Mode.WRITE));
+      steps.add(() -> calls.set(strand, purse, 0, call.number));
     }
     if (world.oneIn(20)) {
       runInPlace(call);
@@ -87,18 +87,18 @@ final class TillCustomer extends TillWorker {
           });
     }
     if (purse != null) {
-      steps.add(() -> core.release(strand, purse));
+      steps.add(() -> calls.release(strand, purse));
     }
   }
 
   private void runInPlace(Tills.Call call) {
     Handle till = node.handle(call.till);
-    steps.add(() -> core.acquire(strand, till, Mode.WRITE));
+    steps.add(() -> calls.acquire(strand, till, Mode.WRITE));
     runBody(
         strand,
         call,
         body -> {
-          steps.add(() -> core.release(strand, till));
+          steps.add(() -> calls.release(strand, till));
           run(() -> returned(call, body));
         });
   }
@@ -113,7 +113,7 @@ final class TillCustomer extends TillWorker {
       inHand.add(plant);
       sleep(world.oneIn(4) ? 200 * World.MILLISECOND : 1);
       await(
-          () -> core.read(strand, plant),
+          () -> calls.read(strand, plant),
           version -> cluster.trace.note(node, "customer reads a result"));
     }
   }
@@ -172,7 +172,7 @@ final class TillCustomer extends TillWorker {
   private void letGo(long id) {
     Handle lock = node.handle(id);
     if (strand.holds(lock)) {
-      steps.add(() -> core.release(strand, lock));
+      steps.add(() -> calls.release(strand, lock));
     }
   }
 }

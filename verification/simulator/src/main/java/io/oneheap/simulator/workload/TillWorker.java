@@ -27,7 +27,7 @@ public abstract class TillWorker extends Worker {
           if (call.purse != 0) {
             read(holder, call.purse, purse -> body.purseHeld = purse.get(0));
           }
-          steps.add(() -> core.set(holder, node.handle(call.till), 0, body.batch.marker));
+          steps.add(() -> calls.set(holder, node.handle(call.till), 0, body.batch.marker));
           if (world.oneIn(10)) {
             run(() -> cluster.cues.reach(Cues.INSIDE_A_LOCK, node.host()));
             sleep(world.oneIn(200) ? 4 * World.SECOND : World.MILLISECOND);

@@ -40,7 +40,7 @@ record TransferBody(Worker worker, Strand strand, Transfers transfers) {
     }
     if (note != null) {
       worker.await(
-          () -> worker.core.read(strand, note),
+          () -> worker.calls.read(strand, note),
           version -> body.sawDrafts &= Objects.equals(version.get(NOTE_SLOT), transfer.number));
     }
     dawdle(transfer);
@@ -90,14 +90,14 @@ record TransferBody(Worker worker, Strand strand, Transfers transfers) {
   private void replaceMarker(long id, Body body) {
     worker.read(strand, id, version -> body.replaced.put(id, transfers.lastIn(version)));
     worker.steps.add(
-        () -> worker.core.set(strand, worker.node.handle(id), MARKER_SLOT, body.batch.marker));
+        () -> worker.calls.set(strand, worker.node.handle(id), MARKER_SLOT, body.batch.marker));
   }
 
   private void acquire(long id, Mode mode) {
-    worker.steps.add(() -> worker.core.acquire(strand, worker.node.handle(id), mode));
+    worker.steps.add(() -> worker.calls.acquire(strand, worker.node.handle(id), mode));
   }
 
   private void release(long id) {
-    worker.steps.add(() -> worker.core.release(strand, worker.node.handle(id)));
+    worker.steps.add(() -> worker.calls.release(strand, worker.node.handle(id)));
   }
 }

@@ -8,6 +8,7 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.Steps;
+import io.oneheap.simulator.cluster.ThreadCalls;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ public abstract class Worker {
   final SimulatedCluster cluster;
   public final World world;
   public final NodeCore core;
+  public final ThreadCalls calls;
   public final Steps steps;
   public final Strand strand;
 
@@ -32,6 +34,7 @@ public abstract class Worker {
     this.world = cluster.world;
     this.node = node;
     this.core = node.core;
+    this.calls = node.calls;
     this.steps = new Steps(world, node, this::failed);
     this.strand = core.newStrand(steps::wake);
     node.collector.addRoot(List.of(inHand, strand));
@@ -46,7 +49,7 @@ public abstract class Worker {
         () -> {
           Slots clean = first[0] ? reader.readView().clean(node.handle(id)) : null;
           first[0] = false;
-          return clean != null ? clean : core.read(reader, node.handle(id));
+          return clean != null ? clean : calls.read(reader, node.handle(id));
         },
         then);
   }

@@ -56,7 +56,8 @@ public final class Copies {
   private final Map<Handle, List<Strand>> watchers = new LinkedHashMap<>();
 
   /** By id. Storing them in their handles, which are old, would lengthen young collections. */
-  private final Long2ObjectMap<Overlays> overlays = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Overlays> overlays =
+      new Long2ObjectOpenHashMap<>(Batch.OFTEN_UNSETTLED);
 
   private long faults;
 
@@ -286,6 +287,13 @@ public final class Copies {
     for (Strand strand : dependents) {
       strand.inherited.edited(handle, edit, stampOrLater(handle, stamp));
     }
+    if (handle.followed && handle.mayTakeInPlace(edit)) {
+      handle.close();
+      restamp(handle, stamp);
+      handle.takeInPlace(edit);
+      wakeWatchers(handle);
+      return;
+    }
     Slots copy = handle.followed ? handle.copy() : null;
     if (copy != null) {
       replace(handle, edit.over(copy), stamp);
@@ -296,7 +304,7 @@ public final class Copies {
 
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   public void refresh(Handle handle) {
-    boolean same = handle.drafts == 0 && handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
+    boolean same = handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
     Membership owner = memberships.of(handle.id());
     boolean open = same && !owner.lease.isSuspended() && owner.isInTouch() && handle.hasGoodCopy();
     SlotSource clean = open ? handle.source() : null;
@@ -338,10 +346,14 @@ public final class Copies {
     }
   }
 
-  private void replace(Handle handle, @Nullable Slots copy, long stamp) {
+  private void restamp(Handle handle, long stamp) {
     handle.stamp = stamp;
     handle.since = stampOrLater(handle, stamp);
     handle.goodThrough = 0;
+  }
+
+  private void replace(Handle handle, @Nullable Slots copy, long stamp) {
+    restamp(handle, stamp);
     cache.store(handle, copy);
     wakeWatchers(handle);
   }

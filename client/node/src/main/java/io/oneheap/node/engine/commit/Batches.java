@@ -8,9 +8,7 @@ import io.oneheap.node.engine.conflicts.RecentChanges;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Creation;
-import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Hold;
@@ -23,11 +21,9 @@ import io.oneheap.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +46,7 @@ public final class Batches {
   private final SpanningBatches spanning;
   private final Windows windows;
   private final Output scratch = new Output();
+  private final Set<Premises.Unseen> unseen = new LinkedHashSet<>();
   private final Set<Strand> waitingForCopies = new LinkedHashSet<>();
   private long published;
 
@@ -95,15 +92,16 @@ public final class Batches {
    * for it. A thread that waits here can still be told that nothing was saved.
    */
   private List<Handle> lackingCopies(Strand strand) {
-    List<Handle> lacking = new ArrayList<>(0);
-    strand.drafts.forEach(
-        (handle, draft) -> {
-          if (!handle.hasGoodCopy()
-              && !Ids.isBucket(handle.id())
-              && (draft.isResizing() || isAnotherStripeAway(handle))) {
-            lacking.add(handle);
-          }
-        });
+    List<Handle> lacking = List.of();
+    for (int i = 0; i < strand.drafts.size(); i++) {
+      Handle handle = strand.drafts.handle(i);
+      if (!handle.hasGoodCopy()
+          && !Ids.isBucket(handle.id())
+          && (strand.drafts.edit(i).isResizing() || isAnotherStripeAway(handle))) {
+        lacking = lacking.isEmpty() ? new ArrayList<>() : lacking;
+        lacking.add(handle);
+      }
+    }
     return lacking;
   }
 
@@ -120,21 +118,41 @@ public final class Batches {
     }
   }
 
+  /** Encodes a plain strand's drafts ahead of its release. Its thread needs no mutex for that. */
+  public EncodedBatch prepare(Strand strand) {
+    return new EncodedBatch(strand, null, lockStripesOf(strand, null), memberships);
+  }
+
   /**
    * Returns the strand's drafts, for {@link #publish} to send at once. If it is not time for that,
    * it returns null, and the strand is woken when it may be. With callers, the batch is a run.
    */
   public @Nullable EncodedBatch encode(Strand strand, @Nullable Callers callers) {
+    return encode(strand, callers, null);
+  }
+
+  /** Does {@link #encode(Strand, Callers)}, and uses what was prepared if that is still current. */
+  public @Nullable EncodedBatch encode(
+      Strand strand, @Nullable Callers callers, @Nullable EncodedBatch prepared) {
     long lockStripes = lockStripesOf(strand, callers);
     if (!hasBases(strand) || (lockStripes != 0 && !mayLeave(strand, lockStripes))) {
       return null;
     }
-    EncodedBatch encoded = new EncodedBatch(strand, callers, lockStripes, memberships);
+    EncodedBatch encoded =
+        prepared != null && prepared.isCurrent()
+            ? prepared
+            : new EncodedBatch(strand, callers, lockStripes, memberships);
     boolean ready =
         (encoded.stripes() == lockStripes || mayLeave(strand, encoded.stripes()))
-            && !encoded.storesUnchecked
+            && !(memberships.unchecked != 0 && encoded.storesAny(this::isUnchecked))
             && spanning.areClearOf(encoded);
     return ready ? encoded : null;
+  }
+
+  /** Returns whether an object's stripe has yet to say, after an expiry, whether it is gone. */
+  private boolean isUnchecked(Handle handle) {
+    return Ids.isMortal(handle.id())
+        && (memberships.unchecked & memberships.of(handle.id()).bit()) != 0;
   }
 
   private long lockStripesOf(Strand strand, @Nullable Callers callers) {
@@ -182,21 +200,23 @@ public final class Batches {
 
   /** Sends a batch, on which its strand then depends, or returns why not. */
   public @Nullable Supplier<HeapException> publish(EncodedBatch encoded) {
-    Strand strand = encoded.strand;
-    Set<Premises.Unseen> unseen = new LinkedHashSet<>();
+    try {
+      return publish(encoded, encoded.strand);
+    } finally {
+      unseen.clear();
+    }
+  }
+
+  private @Nullable Supplier<HeapException> publish(EncodedBatch encoded, Strand strand) {
     Supplier<HeapException> conflict = conflicts.check(strand, unseen);
     if (conflict != null) {
       return conflict;
-    } else if (encoded.storesCollected) {
+    } else if (encoded.storesAny(handle -> handle.isCollected)) {
       return Failures.refused(Refusal.COLLECTED);
     } else if (encoded.isTooLarge()) {
       return Failures.TOO_LARGE;
     }
-    List<Long> locks = HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
-    if (encoded.callers != null && !encoded.callers.writeLocks().isEmpty()) {
-      locks = Stream.concat(locks.stream(), encoded.callers.writeLocks().stream()).toList();
-    }
-    encoded.addPremises(Conflicts.basesOf(strand), locks, unseen, scratch);
+    encoded.addPremises(unseen, scratch);
     Supplier<HeapException> tooLarge = encoded.refusalForSize();
     if (tooLarge != null) {
       return tooLarge;
@@ -204,7 +224,7 @@ public final class Batches {
     int home = homeOf(encoded.stripes());
     Batch batch =
         new Batch(++published, home, home == Batch.SEVERAL ? 0 : windows.get(home).nextNumber());
-    batch.writeLocks = locks;
+    batch.writeLocks = encoded.writeLocks;
     batch.isRun = encoded.callers != null;
     recent.published(batch);
     takeDrafts(batch, encoded);
@@ -228,21 +248,27 @@ public final class Batches {
     }
     batch.locks = Conflicts.locksOf(strand);
     batch.dependencies = strand.dependencies;
-    for (Share share : encoded.shares) {
-      for (Handle handle : share.created) {
+    for (int i = 0; i < encoded.shares.size(); i++) {
+      List<Handle> created = encoded.shares.get(i).created;
+      for (int j = 0; j < created.size(); j++) {
+        Handle handle = created.get(j);
         cache.use(handle);
         handle.creation = Creation.SENT;
         handle.carrier = batch;
         handle.pins++;
       }
-      for (Handle handle : share.edited) {
-        copies.addOverlay(handle, batch, Objects.requireNonNull(strand.drafts.get(handle)));
-        strand.reads.wrote(handle);
-        handle.pins++;
+    }
+    for (int i = 0; i < strand.drafts.size(); i++) {
+      Handle handle = strand.drafts.handle(i);
+      if (!handle.isCached()) {
+        cache.use(handle); // It was evicted just as a lane drafted it.
       }
+      copies.addOverlay(handle, batch, strand.drafts.edit(i));
+      strand.reads.wrote(handle);
+      handle.pins++;
     }
     drafting.dropDrafts(strand);
-    strand.dependencies = strand.dependencies.plus(Dependencies.on(batch));
+    strand.dependencies = strand.dependencies.plusNew(batch);
   }
 
   private void send(Batch batch, EncodedBatch encoded) {

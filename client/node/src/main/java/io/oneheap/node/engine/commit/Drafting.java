@@ -28,17 +28,17 @@ public final class Drafting {
     if (draft == null) {
       draft = new Edit(base, handle.scope);
       strand.drafts.put(handle, draft);
-      handle.drafts++;
-      handle.pins++;
+      handle.countDrafts(1);
       handle.changes = true;
-      copies.refresh(handle);
     }
     return draft;
   }
 
   public void dropDrafts(Strand strand) {
     if (!strand.drafts.isEmpty()) {
-      strand.drafts.handles().forEach(this::undraft);
+      for (int i = 0; i < strand.drafts.size(); i++) {
+        undraft(strand.drafts.handle(i));
+      }
       strand.drafts.clear();
     }
   }
@@ -59,8 +59,7 @@ public final class Drafting {
   }
 
   private void undraft(Handle handle) {
-    handle.drafts--;
-    handle.pins--;
-    copies.refresh(handle);
+    copies.refresh(handle); // First, since the draft may just have become an overlay.
+    handle.countDrafts(-1);
   }
 }

@@ -1,19 +1,23 @@
 package io.oneheap.node.engine.commit;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.engine.conflicts.Conflicts;
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Drafts;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Composite;
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Origin.Holding;
 import io.oneheap.protocol.Output;
@@ -25,8 +29,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -39,21 +43,26 @@ import org.jspecify.annotations.Nullable;
  * if an earlier batch did, because that one may be refused. The exception is a carrier that the
  * strand depends on: if that is refused, so is this. So no batch reveals an id unless that id's
  * stripe has heard all that the node sent before, such as its claim to the new object's lock.
+ *
+ * <p>A plain strand's thread builds this with no mutex, from handles that the engine may be
+ * changing. The engine then uses it only if it {@link #isCurrent}.
  */
 public final class EncodedBatch {
   final Strand strand;
   final @Nullable Callers callers;
   final List<Share> shares = new ArrayList<>(1);
 
-  /** Whether it stores an object that is known to be gone. */
-  boolean storesCollected;
-
-  /** Whether it stores one whose stripe has yet to say that, after an expiry. */
-  boolean storesUnchecked;
+  /** Those of the strand, of its parents and of its callers. */
+  final List<Long> writeLocks;
 
   private final Memberships memberships;
-  private final List<Handle> creations = new ArrayList<>(0);
-  private final Set<Handle> found = new HashSet<>();
+  private final List<Base> bases;
+
+  // Most batches create nothing and store no reference, and so have none of these.
+  private List<Handle> creations = List.of();
+  private Set<Handle> found = Set.of();
+  private List<Handle> storedSaved = List.of();
+
   private long stripes;
   private long bytes;
 
@@ -66,9 +75,14 @@ public final class EncodedBatch {
     for (long left = lockStripes; left != 0; left &= left - 1) {
       shareOf(Long.numberOfTrailingZeros(left));
     }
-    strand.drafts.handles().forEach(this::discover);
-    for (var draft : strand.drafts.entries()) {
-      write(draft.getKey(), draft.getValue());
+    Drafts drafts = strand.drafts;
+    for (int i = 0; i < drafts.size(); i++) {
+      if (drafts.handle(i).creation != Creation.SAVED) {
+        discover(drafts.handle(i));
+      }
+    }
+    for (int i = 0; i < drafts.size(); i++) {
+      write(drafts.handle(i), drafts.edit(i));
     }
     for (int i = 0; i < creations.size(); i++) { // The list grows as images are written.
       if (strand.drafts.get(creations.get(i)) == null) {
@@ -81,6 +95,38 @@ public final class EncodedBatch {
       share.changes = Answers.before(callers.answers().toInput(), share.changes.toInput());
       bytes += share.changes.size();
     }
+    writeLocks = HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
+    if (callers != null) {
+      writeLocks.addAll(callers.writeLocks());
+    }
+    bases = isTooLarge() ? List.of() : Conflicts.basesOf(strand);
+  }
+
+  /** Returns whether a plain strand's batch would come out the same if it were encoded now. */
+  boolean isCurrent() {
+    for (int i = 0; i < creations.size(); i++) {
+      if (creations.get(i).creation == Creation.SAVED) {
+        return false;
+      }
+    }
+    return strand.dependencies == Dependencies.NONE
+        && (isTooLarge() || Conflicts.areBasesOf(strand, bases));
+  }
+
+  /** Returns whether any saved object that it changes or stores passes a test. */
+  boolean storesAny(Predicate<Handle> test) {
+    for (int i = 0; i < strand.drafts.size(); i++) {
+      Handle handle = strand.drafts.handle(i);
+      if (handle.creation == Creation.SAVED && test.test(handle)) {
+        return true;
+      }
+    }
+    for (int i = 0; i < storedSaved.size(); i++) {
+      if (test.test(storedSaved.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the set of stripes that take part. */
@@ -107,15 +153,16 @@ public final class EncodedBatch {
   }
 
   /** Gives each share the premises about its own objects. */
-  void addPremises(List<Base> bases, List<Long> locks, Collection<Unseen> unseen, Output scratch) {
-    for (Share share : shares) {
+  void addPremises(Collection<Unseen> unseen, Output scratch) {
+    for (int i = 0; i < shares.size(); i++) {
+      Share share = shares.get(i);
       List<Base> own = on(share, bases, Base::id);
       share.premises =
           new Premises(
               strand.dependencies.frontier(),
               own,
-              own.isEmpty() && share.editsOnlyBuckets() ? List.of() : locks,
-              on(share, List.copyOf(unseen), Unseen::id));
+              own.isEmpty() && share.editsOnlyBuckets() ? List.of() : writeLocks,
+              unseen.isEmpty() ? List.of() : on(share, List.copyOf(unseen), Unseen::id));
       scratch.clear();
       share.bytes = share.changes.size() + share.premises.write(scratch).size();
       bytes += scratch.size();
@@ -173,18 +220,9 @@ public final class EncodedBatch {
   private void write(Share share, Handle handle, @Nullable Edit edit, int room) {
     Output out = share.changes;
     Changes.begin(out, handle.id());
-    if (found.contains(handle)) {
+    if (!found.isEmpty() && found.contains(handle)) {
       share.created.add(handle);
-      Slots image = Objects.requireNonNull(handle.copy(), "a new object has an image");
-      Output body = new Output();
-      if (!body.writeWithin(room, () -> image.write(body))) {
-        bytes += room + 1;
-        return;
-      }
-      Changes.create(out, handle.type, handle.identityHash, body.toInput());
-      for (int slot = 0; image.width() == Body.VALUES && slot < image.length(); slot++) {
-        discover(image.get(slot));
-      }
+      create(out, handle, room);
     }
     if (edit != null) {
       share.edited.add(handle);
@@ -193,21 +231,42 @@ public final class EncodedBatch {
     Changes.end(out);
   }
 
-  private void discover(@Nullable Object value) {
-    if (value instanceof Handle stored && stored.creation == Creation.SAVED) {
-      storesCollected |= stored.isCollected;
-      storesUnchecked |=
-          memberships.unchecked != 0
-              && Ids.isMortal(stored.id())
-              && (memberships.unchecked & memberships.of(stored.id()).bit()) != 0;
+  private void create(Output out, Handle handle, int room) {
+    Slots image = handle.shape();
+    Output body = new Output();
+    if (image == null) {
+      return; // Another batch has just created it, so this one is not current.
+    } else if (!body.writeWithin(room, () -> image.write(body))) {
+      bytes += room + 1;
+      return;
     }
+    Changes.create(out, handle.type, handle.identityHash, body.toInput());
+    for (int slot = 0; image.width() == Body.VALUES && slot < image.length(); slot++) {
+      discover(image.get(slot));
+    }
+  }
+
+  private void discover(@Nullable Object value) {
     if (value instanceof Composite composite) {
       composite.parts().forEach(this::discover);
-    } else if (value instanceof Handle handle
-        && handle.creation != Creation.SAVED
-        && (handle.carrier == null || !strand.dependencies.contains(handle.carrier))
-        && found.add(handle)) {
-      creations.add(handle);
+    } else if (value instanceof Handle handle) {
+      discoverObject(handle);
+    }
+  }
+
+  private void discoverObject(Handle handle) {
+    Batch carrier = handle.carrier;
+    if (handle.creation == Creation.SAVED) {
+      storedSaved = storedSaved.isEmpty() ? new ArrayList<>(2) : storedSaved;
+      storedSaved.add(handle);
+    } else if (carrier == null || !strand.dependencies.contains(carrier)) {
+      if (found.isEmpty()) {
+        found = new HashSet<>();
+        creations = new ArrayList<>();
+      }
+      if (found.add(handle)) {
+        creations.add(handle);
+      }
     }
   }
 }

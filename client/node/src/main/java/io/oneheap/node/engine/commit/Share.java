@@ -10,7 +10,7 @@ import java.util.List;
 /** What one stripe is sent of a batch. It has no changes if only a lock brings the stripe in. */
 final class Share {
   final int stripe;
-  final List<Handle> edited = new ArrayList<>();
+  final List<Handle> edited = new ArrayList<>(2);
   final List<Handle> created = new ArrayList<>(0);
   Output changes = new Output();
   Premises premises = Premises.NONE;

@@ -9,6 +9,7 @@ import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.HeldLock;
+import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.ServedWrites;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,8 +54,9 @@ public final class Conflicts {
    * the stripe must check.
    */
   public @Nullable Supplier<HeapException> check(Strand strand, Collection<Unseen> unseen) {
-    for (Map.Entry<Handle, Edit> draft : strand.drafts.entries()) {
-      Supplier<HeapException> refusal = check(strand, draft.getKey(), draft.getValue(), unseen);
+    for (int i = 0; i < strand.drafts.size(); i++) {
+      Supplier<HeapException> refusal =
+          check(strand, strand.drafts.handle(i), strand.drafts.edit(i), unseen);
       if (refusal != null) {
         return refusal;
       }
@@ -109,6 +110,9 @@ public final class Conflicts {
 
   private @Nullable Supplier<HeapException> check(
       Strand strand, Handle handle, Edit draft, Collection<Unseen> unseen) {
+    if (isUntouched(strand, handle, draft)) {
+      return null;
+    }
     Conflict conflict = find(strand, handle, draft, unseen);
     if (conflict == null) {
       return null;
@@ -119,6 +123,16 @@ public final class Conflicts {
         names.ofSlot(handle, conflict.slot()),
         nameLocks(locksOf(strand)),
         conflict.batch() == null ? null : nameLocks(conflict.batch().locks));
+  }
+
+  /** Returns whether nothing has changed an object since a section that reads alone began. */
+  private boolean isUntouched(Strand strand, Handle handle, Edit draft) {
+    SlotSource copy = handle.source();
+    return copy != null
+        && !handle.hasOverlays
+        && ObjectCheck.readsAlone(strand, handle)
+        && !recent.hasAnyAfter(handle, strand.reads.start())
+        && draft.restsOn(copy);
   }
 
   private @Nullable Conflict find(
@@ -172,22 +186,44 @@ public final class Conflicts {
   }
 
   public static List<Base> basesOf(Strand strand) {
-    List<Base> bases = new ArrayList<>(strand.drafts.handles().size());
-    strand.drafts.forEach(
-        (handle, draft) -> {
-          if (handle.creation != Creation.PRIVATE
-              && !Ids.isBucket(handle.id())
-              && !draft.isEmpty()) {
-            long stamp = handle.hasGoodCopy() ? handle.stamp : Premises.OUTDATED;
-            bases.add(draft.base(handle.id(), stamp));
-          }
-        });
+    List<Base> bases = new ArrayList<>(strand.drafts.size());
+    for (int i = 0; i < strand.drafts.size(); i++) {
+      Handle handle = strand.drafts.handle(i);
+      if (needsBase(handle, strand.drafts.edit(i))) {
+        bases.add(strand.drafts.edit(i).base(handle.id(), stampOf(handle)));
+      }
+    }
     return bases;
+  }
+
+  /** Returns whether {@link #basesOf} would still give these for the same drafts. */
+  public static boolean areBasesOf(Strand strand, List<Base> bases) {
+    int next = 0;
+    for (int i = 0; i < strand.drafts.size(); i++) {
+      Handle handle = strand.drafts.handle(i);
+      if (needsBase(handle, strand.drafts.edit(i))) {
+        Base base = next < bases.size() ? bases.get(next++) : null;
+        if (base == null || base.id() != handle.id() || base.stamp() != stampOf(handle)) {
+          return false;
+        }
+      }
+    }
+    return next == bases.size();
+  }
+
+  private static boolean needsBase(Handle handle, Edit draft) {
+    return handle.creation != Creation.PRIVATE && !Ids.isBucket(handle.id()) && !draft.isEmpty();
+  }
+
+  private static long stampOf(Handle handle) {
+    return handle.hasGoodCopy() ? handle.stamp : Premises.OUTDATED;
   }
 
   public static long[] locksOf(Strand strand) {
     long[] ids = new long[strand.holds.count()];
-    Arrays.setAll(ids, i -> strand.holds.all().get(i).lock.handle.id());
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = strand.holds.get(i).lock.handle.id();
+    }
     return ids;
   }
 

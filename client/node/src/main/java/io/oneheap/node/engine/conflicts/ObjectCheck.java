@@ -78,6 +78,16 @@ final class ObjectCheck implements Edit.Finder {
     }
   }
 
+  /**
+   * Returns whether only the section's own reads count, none of which is older than the section.
+   */
+  static boolean readsAlone(Strand strand, Handle handle) {
+    return strand.reads.isSimple()
+        && !strand.reads.early.isOn()
+        && !strand.isTask()
+        && strand.reads.shippedReads.of(handle.id()) == null;
+  }
+
   private void findReaders() {
     Read own = strand.reads.own.first(handle.id());
     if (own != null) {

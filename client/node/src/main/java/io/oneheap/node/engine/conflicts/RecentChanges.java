@@ -50,7 +50,12 @@ public final class RecentChanges {
 
   /** One object's recent changes. */
   private static final class Entry {
-    final Int2ObjectOpenHashMap<Change> bySlot = new Int2ObjectOpenHashMap<>(2);
+    private @Nullable Int2ObjectOpenHashMap<Change> bySlot;
+
+    // Most entries are never asked about, so the latest change waits here with a bit for each slot.
+    private @Nullable Change unlisted;
+    private long unlistedSlots;
+
     @Nullable Change resize;
     long newest;
     long changedElsewhereAt;
@@ -62,6 +67,38 @@ public final class RecentChanges {
 
     /** The times from which the node had no version, so that only the stripe knows what changed. */
     List<Change> gaps = List.of();
+
+    void changed(Edit edit, Change change) {
+      long slots = edit.lowSlots();
+      if (slots == 0 || (unlistedSlots & ~slots) != 0) {
+        bySlot();
+      }
+      if (slots == 0) {
+        for (int slot : edit.slots()) {
+          bySlot().put(slot, change);
+        }
+      } else {
+        unlisted = change;
+        unlistedSlots = slots;
+      }
+    }
+
+    Int2ObjectOpenHashMap<Change> bySlot() {
+      if (bySlot == null) {
+        bySlot = new Int2ObjectOpenHashMap<>(2);
+      }
+      for (; unlistedSlots != 0; unlistedSlots &= unlistedSlots - 1) {
+        bySlot.put(Long.numberOfTrailingZeros(unlistedSlots), unlisted);
+      }
+      return bySlot;
+    }
+
+    /** Slots have moved, so a write that has not seen this conflicts wherever it is. */
+    void resized(Change change) {
+      resize = change;
+      bySlot = null;
+      unlistedSlots = 0;
+    }
   }
 
   /** By object, in the order of their last changes. */
@@ -141,11 +178,9 @@ public final class RecentChanges {
     evicted.passOn(handle.id());
     Entry entry = touch(handle.id(), change);
     if (edit.isResizing()) {
-      resized(entry, change);
+      entry.resized(change);
     } else {
-      for (int slot : edit.slots()) {
-        entry.bySlot.put(slot, change);
-      }
+      entry.changed(edit, change);
     }
     if (entry.expected != null) {
       expect(entry, edit.over(entry.expected.get(cache.handles::find)));
@@ -266,7 +301,7 @@ public final class RecentChanges {
     Change change = Objects.requireNonNull(entry.outdating);
     expect(entry, null);
     if (handle.scope != Scope.FIELDS && before.length() != after.length()) {
-      resized(entry, change);
+      entry.resized(change);
       entry.changedElsewhereAt = change.time();
     } else if (before.width() == after.width()) {
       before.diff(
@@ -276,11 +311,16 @@ public final class RecentChanges {
             if (after.width() != Body.VALUES
                 || after.get(slot) != null
                 || before.get(slot) != null) {
-              entry.bySlot.put(slot, change);
+              entry.bySlot().put(slot, change);
               entry.changedElsewhereAt = change.time();
             }
           });
     }
+  }
+
+  boolean hasAnyAfter(Handle handle, long time) {
+    Entry entry = entries.get(handle.id());
+    return entry != null && entry.newest > time;
   }
 
   boolean hasAny(Handle handle) {
@@ -293,7 +333,7 @@ public final class RecentChanges {
     if (entry == null) {
       return false;
     }
-    Change last = entry.bySlot.get(slot);
+    Change last = entry.bySlot().get(slot);
     long time =
         slot == Edit.ANY_SLOT
             ? entry.changedElsewhereAt
@@ -321,7 +361,7 @@ public final class RecentChanges {
     Entry entry = entry(id);
     return entry == null
         ? List.of()
-        : Stream.concat(entry.bySlot.values().stream(), Stream.ofNullable(entry.resize))
+        : Stream.concat(entry.bySlot().values().stream(), Stream.ofNullable(entry.resize))
             .map(Change::batch)
             .filter(Objects::nonNull)
             .filter(batch -> isFrom(strand, batch))
@@ -338,7 +378,7 @@ public final class RecentChanges {
     if (entry == null || entry.gaps.isEmpty()) {
       return List.of();
     }
-    Change known = entry.bySlot.getOrDefault(slot, entry.resize);
+    Change known = entry.bySlot().getOrDefault(slot, entry.resize);
     return entry.gaps.stream()
         .filter(gap -> known == null || known.batch() == null || known.time() <= gap.time())
         .toList();
@@ -351,7 +391,7 @@ public final class RecentChanges {
       return Long.MAX_VALUE;
     }
     return Stream.of(
-            entry.bySlot.values().stream(),
+            entry.bySlot().values().stream(),
             entry.gaps.stream(),
             Stream.of(entry.resize, entry.outdating))
         .<Change>flatMap(changes -> changes.filter(Objects::nonNull))
@@ -380,9 +420,9 @@ public final class RecentChanges {
     } else if (entry.resize != null && !seen.test(entry.resize)) {
       return entry.resize;
     } else if (slot == Edit.ANY_SLOT) {
-      return entry.bySlot.values().stream().filter(seen.negate()).findAny().orElse(null);
+      return entry.bySlot().values().stream().filter(seen.negate()).findAny().orElse(null);
     }
-    Change change = entry.bySlot.get(slot);
+    Change change = entry.bySlot().get(slot);
     return change == null || seen.test(change) ? null : change;
   }
 
@@ -454,12 +494,5 @@ public final class RecentChanges {
     }
     entry.newest = Math.max(entry.newest, change.time());
     return entry;
-  }
-
-  /** Slots have moved, so a write that has not seen this conflicts wherever it is. */
-  private static void resized(Entry entry, Change change) {
-    entry.resize = change;
-    entry.bySlot.clear();
-    entry.bySlot.trim();
   }
 }

@@ -205,7 +205,7 @@ final class NodeAssembly {
 
   NodeStatistics statistics() {
     return new NodeStatistics(
-        locks.writeAcquisitions(),
+        occupants.writeAcquisitions(),
         grants.writeGrants(),
         batches.published(),
         copies.faults(),
@@ -252,9 +252,12 @@ final class NodeAssembly {
     draftWaits.tick();
   }
 
-  /** Frees a handle's grant and copy for its eviction, unless its lock is in use. */
+  /**
+   * Frees a handle's grant and copy for its eviction, unless it is drafted or its lock is in use.
+   * To a draft that a lane opens meanwhile, the eviction is like an invalidation.
+   */
   boolean letGo(Handle handle) {
-    boolean idle = grants.letGo(handle);
+    boolean idle = handle.drafts() == 0 && grants.letGo(handle);
     if (idle) {
       recent.evicting(handle);
       copies.letGo(handle);

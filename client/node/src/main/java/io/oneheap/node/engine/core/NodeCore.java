@@ -3,6 +3,7 @@ package io.oneheap.node.engine.core;
 import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.engine.conflicts.Conflicts;
 import io.oneheap.node.engine.conflicts.Names;
 import io.oneheap.node.engine.delegation.Outcome;
@@ -16,6 +17,7 @@ import io.oneheap.node.engine.locks.Occupants;
 import io.oneheap.node.engine.locks.Probes;
 import io.oneheap.node.engine.moments.MomentLostException;
 import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.engine.sections.Lanes;
 import io.oneheap.node.engine.sections.ObjectAccess;
 import io.oneheap.node.engine.sections.Sections;
 import io.oneheap.node.engine.tasks.TaskMoments;
@@ -50,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeCore {
   public static final long TICK_NANOS = Ticks.NANOS;
 
+  public final Lanes lanes;
   public final QuietReads quietReads;
   public final FinalReads finalReads;
   public final Revalidation revalidation;
@@ -64,6 +67,7 @@ public final class NodeCore {
     memberships = node.memberships;
     checks = node.checks;
     sections = node.sections;
+    lanes = new Lanes(memberships, node.cache, node.locks, sections, node.batches);
     quietReads = new QuietReads(node);
     finalReads = new FinalReads(node);
     revalidation = node.revalidation;
@@ -229,13 +233,19 @@ public final class NodeCore {
    * depends on is saved. The lock is let go even if this throws.
    */
   public boolean release(Strand strand, Handle handle) {
-    return release(strand, handle, true);
+    return release(strand, handle, true, null);
   }
 
-  private boolean release(Strand strand, Handle handle, boolean mayHaveWritten) {
+  /** Does {@link #release(Strand, Handle)} with the batch that {@link Lanes#prepare} has made. */
+  public boolean release(Strand strand, Handle handle, @Nullable EncodedBatch prepared) {
+    return release(strand, handle, true, prepared);
+  }
+
+  private boolean release(
+      Strand strand, Handle handle, boolean mayHaveWritten, @Nullable EncodedBatch prepared) {
     return strand.shipped != null
         ? node.innerLocks.release(strand, handle)
-        : strand.isInSnapshot() || sections.release(strand, handle, mayHaveWritten);
+        : strand.isInSnapshot() || sections.release(strand, handle, mayHaveWritten, prepared);
   }
 
   /**
@@ -274,7 +284,7 @@ public final class NodeCore {
 
   /** Leaves a lock under which the strand wrote nothing, as if it had only been a read lock. */
   public boolean releaseUnchanged(Strand strand, Handle handle) {
-    return release(strand, handle, false);
+    return release(strand, handle, false, null);
   }
 
   /**

@@ -243,7 +243,7 @@ final class CallExecutor {
       return false;
     }
     try {
-      return sections.release(strand, target, false);
+      return sections.release(strand, target, false, null);
     } catch (HeapException e) {
       return true; // It has let go. The stripe declines the calls of a run that failed.
     }

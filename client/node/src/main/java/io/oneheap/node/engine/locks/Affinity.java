@@ -7,13 +7,13 @@ import io.oneheap.node.object.LockFields;
  * scores a point, and each recall costs one. The range is narrow, so it follows a lock's new main
  * user after a hand-off or two.
  */
-final class Affinity {
+public final class Affinity {
   private static final int AT_HOME = 2;
   private static final int PASSING = -1;
 
   private Affinity() {}
 
-  static void reused(LockFields lock) {
+  public static void reused(LockFields lock) {
     if (lock.affinity < AT_HOME) {
       lock.affinity++;
     }

@@ -19,9 +19,8 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -35,9 +34,10 @@ public final class Grants {
   private static final int MAX_IDLE_READ_CLAIMS = 4096;
 
   /** A lock stays until its handle is evicted, since a grant that was lent soon comes back. */
-  private final Set<Lock> all = new ObjectLinkedOpenHashSet<>();
+  private final List<Lock> all = new ArrayList<>();
 
-  private final Long2ObjectMap<Dependencies> unsettled = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Dependencies> unsettled =
+      new Long2ObjectOpenHashMap<>(Batch.OFTEN_UNSETTLED);
   public final LastCalls lastCalls = new LastCalls();
   public final KeptGrants kept = new KeptGrants(this);
   public final Guesses guesses;
@@ -96,9 +96,9 @@ public final class Grants {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
     lock.raiseStamp(Mode.WRITE, stamp);
-    lock.grantedExposures = exposed;
+    lock.grantedExposures.set(exposed);
     changes.advance(); // A grant may stand for changes to objects that this node does not follow.
-    lock.handedOnAt = changes.now();
+    lock.handedOn(changes.now());
     if (Ids.isBucket(id)) {
       lock.cameEmpty = isEmpty(lock.handle);
       guesses.granted(lock.handle);
@@ -182,10 +182,18 @@ public final class Grants {
       }
       lock.dependencies(Dependencies.NONE);
       handle.disturb();
-      all.remove(lock);
+      forget(lock);
       handle.lock = null;
     }
     return handle.lock == null;
+  }
+
+  private void forget(Lock lock) {
+    Lock last = all.remove(all.size() - 1);
+    if (last != lock) {
+      last.place = lock.place;
+      all.set(last.place, last);
+    }
   }
 
   /** The node grants an unsaved object's lock to itself, so no stripe would order its holders. */
@@ -253,7 +261,12 @@ public final class Grants {
 
   private @Nullable Lock find(long id) {
     Handle handle = cache.peek(id);
-    return handle == null || handle.lock == null || handle.lock.isVacant() ? null : handle.lock;
+    Lock lock = handle == null ? null : handle.lock;
+    if (lock == null || lock.isVacant()) {
+      return null;
+    }
+    lock.closeLane();
+    return lock;
   }
 
   Lock lockOf(Handle handle) {
@@ -261,12 +274,14 @@ public final class Grants {
     if (lock == null) {
       lock = new Lock(handle, memberships.stripeOf(handle.id()), unsettled);
       handle.lock = lock;
+      lock.place = all.size();
       all.add(lock);
     }
+    lock.closeLane();
     if (handle.creation == Creation.PRIVATE && lock.isVacant()) {
       // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
       lock.grant(Mode.WRITE, 0, clock.getAsLong());
-      lock.handedOnAt = changes.now();
+      lock.handedOn(changes.now());
       linkOf(lock).send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
     }
     return lock;
@@ -290,6 +305,8 @@ public final class Grants {
       next.wake();
     } else if (next != null) {
       request(lock, next.queuedFor);
+    } else {
+      lock.openLaneIfIdle();
     }
   }
 

@@ -2,6 +2,7 @@ package io.oneheap.node.engine.locks;
 
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Horizon;
 import io.oneheap.node.object.Lock;
@@ -9,6 +10,7 @@ import io.oneheap.node.section.ChangeClock;
 import io.oneheap.node.section.Dependents;
 import io.oneheap.node.section.Hold;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
 
 /**
@@ -23,7 +25,6 @@ public final class Locks {
   private final Occupants occupants;
   private final Dependents dependents;
   private final ChangeClock changes;
-  private long writeAcquisitions;
 
   public Locks(
       Memberships memberships,
@@ -37,10 +38,6 @@ public final class Locks {
     this.occupants = occupants;
     this.dependents = dependents;
     this.changes = changes;
-  }
-
-  public long writeAcquisitions() {
-    return writeAcquisitions;
   }
 
   /** Takes the lock, or queues the strand. The caller has checked the lease. */
@@ -59,14 +56,12 @@ public final class Locks {
       }
       lock.enter(strand.waiter, mode);
       strand.waiter.endProbe();
-      long stamp = Math.max(lock.stampFor(mode), lock.dependencies().stamp());
-      strand.readView().raiseFloor(stamp);
-      strand.holds.add(hold(strand, lock, mode, stamp));
-      if (lock.dependencies().newestUnsettled() != null) {
-        strand.dependencies = strand.dependencies.plus(lock.dependencies());
+      Dependencies behind = lock.dependencies();
+      hold(strand, lock, mode, behind);
+      if (behind.newestUnsettled() != null) {
+        strand.dependencies = strand.dependencies.plus(behind);
         dependents.addHeir(strand);
       }
-      writeAcquisitions += mode == Mode.WRITE ? 1 : 0;
     } else {
       occupants.waits(strand, handle);
       lock.enqueue(strand.waiter, mode);
@@ -82,7 +77,10 @@ public final class Locks {
     return entered;
   }
 
-  private Hold hold(Strand strand, Lock lock, Mode mode, long stamp) {
+  /** Gives a strand a lock that it has just entered. It changes only the strand. */
+  public void hold(Strand strand, Lock lock, Mode mode, Dependencies behind) {
+    long stamp = Math.max(lock.stampFor(mode), behind.stamp());
+    strand.readView().raiseFloor(stamp);
     if (strand.holds.count() == 0) {
       strand.reads.begin(changes);
     }
@@ -93,10 +91,10 @@ public final class Locks {
     hold.takenAt = changes.now();
     hold.monitorsOutside = strand.reads.early.locks.monitors();
     if (mode == Mode.WRITE) {
-      long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies().settledAt());
-      hold.horizon = new Horizon(handedOnAt, lock.dependencies(), stamp);
+      hold.horizon = new Horizon(Math.max(lock.handedOnAt(), behind.settledAt()), behind, stamp);
     }
-    return hold;
+    strand.holds.add(hold);
+    strand.holds.listing.entered(mode);
   }
 
   public boolean isFreeFor(Strand strand, Handle handle, Mode mode) {
@@ -112,10 +110,31 @@ public final class Locks {
     return strand.waiter.heardBusy && !isFreeFor(strand, handle, mode);
   }
 
-  public void exit(Strand strand, Hold hold) {
+  /** Does {@link #exit} with no mutex for a plain strand, unless the lock's lane is closed. */
+  public boolean exitLane(Strand strand, Hold hold) {
+    Lock lock = hold.lock;
+    long floor = strand.readView().floor();
+    long exposedAt = hold.exposedAt(strand.writes());
+    if (hold.mode == Mode.WRITE && exposedAt != Exposures.NEVER) {
+      lock.expose(exposedAt, Math.max(Math.max(lock.stampFor(Mode.READ), floor), heard()));
+    }
+    boolean left = lock.leaveLane(hold.mode, floor, changes.now());
+    if (left) {
+      drop(strand, hold);
+    }
+    return left;
+  }
+
+  private static void drop(Strand strand, Hold hold) {
     strand.holds.remove(hold);
     if (strand.holds.count() == 0) {
       strand.reads.end();
+    }
+  }
+
+  public void exit(Strand strand, Hold hold) {
+    drop(strand, hold);
+    if (strand.holds.count() == 0) {
       dependents.removeHeir(strand);
     }
     hold.lock.exit();
@@ -145,8 +164,7 @@ public final class Locks {
 
   /** Passes a strand's only hold to another strand, which holds some lock already. */
   public void handOver(Strand from, Hold hold, Strand to) {
-    from.holds.remove(hold);
-    from.reads.end();
+    drop(from, hold);
     dependents.removeHeir(from);
     to.holds.add(hold);
     to.readView().raiseFloor(from.readView().floor());
@@ -164,7 +182,7 @@ public final class Locks {
     for (Lock lock : batch.takePinned()) {
       lock.pins--;
       lock.raiseStamp(Mode.WRITE, batch.stamp);
-      lock.handedOnAt = changes.now();
+      lock.handedOn(changes.now());
       grants.advance(lock);
       grants.shareNewEntry(lock);
     }
@@ -187,10 +205,13 @@ public final class Locks {
   private void handOn(Strand strand, Hold hold) {
     // These include all that the lock had, and batches published under inner locks too.
     hold.lock.dependencies(strand.dependencies);
-    // On several stripes the lock's stamp has the node's floor, which covers what it has heard of.
-    long heard = memberships.isStriped() ? 0 : memberships.stamps.highest();
-    hold.lock.exposeWriter(hold.exposedAt(strand.writes()), heard);
-    hold.lock.handedOnAt = changes.now();
+    hold.lock.exposeWriter(hold.exposedAt(strand.writes()), heard());
+    hold.lock.handedOn(changes.now());
+  }
+
+  /** On several stripes a lock's stamp has the node's floor, which covers what it has heard of. */
+  private long heard() {
+    return memberships.isStriped() ? 0 : memberships.stamps.highest();
   }
 
   public void stopWaiting(Strand strand, Handle handle) {

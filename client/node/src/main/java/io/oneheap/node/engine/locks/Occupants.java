@@ -2,6 +2,7 @@ package io.oneheap.node.engine.locks;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Hold;
+import io.oneheap.node.section.Listing;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.NodeReport.Use;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Occupants {
   private static final int MAX_QUESTIONS = 64;
 
+  /** Only a listed strand may use lanes, so one that has often locked stays for this long. */
+  private static final int MAX_IDLE_TICKS = 20;
+
   /** An operator's question, and whether it is about threads too. */
   public record Question(int stripe, long ticket, boolean threads) {}
 
@@ -39,7 +43,9 @@ public final class Occupants {
   private final LongSupplier clock;
   private @Nullable Strand inspector;
 
-  long tickedAtNanos;
+  private long writeAcquisitions;
+
+  volatile long tickedAtNanos;
 
   public Occupants(LongSupplier clock) {
     this.clock = clock;
@@ -52,8 +58,7 @@ public final class Occupants {
   }
 
   void add(Strand strand) {
-    if (!strand.holds.isListed) {
-      strand.holds.isListed = true;
+    if (strand.holds.listing.list()) {
       strands.add(strand);
       if (!queued.isEmpty()) {
         queued.remove(strand);
@@ -84,14 +89,25 @@ public final class Occupants {
   }
 
   private boolean leaves(Strand strand) {
-    if (strand.waiter.queuedFor != Mode.NONE && strand.holds.count() == 0) {
-      strand.holds.isListed = false;
-      queued.add(strand);
-    } else if (!strand.waiter.awaitsLock()) {
+    Listing listing = strand.holds.listing;
+    boolean isQueued = strand.waiter.queuedFor != Mode.NONE && strand.holds.count() == 0;
+    boolean isIdle = listing.isIdleAfterTick(MAX_IDLE_TICKS) && !strand.waiter.awaitsLock();
+    if (!strand.waiter.awaitsLock()) {
       strand.waiter.awaited = null; // It would keep the object from being collected.
-      strand.holds.isListed = strand.holds.count() > 0;
     }
-    return !strand.holds.isListed;
+    boolean leaves = (isQueued || isIdle) && listing.unlistUnlessInside(strand.holds);
+    if (isQueued) {
+      queued.add(strand);
+    }
+    writeAcquisitions += listing.takeWriteEntries();
+    return leaves;
+  }
+
+  public long writeAcquisitions() {
+    for (Strand strand : strands) {
+      writeAcquisitions += strand.holds.listing.takeWriteEntries();
+    }
+    return writeAcquisitions;
   }
 
   public void onQuestion(Question question) {
@@ -108,7 +124,7 @@ public final class Occupants {
   }
 
   void forEachHold(Consumer<Hold> action) {
-    strands.forEach(strand -> strand.holds.all().forEach(action));
+    strands.forEach(strand -> strand.holds.snapshot().forEach(action));
   }
 
   public List<Sighting> sightings() {
@@ -116,7 +132,7 @@ public final class Occupants {
     List<Sighting> sightings = new ArrayList<>();
     for (Strand strand : Stream.concat(strands.stream(), queued.stream()).toList()) {
       List<Use> uses = new ArrayList<>();
-      for (Hold hold : strand.holds.all()) {
+      for (Hold hold : strand.holds.snapshot()) {
         uses.add(use(hold.lock.handle, hold.mode, true, nowNanos - hold.sinceNanos));
       }
       if (strand.waiter.awaited != null && strand.waiter.awaitsLock()) {

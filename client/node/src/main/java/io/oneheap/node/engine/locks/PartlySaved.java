@@ -4,6 +4,7 @@ import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.CallSite;
 import io.oneheap.node.section.Hold;
+import io.oneheap.node.section.Holds;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
@@ -94,8 +95,8 @@ public final class PartlySaved {
 
   /** Returns the first write lock that the strand took before {@code inner}. */
   private static @Nullable Hold outerHold(Strand strand, Handle inner) {
-    List<Hold> holds = strand.holds.all();
-    for (int i = 0; i < holds.size() && holds.get(i).lock != inner.lock; i++) {
+    Holds holds = strand.holds;
+    for (int i = 0; i < holds.count() && holds.get(i).lock != inner.lock; i++) {
       if (holds.get(i).mode == Mode.WRITE) {
         return holds.get(i);
       }

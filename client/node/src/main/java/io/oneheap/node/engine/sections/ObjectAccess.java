@@ -169,7 +169,7 @@ public final class ObjectAccess {
 
   /** A run that conflicts is made again, so its callers must not be told. */
   private void requireDraftsToSuit(Strand strand, Handle handle, Slots version) {
-    if (handle.drafts == 0 || strand.readView().servesCalls()) {
+    if (handle.drafts() == 0 || strand.readView().servesCalls()) {
       return;
     }
     Supplier<HeapException> refusal = conflicts.checkOver(strand, handle, version);

@@ -111,25 +111,29 @@ public final class Sections {
         || batches.newestUnsettled() != null;
   }
 
-  /** Leaves a lock, even if it throws. Returns false if the call must be repeated. */
-  public boolean release(Strand strand, Handle handle, boolean mayHaveWritten) {
+  /**
+   * Leaves a lock, even if it throws. Returns false if the call must be repeated.
+   *
+   * @param prepared the strand's drafts, if its thread has encoded them already
+   */
+  public boolean release(
+      Strand strand, Handle handle, boolean mayHaveWritten, @Nullable EncodedBatch prepared) {
     if (!strand.section.awaitingResult) {
       Hold hold = strand.holds.require(handle);
       if (hold.depth > 1) {
         hold.depth--;
         return true;
       }
-      Mode used = mayHaveWritten ? hold.mode : Mode.READ;
-      if (used == Mode.WRITE && strand.isAtomic()) {
+      if (mayHaveWritten && hold.mode == Mode.WRITE && strand.isAtomic()) {
         strand.holds.kept.add(handle);
         return true;
       }
-      // An enclosing lock's release vouches for what was read under a read lock.
-      boolean vouches = used == Mode.WRITE || strand.holds.count() == 1;
+      boolean vouches = vouches(strand, hold, mayHaveWritten);
       boolean wrote = mayHaveWritten && strand.hasWrittenUnder(hold);
       try {
         if (vouches
-            && !checks.finish(strand, checks.mayGoOn(strand) && publish(strand, handle, wrote))) {
+            && !checks.finish(
+                strand, checks.mayGoOn(strand) && publish(strand, handle, wrote, prepared))) {
           return false;
         }
       } catch (HeapException e) {
@@ -146,13 +150,35 @@ public final class Sections {
     return awaitResult(strand);
   }
 
+  /** An enclosing lock's release vouches for what was read under a read lock. */
+  private static boolean vouches(Strand strand, Hold hold, boolean mayHaveWritten) {
+    return (mayHaveWritten && hold.mode == Mode.WRITE) || strand.holds.count() == 1;
+  }
+
+  /**
+   * Does {@link #release} with no mutex, unless the lock's lane is closed. The strand is plain, has
+   * nothing to publish or drop, and has just checked its leases.
+   */
+  boolean releaseByLane(Strand strand, Hold hold, boolean mayHaveWritten) {
+    boolean vouches = vouches(strand, hold, mayHaveWritten);
+    boolean left = locks.exitLane(strand, hold);
+    if (left && vouches) {
+      strand.holds.vouched();
+      strand.section.published = false;
+      strand.readView().follow(Dependencies.NONE);
+      endIfLast(strand);
+    }
+    return left;
+  }
+
   /** Publishes as a release does, and keeps the write lock for reading. */
   public boolean downgrade(Strand strand, Handle handle) {
     if (!strand.section.awaitingResult) {
       Hold hold = strand.holds.require(handle);
       try {
         boolean wrote = strand.hasWrittenUnder(hold);
-        if (!checks.finish(strand, checks.mayGoOn(strand) && publish(strand, handle, wrote))) {
+        if (!checks.finish(
+            strand, checks.mayGoOn(strand) && publish(strand, handle, wrote, null))) {
           return false;
         }
       } catch (HeapException e) {
@@ -176,7 +202,7 @@ public final class Sections {
   /** Publishes and waits as a release does, but leaves no lock. */
   public boolean saveAll(Strand strand) {
     return (strand.section.awaitingResult
-            || checks.finish(strand, checks.mayGoOn(strand) && publish(strand, null, true)))
+            || checks.finish(strand, checks.mayGoOn(strand) && publish(strand, null, true, null)))
         && awaitResult(strand);
   }
 
@@ -189,7 +215,8 @@ public final class Sections {
       strand.section.published = false;
       strand.readView().pinIfShown(strand.drafts.handles());
       if (!checks.finish(
-          strand, checks.mayGoOn(strand) && (!strand.hasDrafts() || publish(strand, null, true)))) {
+          strand,
+          checks.mayGoOn(strand) && (!strand.hasDrafts() || publish(strand, null, true, null)))) {
         return false;
       }
       ReadView view = strand.readView();
@@ -211,7 +238,8 @@ public final class Sections {
         && awaitResult(strand);
   }
 
-  private boolean publish(Strand strand, @Nullable Handle leaving, boolean wrote) {
+  private boolean publish(
+      Strand strand, @Nullable Handle leaving, boolean wrote, @Nullable EncodedBatch prepared) {
     boolean writes = wrote && strand.hasDrafts();
     HeapException refusal = strand.writes().refusal();
     if (writes && refusal != null) {
@@ -221,7 +249,7 @@ public final class Sections {
     if ((writes || leaving == null) && !taskOrder.mayPublish(strand)) {
       return false;
     }
-    EncodedBatch batch = writes ? batches.encode(strand, null) : null;
+    EncodedBatch batch = writes ? batches.encode(strand, null, prepared) : null;
     if (writes && batch == null) {
       return false;
     }

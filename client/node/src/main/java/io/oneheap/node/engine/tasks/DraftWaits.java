@@ -194,7 +194,7 @@ public final class DraftWaits {
   private boolean isPastOtherWrites(Strand reader, Handle handle, int slot) {
     DraftWait wait = reader.draftWait;
     ReadView view = reader.readView();
-    if ((wait == null && handle.drafts == 0 && !handle.hasOverlays)
+    if ((wait == null && handle.drafts() == 0 && !handle.hasOverlays)
         || slot == Parents.NO_SLOT
         || view.servesCalls()
         || isFixed(reader)) {
@@ -241,7 +241,7 @@ public final class DraftWaits {
   }
 
   private @Nullable Strand writerOf(Strand reader, Handle handle, int slot) {
-    if (handle.drafts == 0 || (handle.drafts == 1 && reader.drafts.get(handle) != null)) {
+    if (handle.drafts() == 0 || (handle.drafts() == 1 && reader.drafts.get(handle) != null)) {
       return null;
     }
     for (Strand other : writers) {
