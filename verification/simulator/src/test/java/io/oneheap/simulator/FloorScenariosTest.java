@@ -38,6 +38,12 @@ class FloorScenariosTest extends StripesStory {
   }
 
   @Test // M-R12lock, L-cover
+  void soDoesALockThatIsLeftThroughTheEngine() {
+    sim.tryLanes(0, 0);
+    aLockBringsWhatItsLastHolderHadSeenThoughItWroteNothing();
+  }
+
+  @Test
   void aLockBringsWhatItsLastHolderHadSeenThoughItWroteNothing() {
     succeeds(changeUnheard().lock(one.lock()).unlock(one.lock()));
 

@@ -165,6 +165,11 @@ class StripesSabotageTest {
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
         new Cut("node.engine.locks.Locks", "exit", "raiseStamp", Sabotage.NOTHING),
         FloorScenariosTest.class,
+        "soDoesALockThatIsLeftThroughTheEngine");
+    assertBreaks(
+        Promise.ACQUIRER_SEES_EARLIER_RELEASES,
+        new Cut("node.engine.locks.Locks", "exitLane", "floor", 0L),
+        FloorScenariosTest.class,
         "aLockBringsWhatItsLastHolderHadSeenThoughItWroteNothing");
   }
 
