@@ -1,9 +1,9 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Ref;
-import java.util.Objects;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,7 @@ public abstract class LockFreeFields extends Ref {
   private static final int OPEN = 1;
   private static final int ONE_DRAFT = 2;
   private static final VarHandle STATE = Fields.find(MethodHandles.lookup(), "state", int.class);
-  
+
   private static final AtomicReferenceFieldUpdater<LockFreeFields, Object> INSTANCE =
       AtomicReferenceFieldUpdater.newUpdater(LockFreeFields.class, Object.class, "instance");
 

@@ -81,7 +81,9 @@ public final class MutableCopy extends SlotSource {
     boolean may = !edit.isResizing();
     for (int i = 0; may && i < edit.stepCount(); i++) {
       int slot = edit.slotOfStep(i);
-      may = isUnboxed(slot) && (width != Body.VALUES || Boxes.areAlike(first[slot], edit.valueOfStep(i)));
+      may =
+          isUnboxed(slot)
+              && (width != Body.VALUES || Boxes.areAlike(first[slot], edit.valueOfStep(i)));
     }
     return may;
   }
@@ -93,8 +95,6 @@ public final class MutableCopy extends SlotSource {
     }
     ticket = RecentVersions.NO_TICKET;
   }
-
-  
 
   /** Returns the copy as it is now. Two calls may give equal versions, but never the base. */
   Slots version() {

@@ -66,17 +66,23 @@ public abstract sealed class SlotSource permits Slots, MutableCopy {
   }
 
   /** Returns a slot as a write would give it: a value, or boxed bits. Past the end it is null. */
-public final @Nullable Object boxed(int slot) {
-if (width == Body.VALUES) { return get(slot); }
-return slot < length ? Long.valueOf(bits(slot)) : null; }
+  public final @Nullable Object boxed(int slot) {
+    if (width == Body.VALUES) {
+      return get(slot);
+    }
+    return slot < length ? Long.valueOf(bits(slot)) : null;
+  }
 
-/** Returns what {@link #boxed} would give after a write of this value. */
-final @Nullable Object asStored(@Nullable Object value) {
-if (width == Body.VALUES) { return value; }
-int spare = Long.SIZE - width * Byte.SIZE;
-return (value instanceof Long bits ? bits : 0) << spare >> spare; }
+  /** Returns what {@link #boxed} would give after a write of this value. */
+  final @Nullable Object asStored(@Nullable Object value) {
+    if (width == Body.VALUES) {
+      return value;
+    }
+    int spare = Long.SIZE - width * Byte.SIZE;
+    return (value instanceof Long bits ? bits : 0) << spare >> spare;
+  }
 
-final boolean isUnboxed(int slot) {
+  final boolean isUnboxed(int slot) {
     return slot < Long.SIZE && (unboxed >>> slot & 1) != 0;
   }
 

@@ -40,7 +40,9 @@ public final class Listing {
     return STATE.compareAndSet(this, LISTED, ENTERING);
   }
 
-  public void endEntry() { STATE.setRelease(this, LISTED); }
+  public void endEntry() {
+    STATE.setRelease(this, LISTED);
+  }
 
   /** Returns whether the strand is now off the list. It stays if it holds a lock, or takes one. */
   public boolean unlistUnlessInside(Holds holds) {

@@ -256,7 +256,7 @@ public final class ReadView {
     reads.add(handle.id());
     reads.report(this, handle);
     uses.note(handle);
-}
+  }
 
   /** Does {@link #cleanSource} for a plain strand whose own drafts, if any, are the only ones. */
   public @Nullable SlotSource beneathDrafts(Handle handle, int ownDrafts) {

@@ -46,11 +46,11 @@ public final class Reads {
   private @Nullable ChangeClock changes;
 
   private boolean inSection;
-  
-/** The engine sees a section that a lane begins, or that section sees all that came before. */
-private volatile long start = Long.MAX_VALUE;
 
-private long startStamp;
+  /** The engine sees a section that a lane begins, or that section sees all that came before. */
+  private volatile long start = Long.MAX_VALUE;
+
+  private long startStamp;
 
   /** A read of a good copy now shows every change up to this time. */
   private long time;
@@ -63,7 +63,9 @@ private long startStamp;
     noted.forget();
     changes = clock;
     inSection = true;
-    time = clock.now(); startStamp = clock.stamp(); start = time;
+    time = clock.now();
+    startStamp = clock.stamp();
+    start = time;
     own.clear();
   }
 
@@ -72,7 +74,8 @@ private long startStamp;
     shippedReads.clear();
     noted.forget();
     noted.hasUnexposedHold = false;
-    inSection = false; start = Long.MAX_VALUE;
+    inSection = false;
+    start = Long.MAX_VALUE;
     drafts.clear();
     own.clear();
     early.forget();

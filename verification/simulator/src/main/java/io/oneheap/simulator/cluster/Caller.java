@@ -334,7 +334,9 @@ public final class Caller {
   }
 
   private @Nullable Slots readClean(Handle handle, int slot) {
-if (strand.drafts.get(handle) != null) { return node.calls.readDraft(strand, handle, slot); }
+    if (strand.drafts.get(handle) != null) {
+      return node.calls.readDraft(strand, handle, slot);
+    }
     // As the runtime does, it first tries what its earlier reads have settled.
     boolean isWhole = slot == Parents.ANY_SLOT || !handle.isMutable();
     SlotSource source = isWhole ? handle.clean() : handle.cleanSource();

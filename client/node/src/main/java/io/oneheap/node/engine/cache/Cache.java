@@ -388,7 +388,9 @@ public final class Cache {
 
   private static boolean isAnyInUse(Handle root) {
     for (Handle member : membersOf(root)) {
-      if (member.pins > 0 || member.drafts() > 0 || (member.lock != null && member.lock.isInUse())) {
+      if (member.pins > 0
+          || member.drafts() > 0
+          || (member.lock != null && member.lock.isInUse())) {
         return true;
       }
     }
