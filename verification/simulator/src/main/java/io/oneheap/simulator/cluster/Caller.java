@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * that returns false or null must be repeated after the strand's next wake-up.
  */
 public final class Caller {
-  private static final FieldSlots ALL_PRIMITIVE = new FieldSlots(new int[0], -1L);
+  static final FieldSlots ALL_PRIMITIVE = new FieldSlots(new int[0], -1L);
 
   /** A lock that the thread holds, perhaps several times over. */
   private static final class Held {

@@ -40,6 +40,9 @@ public final class ThreadCalls {
   }
 
   public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
+    if (value instanceof Number) {
+      handle.fields = Caller.ALL_PRIMITIVE; // So that its copy may change in place.
+    }
     boolean inPlace = handle.isMutable();
     return (triesLane(strand)
             && count(
