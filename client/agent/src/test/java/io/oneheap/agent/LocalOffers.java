@@ -34,12 +34,12 @@ public final class LocalOffers {
     return writer.toByteArray();
   }
 
-  public static Handle forMonitor(Object locked) {
+  public static Handle forMonitor(Object locked, Class<?> owner, String twin) {
     monitor = locked;
     return Thread.holdsLock(locked) ? null : ANY;
   }
 
-  public static Handle forLock(Object lock) {
+  public static Handle forLock(Object lock, Class<?> owner, String twin) {
     monitor = new Object();
     return ANY;
   }

@@ -30,6 +30,7 @@ import io.oneheap.simulator.workload.Transfers.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,7 @@ class ShippingScenariosTest extends Story {
 
   private long lastSerial = 1000;
   private int bodiesRun;
+  private long bodyNanos;
 
   @Test
   void aCallerThatGivesUpKeepsItsLocksClosedUntilTheAnswer() {
@@ -141,6 +143,26 @@ class ShippingScenariosTest extends Story {
     assertThat(sim.trace.count("batch")).isEqualTo(batches + 1);
     assertThat(sim.trace.count("grant")).isEqualTo(grants);
     assertThat(booker.seen).containsExactly(1, 1);
+  }
+
+  @Test
+  void callsThatWaitInALongQueueKeepTheCopiesThatCameWithThem() {
+    Booker booker = bookerOfAHotLock();
+    Handle first = booker.newSession();
+    booker.timed(() -> booker.takeSeat(first));
+    List<Booker> bookers = Stream.generate(() -> new Booker(a)).limit(6).toList();
+    List<Handle> sessions = bookers.stream().map(Booker::newSession).toList();
+    long faults = b.core.statistics().faults();
+    long shipped = a.core.statistics().sectionsShipped();
+
+    bodyNanos = 60 * MILLISECOND;
+    for (int i = 0; i < bookers.size(); i++) {
+      bookers.get(i).takeSeat(sessions.get(i));
+    }
+    sim.await("the seats", () -> bookers.stream().allMatch(each -> each.steps.isEmpty()));
+
+    assertThat(a.core.statistics().sectionsShipped()).isEqualTo(shipped + bookers.size());
+    assertThat(b.core.statistics().faults()).isEqualTo(faults);
   }
 
   @Test
@@ -541,6 +563,11 @@ class ShippingScenariosTest extends Story {
       if (parcel == null) {
         serve(run);
         return;
+      }
+      long dueNanos = world.nowNanos() + bodyNanos;
+      if (bodyNanos > 0) {
+        world.after(bodyNanos, steps::wake);
+        steps.add(() -> world.nowNanos() >= dueNanos);
       }
       body(run.strand(), (String) parcel[0], (Handle) parcel[1]);
       run(parcel[0].equals("take and trap") ? () -> run.sendBack("traps") : () -> run.answer(0));

@@ -22,6 +22,9 @@ import org.objectweb.asm.tree.MethodNode;
 final class Twins {
   private static final Type HANDLE = Type.getType(Handle.class);
 
+  private static final Type CLASS = Type.getType(Class.class);
+  private static final Type STRING = Type.getType(String.class);
+
   private Twins() {}
 
   /**
@@ -45,32 +48,31 @@ final class Twins {
    */
   static InsnList offer(
       String owner, MethodNode twin, Site.Form form, InsnList inputs, LabelNode inPlace) {
-    String wanted =
-        switch (form) {
-          case EXPLICIT -> "forLock";
-          case DELEGATED -> "forDelegated";
-          default -> "forMonitor";
-        };
-    InsnList code =
+    InsnList code = lockToOfferOn(owner, twin, form);
+    code.add(
         Code.listOf(
-            Code.hook(Offers.class, wanted, HANDLE, Code.OBJECT),
             new InsnNode(DUP),
             new JumpInsnNode(IFNULL, inPlace),
             new LdcInsnNode(Type.getObjectType(owner)),
-            new LdcInsnNode(twin.name));
+            new LdcInsnNode(twin.name)));
     code.add(inputs);
     code.add(
         Code.listOf(
             Code.hook(
-                Offers.class,
-                "offer",
-                LocalsCode.LOCALS,
-                HANDLE,
-                Type.getType(Class.class),
-                Type.getType(String.class),
-                LocalsCode.LOCALS),
+                Offers.class, "offer", LocalsCode.LOCALS, HANDLE, CLASS, STRING, LocalsCode.LOCALS),
             new InsnNode(DUP),
             new JumpInsnNode(IFNULL, inPlace)));
     return code;
+  }
+
+  private static InsnList lockToOfferOn(String owner, MethodNode twin, Site.Form form) {
+    if (form == Site.Form.DELEGATED) {
+      return Code.listOf(Code.hook(Offers.class, "forDelegated", HANDLE, Code.OBJECT));
+    }
+    String hook = form == Site.Form.EXPLICIT ? "forLock" : "forMonitor";
+    return Code.listOf(
+        new LdcInsnNode(Type.getObjectType(owner)),
+        new LdcInsnNode(twin.name),
+        Code.hook(Offers.class, hook, HANDLE, Code.OBJECT, CLASS, STRING));
   }
 }

@@ -52,7 +52,7 @@ public final class Section {
   /** Adds up the declines of the section that the strand is offering. */
   public int declines;
 
-  // The last section that the strand offered and then ran in place, until it leaves that lock.
+  // The last inner section that the strand has come to, until it leaves that lock.
   public long inPlaceLock;
   public @Nullable CallSite inPlaceSite;
 

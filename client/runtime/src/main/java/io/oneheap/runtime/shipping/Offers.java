@@ -33,23 +33,31 @@ public final class Offers {
   }
 
   /** Returns the lock to offer a synchronized section on, or null to run it in place. */
-  public static @Nullable Handle forMonitor(@Nullable Object monitor) {
+  public static @Nullable Handle forMonitor(@Nullable Object monitor, Class<?> owner, String twin) {
     Handle lock = Shared.handleOf(monitor);
     if (lock == null) {
       Traps.locking(monitor);
     }
-    return ifWorthOffering(lock);
+    return ifWorthOffering(lock, owner, twin);
   }
 
   /** Does the same for the code after {@code lock()}. */
-  public static @Nullable Handle forLock(@Nullable Object lock) {
+  public static @Nullable Handle forLock(@Nullable Object lock, Class<?> owner, String twin) {
     return lock instanceof ExclusiveLock exclusive
-        ? ifWorthOffering(exclusive.oneheapLock())
+        ? ifWorthOffering(exclusive.oneheapLock(), owner, twin)
         : null;
   }
 
-  private static @Nullable Handle ifWorthOffering(@Nullable Handle lock) {
-    return lock != null && isWorthOffering(lock) ? lock : null;
+  private static @Nullable Handle ifWorthOffering(
+      @Nullable Handle lock, Class<?> owner, String twin) {
+    if (lock == null) {
+      return null;
+    }
+    Strand strand = Shared.node().strand();
+    if (strand.holds.count() > 0 && strand.shipped == null && strand.holds.on(lock) == null) {
+      PartlySaved.entering(strand, lock, Site.of(owner, twin).callSite);
+    }
+    return isWorthOffering(lock) ? lock : null;
   }
 
   /** Tells whether a lock may be hot, and this thread is free to have its work done elsewhere. */
@@ -83,14 +91,9 @@ public final class Offers {
       throws Throwable {
     Additions.save();
     Site site = Site.of(owner, twin);
-    if (site.form == Site.Form.DELEGATED) {
-      return Delegation.call(lock, site, inputs);
-    }
-    Locals outputs = offer(lock, site, inputs);
-    if (outputs == null) {
-      PartlySaved.entering(Shared.node().strand(), lock, site.callSite);
-    }
-    return outputs;
+    return site.form == Site.Form.DELEGATED
+        ? Delegation.call(lock, site, inputs)
+        : offer(lock, site, inputs);
   }
 
   static @Nullable Locals offer(Handle lock, Site site, Locals inputs) throws Throwable {

@@ -88,9 +88,10 @@ public final class CallCheck {
               }
               list(strand, id, read.answered() - (read.overtaken() == 0 ? 0 : 1), locks, reads);
             });
-    boolean fits =
-        reads.size() <= CallersReads.MAX_LISTED
-            && reads.stream().allMatch(read -> read.locks().size() <= Shipment.MAX_IDS);
+    boolean fits = reads.size() <= CallersReads.MAX_LISTED;
+    for (Read read : reads) {
+      fits &= read.locks().size() <= Shipment.MAX_IDS;
+    }
     return fits ? new CallersReads(reads, CallersReads.NEVER) : everything;
   }
 
@@ -105,10 +106,13 @@ public final class CallCheck {
     boolean hasWritten =
         strand.reads.shippedWrites.lastAnswer(id, Edit.ANY_SLOT) != null
             || (handle != null && recent.isChangedBy(strand, handle, Edit.ANY_SLOT, readStamp));
-    return strand.holds.all().stream()
-        .filter(hold -> hold.mode == Mode.WRITE && (hasWritten || isLater.test(hold)))
-        .map(hold -> hold.lock.handle.id())
-        .toList();
+    List<Long> locks = new ArrayList<>(0);
+    for (Hold hold : strand.holds.all()) {
+      if (hold.mode == Mode.WRITE && (hasWritten || isLater.test(hold))) {
+        locks.add(hold.lock.handle.id());
+      }
+    }
+    return locks;
   }
 
   /** Returns a stamp before every change that the section's first read of an object has missed. */

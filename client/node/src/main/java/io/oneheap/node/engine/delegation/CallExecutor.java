@@ -44,6 +44,9 @@ final class CallExecutor {
   /** The thread that has a run. */
   private @Nullable Strand worker;
 
+  /** When the first call of that run came. */
+  private long lentCallNanos;
+
   /** A run whose bodies have ended, and that is not yet published. */
   private @Nullable Run ended;
 
@@ -100,6 +103,12 @@ final class CallExecutor {
     }
   }
 
+  /** Returns how long ago the oldest call came that may yet run. One that is older is declined. */
+  long longestWait(long nowNanos) {
+    long inRun = worker == null ? 0 : Math.min(nowNanos - lentCallNanos, CallQueue.STALE_NANOS);
+    return Math.max(inRun, queue.longestWait(nowNanos));
+  }
+
   /** Returns a run for the worker, or null if there is none after all. */
   @Nullable Run lendTo(Strand thread, long nowNanos) {
     Handle target = lock;
@@ -119,6 +128,7 @@ final class CallExecutor {
         new Run(this, strand, target, calls, ended, runs, executors.memberships, executors.clock);
     ended = null;
     worker = thread;
+    lentCallNanos = calls.get(0).arrivedNanos;
     servedSinceEntry = true;
     return run;
   }

@@ -138,7 +138,7 @@ public final class CallExecutors {
       return;
     }
     if (shipment != null) {
-      brought.note(shipment);
+      brought.note(shipment, nowNanos);
     }
     List<Long> held = shipment == null ? Parcels.readLocks(parcel, cache) : shipment.writeLocks();
     @Nullable Object[] arguments = Parcels.read(parcel, cache);
@@ -241,13 +241,15 @@ public final class CallExecutors {
     nowNanos = clock.getAsLong();
     dueAtTick.forEach(this::due);
     dueAtTick.clear();
+    long longestWait = 0;
     for (Flow flow : flows.values()) {
       if (flow.executor != null) {
         flow.executor.tick(nowNanos);
+        longestWait = Math.max(longestWait, flow.executor.longestWait(nowNanos));
       }
     }
     setAside.tick();
-    brought.tick();
+    brought.dropBefore(nowNanos - longestWait);
     while (!flows.isEmpty() && nowNanos - flows.get(flows.firstLongKey()).lastNanos > WARM_NANOS) {
       long oldest = flows.firstLongKey();
       if (flows.get(oldest).isBeingServed()) {

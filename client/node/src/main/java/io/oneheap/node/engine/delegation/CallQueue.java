@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class CallQueue {
   /** By now the stripe may have declined a call, and would then refuse its whole run. */
-  private static final long STALE_NANOS = 1_000_000_000;
+  static final long STALE_NANOS = 1_000_000_000;
 
   private static final long PATIENCE_NANOS = 2 * Ticks.NANOS;
 
@@ -60,6 +60,14 @@ final class CallQueue {
 
   boolean hasUnready() {
     return !unready.isEmpty();
+  }
+
+  long longestWait(long nowNanos) {
+    return Math.max(waitOfFirst(ready, nowNanos), waitOfFirst(unready, nowNanos));
+  }
+
+  private static long waitOfFirst(ArrayDeque<ServedCall> calls, long nowNanos) {
+    return calls.isEmpty() ? 0 : nowNanos - calls.element().arrivedNanos;
   }
 
   void entered(long nowNanos) {
@@ -139,7 +147,7 @@ final class CallQueue {
   }
 
   private static void declineStale(ArrayDeque<ServedCall> calls, long nowNanos) {
-    while (!calls.isEmpty() && nowNanos - calls.element().arrivedNanos > STALE_NANOS) {
+    while (waitOfFirst(calls, nowNanos) > STALE_NANOS) {
       Replies.decline(calls.remove());
     }
   }

@@ -155,8 +155,10 @@ public final class Offers {
     drafts.clear();
     boolean fit =
         drafts.writeWithin(Answers.PARCEL_BYTES, () -> bases.addAll(packDrafts(strand, unsaved)));
-    if (unsaved.stream().anyMatch(handle -> handle.isCollected)) {
-      return DECLINED; // In place, the release refuses the batch.
+    for (Handle handle : unsaved) {
+      if (handle.isCollected) {
+        return DECLINED; // In place, the release refuses the batch.
+      }
     }
     unsaved.removeIf(handle -> handle.creation == Creation.SAVED);
     Origin origin = calls.originOf(strand, lock, parcel, highestStampOf(bases));

@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -80,12 +79,7 @@ final class Receipt {
     written.forEach(
         (id, slots) -> {
           parts.add(id);
-          int[] lasting = Arrays.stream(slots).filter(slot -> !later.has(id, slot)).toArray();
-          if (slots.length <= MAX_SLOTS) {
-            Arrays.stream(lasting).forEach(parts::add);
-          } else if (lasting.length == slots.length) {
-            parts.add(Edit.ANY_SLOT);
-          }
+          addLasting(parts, id, slots, later);
         });
     if (!reads.isEmpty()) {
       List<Long> triples = new ArrayList<>(3 * reads.size());
@@ -95,15 +89,30 @@ final class Receipt {
     return new Composite(kind, parts.toArray());
   }
 
+  private static void addLasting(List<Object> parts, long id, int[] slots, LaterWrites later) {
+    boolean allLast = true;
+    for (int slot : slots) {
+      if (later.has(id, slot)) {
+        allLast = false;
+      } else if (slots.length <= MAX_SLOTS) {
+        parts.add(slot);
+      }
+    }
+    if (allLast && slots.length > MAX_SLOTS) {
+      parts.add(Edit.ANY_SLOT);
+    }
+  }
+
   /** Returns whether the body wrote, and so the caller's drafts are saved too. */
   boolean isSaved() {
     return value.type() == SAVED;
   }
 
   void forEachFetchedType(IntConsumer action) {
-    value.parts().stream()
-        .takeWhile(Integer.class::isInstance)
-        .forEach(type -> action.accept((Integer) type));
+    List<@Nullable Object> parts = value.parts();
+    for (int i = 0; i < parts.size() && parts.get(i) instanceof Integer type; i++) {
+      action.accept(type);
+    }
   }
 
   /** Returns the set of stripes that the call wrote to, apart from its lock's. */
@@ -117,7 +126,11 @@ final class Receipt {
 
   LongSet writtenIds() {
     LongSet ids = new LongLinkedOpenHashSet(2);
-    value.parts().stream().filter(Long.class::isInstance).forEach(id -> ids.add((long) id));
+    for (Object part : value.parts()) {
+      if (part instanceof Long id) {
+        ids.add((long) id);
+      }
+    }
     return ids;
   }
 

@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,7 @@ final class RunAnswers {
     }
     answers.add(answer);
     Answers.add(encoded, call.caller, call.number, parcel.toInput());
-    isOutdated |= written.keySet().longStream().anyMatch(named::contains);
+    isOutdated = isOutdated || (!named.isEmpty() && !Collections.disjoint(named, written.keySet()));
     if (call.goesOn) {
       named.addAll(written.keySet());
       named.addAll(reads.keySet());

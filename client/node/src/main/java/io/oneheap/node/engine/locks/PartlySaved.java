@@ -31,7 +31,7 @@ public final class PartlySaved {
    */
   public static void locate(Strand strand, Handle inner) {
     CallSite known = null;
-    if (strand.section.inPlaceLock == inner.id()) {
+    if (strand.section.inPlaceLock == inner.id() && strand.depth(inner) == 1) {
       known = strand.section.inPlaceSite;
       strand.section.inPlaceSite = null;
     }
