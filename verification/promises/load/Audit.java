@@ -32,10 +32,6 @@ import promises.load.World.Tally;
  * What the short-lived nodes do: read the whole heap, fill the store or a log, and remove roots.
  */
 final class Audit {
-  static final class Ballast {
-    byte[] bytes;
-  }
-
   static String words(Collection<Long> ids) {
     return ids.stream().map(String::valueOf).collect(Collectors.joining(" "));
   }
@@ -149,16 +145,13 @@ final class Audit {
     }
   }
 
-  /** Adds 72 MB to a stripe's log, so that its servers take snapshots. */
+  /** Lengthens a stripe's log until this process is stopped. */
   static void churn(String stripe) {
     World.index(heap.root("world", World::new));
-    Ballast ballast = World.thing("ballast" + stripe);
-    synchronized (ballast) {
-      ballast.bytes = new byte[200_000];
-    }
-    for (int round = 1; round <= 360; round++) {
+    long[] ballast = World.thing("ballast" + stripe);
+    for (long round = 1; ; round++) {
       synchronized (ballast) {
-        Arrays.fill(ballast.bytes, (byte) round);
+        Arrays.fill(ballast, round << 40);
       }
     }
   }

@@ -198,7 +198,7 @@ final class Setup {
     add("entries", nextStripe(), new ConcurrentHashMap<String, Long>());
     add("members", nextStripe(), new ConcurrentHashMap<Long, Long>());
     for (int i = 0; i < homes.size(); i++) {
-      add("ballast" + i, i, new Audit.Ballast());
+      add("ballast" + i, i, new long[40_000]);
     }
     add("queue0", 0, new LinkedBlockingQueue<World.Parcel>(20));
     add("queue1", 1, new ArrayBlockingQueue<World.Parcel>(3));

@@ -51,15 +51,25 @@ final class DiskFaults {
 
   /** Writes enough for each of the stripe's servers to take a snapshot, if one of them has none. */
   private static Scene withSnapshots(Scene s) throws Exception {
-    for (Server server : s.servers) {
-      if (Disk.files(server, "snapshot").isEmpty()
-          && !(Node.begin("churn", "churn", Cluster.layout(), "" + s.stripe).succeeds()
-              && within(30, () -> !Disk.files(server, "snapshot").isEmpty()))) {
-        throw new IOException(server + " took no snapshot");
+    if (!haveSnapshots(s.servers)) {
+      Node churn = Node.begin("churn", "churn", Cluster.layout(), "" + s.stripe);
+      if (!within(180, () -> haveSnapshots(s.servers))) {
+        throw new IOException("stripe " + s.stripe + " took no snapshots");
       }
+      churn.process.destroy();
+      churn.end();
     }
     Cluster.settle();
     return new Scene(s.random, s.stripe);
+  }
+
+  private static boolean haveSnapshots(List<Server> servers) throws IOException {
+    for (Server server : servers) {
+      if (Disk.files(server, "snapshot").isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static void oneOfTwoCopies(Scene s, Damage damage) throws Exception {
