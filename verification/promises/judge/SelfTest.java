@@ -129,7 +129,7 @@ public final class SelfTest {
               "refuse -1 (\\d) .*",
               "refuse -1 $1 1 99999999999999"),
           new Lie("expires", "run", "silent \\d+ .*", "silent 99 1 99999999999999"),
-          new Lie("failover", "run", "away -1 .*", "fault made-up 1 99999999999999 0"),
+          new Lie("failover", "node", LAST, "call 7 bystander 1 solo0.4 0\ndone 7 failed 2 why\nfault made-up 1 2 0"),
           unspared("spared", "bystander", "solo0.4"),
           unspared("spared-beside-writers", "bystander", "solo0.0"),
           unspared("spared-while-waiting", "slow", "solo0.8"),
@@ -157,8 +157,8 @@ public final class SelfTest {
           new Lie(
               "moment",
               "node",
-              "(cut rendering (\\d+) (\\d+) .*shown3):\\d+",
-              "$1:0\ninside shown3 $2\noutside shown3 $2 $3"),
+              "(cut rendering (\\d+) (\\d+) .*shown3):\\d+(.*)",
+              "$1:0$4\ninside shown3 $2\noutside shown3 $2 $3"),
           // Bookings and purses.
           new Lie("saved", "final", "ledger booking\\d+ true 0 \\d.*", "lost"),
           new Lie("saved", "final", "(ledger stamp\\d+ true 0 \\d.*) \\d+$", "$1"),
