@@ -1,7 +1,7 @@
 # Checking a record of calls against each promise
 
 **The problem.** The tests and the chaos command were written with the code, and share its blind spots. [verification/promises](../verification/promises/README.md) takes its list from the
-requirements and the manual, records what clients send and get back under faults, and judges that record. A whole deck of faults takes 15 to 30 minutes, so CI only lints it.
+requirements and the manual, records what clients send and get back under faults, and judges that record. A whole deck of faults takes half an hour or more, so CI only lints it.
 
 ## Runs
 
@@ -68,5 +68,38 @@ The four stripes never reached `never-stale-in-outage`, and had only 5 timed pol
 | `restore` gets `--no-clock-ran-ahead` | It refuses without an option. `--highest-token` would tell it the answer | Tokens rise, as before |
 | A pause ends when the run does | `recovering` broke over a thread that was in the load's own pause, of up to 50 s at `PACE=1000` | |
 
-The excuse for renderings is wider than the manual's rule. It runs from 3 s before a fault until 6 s after it, and includes packet loss. On four stripes at d1748479, it covered 205 of 1,349 renderings.
-The 11 that needed it all began during a cut or an outage, so the margins hid nothing there.
+## Excusing a split rendering
+
+The first excuse ran from 3 s before a fault until 6 s after it, and covered 205 of 1,349 renderings on four stripes at d1748479. The manual allows two things, and each now has its own evidence.
+
+| The manual | The evidence | Covered, at 3925b333 and 1e249948 |
+|---|---|---|
+| No seal, once a stripe has been silent for 3 s in an outage, or 10 s otherwise | The gaps between the answers to that node's bystander on that stripe | 69 of 3,073 on one stripe; 96 of 1,065 on four, whose deck was mostly cuts |
+| A new moment at a lock with an exposed block inside | The load notes each such block. A message's delay is taken to be the slowest bystander's write in that second | 2,352 and 878 |
+
+The second is wide because nearly every block of the load is exposed, and on starved cores blocks and delays are long. So the `shown` cells were added, whose blocks seldom are. They had every violation.
+
+## TLS, web sessions, damaged disks and bookings
+
+| Choice | Why |
+|---|---|
+| A cart and a booking are ledgers, like a cell | Every check of cells then judges them, with no second judge |
+| Bookings and purses are born all through a run | Only a young object has been under one lock alone. A fixed set would meet another lock in its first second |
+| A disk is damaged while the third server lags, and its server is then made the active | With two good copies and a mirror that never serves, a wrong repair would not show |
+| Each process has its own copy of its credentials | With one directory, all would rotate at once |
+
+Each run had four cores of a busy machine, and filled them: a bystander's write took about 130 ms at `PACE=100` and at 500. Lowering the nodes' priority did not help. So these ran at `PACE=1500`.
+
+| Commit | Stripes | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| fc439e74 | 2, TLS, `PACE=500` | 1 | 11 | 87,444 | `moment` 81, `moment-existed` 121, before `later-block-splits-rendering` was fixed |
+| fc439e74 | 1, TLS | | 9 | | Not judged: the node that forces snapshots wrote for too long, and the run gave up on it |
+| 3925b333 | 1, TLS | 296578492 | 26 | 164,579 | `moment` 58, `moment-existed` 42 |
+| 1e249948 | 4 | 125752358 | 20 | 115,596 | `moment` 16, `moment-existed` 14 |
+| 1e249948 | 1, a control with shipping off | | None | 64,944 | `moment` 2, `moment-existed` 2, in 1,426 renderings |
+| e6bdcc2d | 1, only bookings, purses, hot sections and bystanders, at `PACE=100` | 116879748 | 7 | 25,185 | None |
+
+**`unsent-offer-exposes-block`.** An inner section is offered for shipping, and then runs in place. `Calls.send` has already noted a saved part, so the section's own writes expose the outer block.
+A rendering that begins meanwhile then shows half of its batch. A program with one such block splits a rendering each time, and not with shipping off.
+
+The control's two splits are not explained. Both were on the node with the smallest cache, and an exposed block entered 113 and 254 ms after each began. The rendering may have reached its round trip that late. The judge was not loosened.

@@ -129,7 +129,11 @@ public final class SelfTest {
               "refuse -1 (\\d) .*",
               "refuse -1 $1 1 99999999999999"),
           new Lie("expires", "run", "silent \\d+ .*", "silent 99 1 99999999999999"),
-          new Lie("failover", "node", LAST, "call 7 bystander 1 solo0.4 0\ndone 7 failed 2 why\nfault made-up 1 2 0"),
+          new Lie(
+              "failover",
+              "node",
+              LAST,
+              "call 7 bystander 1 solo0.4 0\ndone 7 failed 2 why\nfault made-up 1 2 0"),
           unspared("spared", "bystander", "solo0.4"),
           unspared("spared-beside-writers", "bystander", "solo0.0"),
           unspared("spared-while-waiting", "slow", "solo0.8"),
