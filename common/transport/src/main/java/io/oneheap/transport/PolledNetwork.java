@@ -1,5 +1,6 @@
 package io.oneheap.transport;
 
+import io.netty.util.ResourceLeakDetector;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -17,8 +18,9 @@ import java.util.concurrent.TimeUnit;
  * within {@link #poll}, so what it has no time to read waits at the sender.
  *
  * <p>A write costs 10 to 20 µs, mostly to wake its reader, and handing it to another thread delays
- * it by as much again. So the owner does the first few writes after each poll, which are all of
- * them when it has little to do, and other threads do the rest.
+ * it by as much again. So the owner does the first two writes after each poll, which are all of
+ * them when it has little to do, and other threads do the rest. While it has to wake those anyway,
+ * it does only the first, which is usually the log's.
  */
 public final class PolledNetwork implements Network, Executor, AutoCloseable {
   private static final int OWN_WRITES = 2;
@@ -33,8 +35,11 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
   private final SocketNetwork sockets;
   private final ExecutorService writers;
   private int writesSincePoll;
+  private int ownWrites = OWN_WRITES;
 
   public PolledNetwork(String threadName, Security security) {
+    // Netty would take a stack trace for every hundredth buffer, on the owner's thread.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     sockets = new SocketNetwork(threadName + "-accept", 1, security, FrameMemory.DIRECT);
     writers =
         Executors.newFixedThreadPool(
@@ -64,6 +69,7 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
 
   /** Passes on all that has arrived. If nothing has, it waits about this long for something. */
   public void poll(long waitNanos) {
+    ownWrites = writesSincePoll > OWN_WRITES ? 1 : OWN_WRITES;
     writesSincePoll = 0;
     if (waitNanos > 0) {
       loop.run(Math.max(waitNanos, LEAST_WAIT_NANOS));
@@ -73,7 +79,7 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
   }
 
   private void write(Runnable write) {
-    if (!loop.inEventLoop() || writesSincePoll++ < OWN_WRITES) {
+    if (!loop.inEventLoop() || writesSincePoll++ < ownWrites) {
       write.run();
     } else {
       writers.execute(write);

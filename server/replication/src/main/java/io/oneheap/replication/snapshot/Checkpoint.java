@@ -16,7 +16,7 @@ public final class Checkpoint {
   private final ReplicaSettings settings;
   private final SnapshotDraft draft;
   private final BlockBuilder builder;
-  private final long startNanos;
+  private final SnapshotPace pace;
   private StateMachine.@Nullable Snapshot source;
 
   public Checkpoint(
@@ -29,7 +29,7 @@ public final class Checkpoint {
     this.settings = settings;
     this.source = source;
     this.draft = draft;
-    this.startNanos = timing.nowNanos();
+    this.pace = new SnapshotPace(settings.snapshotBytesPerSecond(), timing.nowNanos(), point.position());
     this.builder =
         new BlockBuilder(
             new Point(point.view(), 0),
@@ -39,13 +39,18 @@ public final class Checkpoint {
             draft::add);
   }
 
-  /** Goes on, and returns whether there is more to do. */
-  public boolean advance() {
+  /**
+   * Goes on, and returns whether there is more to do.
+   *
+   * @param applied how far the log has been applied
+   * @param isAwaited whether anything but the cutting of the log waits for this
+   */
+  public boolean advance(long applied, boolean isAwaited) {
     if (draft.isAbandoned()) {
       closeSource();
       return false;
     }
-    double dueBytes = timing.since(startNanos) / 1e9 * settings.snapshotBytesPerSecond();
+    double dueBytes = pace.dueBytes(timing.nowNanos(), applied, draft.addedBytes(), isAwaited);
     long roomBytes = draft.forcedBytes() + (long) BLOCKS_IN_FLIGHT * settings.blockBytes();
     while (source != null && draft.addedBytes() <= Math.min(dueBytes, (double) roomBytes)) {
       byte[] chunk = source.nextChunk();

@@ -298,7 +298,8 @@ public final class ReplicaStorage {
   public void advanceCheckpoint() {
     Timing timing = context.timing();
     if (checkpoint != null) {
-      if (!checkpoint.advance()) {
+      boolean isAwaited = checkpoint == forBackup || mending || isLow();
+      if (!checkpoint.advance(applier.applied().position(), isAwaited)) {
         checkpoint = null;
         checkpointSlack = drawSlack();
       }
