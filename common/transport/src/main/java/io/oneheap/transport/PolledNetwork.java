@@ -1,8 +1,8 @@
 package io.oneheap.transport;
 
-import io.netty.util.ResourceLeakDetector;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;

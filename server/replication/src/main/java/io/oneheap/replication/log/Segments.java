@@ -17,7 +17,10 @@ import java.util.stream.Stream;
  * blocks name positions that are past.
  */
 final class Segments {
-  private static final int FILL_BYTES = 1 << 20;
+  /** The log's forces queue behind each piece of zeros, so those are small while there is time. */
+  private static final int FILL_BYTES = 256 << 10;
+
+  private static final int HURRIED_FILL_BYTES = 1 << 20;
 
   private final DiskQueue disk;
   private final int segmentBytes;
@@ -52,7 +55,8 @@ final class Segments {
     if (next - end < newBytes) {
       preparing = true;
       if (spares.isEmpty()) {
-        create(new Segment(next, next + newBytes));
+        int pieceBytes = next - end > newBytes / 2 ? FILL_BYTES : HURRIED_FILL_BYTES;
+        create(new Segment(next, next + newBytes), pieceBytes);
       } else {
         Segment spare = takeSpare();
         rename(spare.file(), new Segment(next, next + spare.bytes()));
@@ -69,21 +73,21 @@ final class Segments {
     return spares.remove();
   }
 
-  private void create(Segment segment) {
+  private void create(Segment segment, int pieceBytes) {
     disk.change(
         Disk.Lane.SEGMENTS,
-        directory -> fill(directory, segment.bytes()),
+        directory -> fill(directory, segment.bytes(), pieceBytes),
         () -> rename(FileNames.SEGMENT_DRAFT, segment),
         () -> preparing = false);
   }
 
-  private static void fill(Directory directory, long bytes) throws IOException {
-    byte[] zeros = new byte[(int) Math.min(FILL_BYTES, bytes)];
+  private static void fill(Directory directory, long bytes, int pieceBytes) throws IOException {
+    byte[] zeros = new byte[(int) Math.min(pieceBytes, bytes)];
     directory.create(FileNames.SEGMENT_DRAFT);
     for (long at = 0; at < bytes; at += zeros.length) {
       int length = (int) Math.min(zeros.length, bytes - at);
       directory.write(FileNames.SEGMENT_DRAFT, at, ByteBuffer.wrap(zeros, 0, length));
-      directory.force(FileNames.SEGMENT_DRAFT); // One large force would stall the log's small ones.
+      directory.force(FileNames.SEGMENT_DRAFT);
     }
   }
 

@@ -29,7 +29,8 @@ public final class Checkpoint {
     this.settings = settings;
     this.source = source;
     this.draft = draft;
-    this.pace = new SnapshotPace(settings.snapshotBytesPerSecond(), timing.nowNanos(), point.position());
+    this.pace =
+        new SnapshotPace(settings.snapshotBytesPerSecond(), timing.nowNanos(), point.position());
     this.builder =
         new BlockBuilder(
             new Point(point.view(), 0),

@@ -6,7 +6,6 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
-import io.oneheap.protocol.SlotSets;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -25,13 +24,14 @@ public final class Forecast {
   private static final int FEW_SLOTS = 16;
 
   /** A batch may create a million short objects, whose lengths are not worth noting either. */
-  private static final int SHORT_SLOTS = 256;
+  static final int SHORT_SLOTS = 256;
 
   /** How long an object will be after the batch with a stamp. */
   private record Shape(long id, int width, long length, long stamp) {}
 
   private final Cells cells;
   private final long slackBytes;
+  private final GrowthBound bound = new GrowthBound();
   private final Output buffer = new Output();
   private final ArrayDeque<Growth> coming = new ArrayDeque<>();
   private final Long2ObjectMap<Shape> shapes = new Long2ObjectOpenHashMap<>();
@@ -60,20 +60,28 @@ public final class Forecast {
   }
 
   /**
-   * Returns whether a batch can add too little to be worth measuring, even if all its objects are
-   * empty. Finding their lengths would cost two cache misses each.
+   * Returns whether a checked batch can add too little to be worth measuring, even if all its
+   * objects are empty. Finding their lengths would cost two cache misses each.
+   *
+   * @param maySplice whether it does not matter how long an insertion leaves its object
    */
-  public boolean overlooks(SlotSets sets, long stamp) {
-    long most = 0;
-    for (int object = 0; object < sets.objects(); object++) {
-      most += (sets.slot(sets.endOfSets(object) - 1) + 1L) * Long.BYTES;
-    }
-    if (unmeasuredBytes + most > slackBytes) {
+  public boolean overlooks(Input changes, long stamp, boolean maySplice) {
+    long most = bound.of(changes, maySplice);
+    if (most > slackBytes - unmeasuredBytes) {
       return false;
     }
     unmeasuredBytes += most;
     lastUnmeasured = stamp;
     return true;
+  }
+
+  public long slackBytes() {
+    return slackBytes;
+  }
+
+  /** Returns how many new objects may go uncounted. */
+  public long slackObjects() {
+    return slackBytes / GrowthBound.BYTES_PER_OBJECT;
   }
 
   /** Measures a checked batch as if all that are counted came before it, without consuming it. */

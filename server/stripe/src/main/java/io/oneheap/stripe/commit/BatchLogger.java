@@ -2,6 +2,7 @@ package io.oneheap.stripe.commit;
 
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
@@ -18,7 +19,6 @@ import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks nodes' batches, parts and outcomes, stamps them and appends them to the log, during one
@@ -37,10 +37,8 @@ public final class BatchLogger {
   private final OpenParts openParts;
   private final Forecast forecast;
   private final ComingCommits comingCommits;
+  private final boolean takesAnyLength;
   private final SlotSets sets = new SlotSets();
-
-  /** The changes that {@link #sets} has read, if the last to arrive were of that kind. */
-  private @Nullable Input setsOf;
 
   /** A batch, or a part's share of one, as its node has sent it. */
   public record Sent(
@@ -72,6 +70,8 @@ public final class BatchLogger {
     this.beforeLogging = beforeLogging;
     this.openParts = new OpenParts(saved.parts());
     this.forecast = saved.store().newForecast(Capacity.uncountedBytes(settings));
+    this.takesAnyLength =
+        Capacity.largestRewriteBytes(settings) >= Limits.OBJECT_BYTES + forecast.slackBytes();
     this.comingCommits = new ComingCommits(saved);
   }
 
@@ -174,8 +174,7 @@ public final class BatchLogger {
 
   /** Counts a new batch or part that is well formed. Returns the objects that it changes. */
   private LongList accept(Sent sent, BatchWindow window) {
-    setsOf = sets.read(sent.changes()) ? sent.changes() : null;
-    LongList ids = setsOf == null ? ObjectStore.check(sent.changes()) : idsOf(sets);
+    LongList ids = sets.read(sent.changes()) ? idsOf(sets) : ObjectStore.check(sent.changes());
     own.checkAll(ids);
     check.accept(sent.changes());
     window.logging(sent.number(), sent.confirmed(), sent.changes().remaining());
@@ -254,13 +253,11 @@ public final class BatchLogger {
     forecast.appliedThrough(saved.lastStamp());
     long comingBytes = log.unsavedBytes() + parts.reservedBytes() + forecast.bytes();
     long comingObjects = parts.reservedObjects() + forecast.objects();
-    if (Capacity.isFull(settings, saved.store(), comingBytes, comingObjects)) {
-      return false;
-    }
-    boolean isRead = changes == setsOf;
-    setsOf = null;
-    if (isRead && forecast.overlooks(sets, stamp)) {
+    if (isFarFromFull(comingBytes, comingObjects)
+        && forecast.overlooks(changes, stamp, takesAnyLength)) {
       return true;
+    } else if (Capacity.isFull(settings, saved.store(), comingBytes, comingObjects)) {
+      return false;
     }
     Forecast.Growth growth = forecast.measure(changes, stamp);
     if (Capacity.isFarPast(settings, saved.store(), comingBytes + growth.bytes())
@@ -269,5 +266,13 @@ public final class BatchLogger {
     }
     forecast.add(growth);
     return true;
+  }
+
+  private boolean isFarFromFull(long comingBytes, long comingObjects) {
+    return !Capacity.isFull(
+        settings,
+        saved.store(),
+        comingBytes + forecast.slackBytes(),
+        comingObjects + forecast.slackObjects());
   }
 }

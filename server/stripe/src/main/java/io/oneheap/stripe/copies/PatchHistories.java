@@ -19,7 +19,8 @@ public final class PatchHistories {
   /** Below this size, the object is as cheap to send as its changes. */
   static final int SMALL_BYTES = 64;
 
-  public static final int LARGE_BYTES = 1 << 10;
+  /** Below this, sending it whole now and then costs less than recording its every change. */
+  public static final int LARGE_BYTES = 2 << 10;
 
   /** A history is at most a quarter of its object, and at most this. */
   private static final int MAX_HISTORY_BYTES = 256 << 10;

@@ -1,0 +1,68 @@
+package io.oneheap.store.batch;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.SlotSets;
+
+/** Bounds what a short batch can add to any store, beyond its own bytes. It looks up no object. */
+final class GrowthBound implements Changes.Visitor {
+  /** More than a short object's header and the spare room in its cell. */
+  static final int BYTES_PER_OBJECT = 1 << 10;
+
+  private static final int MAX_BATCH_BYTES = 4 << 10;
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final SlotSets sets = new SlotSets();
+  private long bytes;
+  private int highestSlot;
+  private boolean splices;
+  private boolean createsLong;
+
+  long of(Input changes, boolean maySplice) {
+    bytes = 0;
+    if (sets.read(changes)) {
+      for (int object = 0; object < sets.objects(); object++) {
+        highestSlot = sets.slot(sets.endOfSets(object) - 1);
+        end();
+      }
+      return bytes;
+    } else if (changes.remaining() > MAX_BATCH_BYTES) {
+      return UNKNOWN;
+    }
+    splices = false;
+    createsLong = false;
+    Changes.read(changes.duplicate(), this);
+    return createsLong || (splices && !maySplice) ? UNKNOWN : bytes;
+  }
+
+  @Override
+  public void begin(long id) {
+    highestSlot = 0;
+    bytes += Ids.isBucket(id) ? BYTES_PER_OBJECT : 0;
+  }
+
+  @Override
+  public void create(int type, int hash, Input body) {
+    bytes += BYTES_PER_OBJECT;
+    Body.readWidth(body);
+    createsLong |= Body.readLength(body) > Forecast.SHORT_SLOTS;
+  }
+
+  @Override
+  public void set(int slot, Input value) {
+    highestSlot = Math.max(highestSlot, slot);
+  }
+
+  @Override
+  public void splice(int index, int removed, int inserted) {
+    splices = true;
+    bytes += (long) inserted * Long.BYTES;
+  }
+
+  @Override
+  public void end() {
+    bytes += (highestSlot + 1L) * Long.BYTES;
+  }
+}
