@@ -97,7 +97,7 @@ public final class Invocations {
       Unwoven.refuse(monitor, call);
       if (monitor != null && StandIns.monitorOf(monitor) != monitor) {
         throw new UnshareableException(
-            "Equal boxed numbers, and the copies of a string or a constant, share one monitor, which is out of reach of "
+            "Equal boxed numbers or times, and the copies of a string or a constant, share one monitor, which is out of reach of "
                 + call
                 + ".");
       }

@@ -4,6 +4,13 @@ import io.oneheap.node.object.Boxes;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * both been in the heap are {@code ==}, and all equal boxes have one monitor, which hides that the
  * heap copies them. A box that was made with {@code new} still differs from all others. Not for
  * programs.
+ *
+ * <p>The commonest dates and times are treated as boxes.
  *
  * <p>A box shows that it has been in the heap by its identity hash, which takes no memory. That
  * hash follows from its number, so the boxes that count as one have the same.
@@ -24,7 +33,7 @@ public final class HeapBoxes {
   private static final WeakIdentityMap<Boolean> MADE_WITH_NEW = new WeakIdentityMap<>(gone -> {});
   private static final WeakValueMap MONITORS = new WeakValueMap();
 
-  private record Key(Class<?> type, long bits) {}
+  private record Key(Class<?> type, Object content) {}
 
   private HeapBoxes() {}
 
@@ -52,9 +61,25 @@ public final class HeapBoxes {
         && !isCached(value);
   }
 
+  /** Tells whether a value is such a box, or a time. */
+  static boolean cover(Object value) {
+    return isUncached(value) || isTime(value);
+  }
+
+  /** The JDK lets equal instances of these stand for each other. Their classes are final. */
+  static boolean isTime(Object value) {
+    return value instanceof Instant
+        || value instanceof Duration
+        || value instanceof LocalDate
+        || value instanceof LocalTime
+        || value instanceof LocalDateTime
+        || value instanceof OffsetDateTime
+        || value instanceof ZonedDateTime;
+  }
+
   /** Follows the read of a value from the heap, or precedes its store. */
   static void meet(@Nullable Object value) {
-    if (value != null && isUncached(value) && HashHeaders.canBeWritten()) {
+    if (value != null && cover(value) && HashHeaders.canBeWritten()) {
       int mark = markOf(value);
       if (!HashHeaders.has(value, mark)
           && !HashHeaders.offer(value, mark)
@@ -65,7 +90,7 @@ public final class HeapBoxes {
   }
 
   static boolean hasBeenInHeap(Object value) {
-    if (!isUncached(value) || !HashHeaders.canBeWritten() || HashHeaders.isUnhashed(value)) {
+    if (!cover(value) || !HashHeaders.canBeWritten() || HashHeaders.isUnhashed(value)) {
       return false;
     }
     return System.identityHashCode(value) == markOf(value) || UNMARKED.get(value) != null;
@@ -78,7 +103,7 @@ public final class HeapBoxes {
   /** Tells whether two objects are boxes that count as one. */
   public static boolean areInterchangeable(Object one, @Nullable Object other) {
     return other != null
-        && isUncached(one)
+        && cover(one)
         && one.equals(other)
         && mayBeCopied(one)
         && mayBeCopied(other);
@@ -91,10 +116,11 @@ public final class HeapBoxes {
         && MADE_WITH_NEW.get(box) == null;
   }
 
-  /** Returns the box that has the monitor of an {@link #isUncached uncached} one. */
+  /** Returns the box that has the monitor of one that this {@link #cover covers}. */
   static Object monitorOf(Object box) {
+    Object content = isTime(box) ? box.toString() : (Object) Boxes.bitsOf(box);
     return MADE_WITH_NEW.get(box) == null
-        ? MONITORS.offer(new Key(box.getClass(), Boxes.bitsOf(box)), box)
+        ? MONITORS.offer(new Key(box.getClass(), content), box)
         : box;
   }
 }

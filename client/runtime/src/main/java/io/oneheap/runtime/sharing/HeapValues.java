@@ -9,9 +9,9 @@ import io.oneheap.runtime.types.JdkConstants;
 import java.util.Arrays;
 
 /**
- * Gives a node one instance of each value that comes from the heap, such as a date or a {@code
- * List.of}: the JDK's constant, if there is one, or else the first that the node read or stored.
- * Those with a number are left to {@link ValueInstances}.
+ * Gives a node one instance of each value that comes from the heap, such as an {@code Optional} or
+ * a {@code List.of}: the JDK's constant, if there is one, or else the first that the node read or
+ * stored. Those with a number are left to {@link ValueInstances}, and times to {@link HeapBoxes}.
  */
 final class HeapValues {
   private static final WeakValueMap INSTANCES = new WeakValueMap();
@@ -47,6 +47,8 @@ final class HeapValues {
     Object constant = ConstantValues.contain(made) ? null : JdkConstants.equalTo(made);
     if (constant != null) {
       return constant;
+    } else if (markIfTime(made)) {
+      return made;
     }
     ValueInstances.leaveUnnumbered(made);
     return INSTANCES.offer(new Encoding(stored), made);
@@ -54,9 +56,18 @@ final class HeapValues {
 
   /** Precedes the store of a value. If the node has no equal one, later reads all give this one. */
   static void storing(Composite stored, Object value) {
-    if (!hasOwnIdentity(value)) {
+    if (!hasOwnIdentity(value) && !markIfTime(value)) {
       INSTANCES.offer(new Encoding(stored), value);
     }
+  }
+
+  /** Marks a time, which then needs no entry in the table. */
+  private static boolean markIfTime(Object value) {
+    boolean isTime = HeapBoxes.isTime(value) && !ConstantValues.contain(value);
+    if (isTime) {
+      HeapBoxes.meet(value);
+    }
+    return isTime;
   }
 
   private static boolean hasOwnIdentity(Object value) {

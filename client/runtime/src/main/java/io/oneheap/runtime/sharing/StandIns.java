@@ -19,9 +19,7 @@ public final class StandIns {
     if (object instanceof String text) {
       return JoinedHeap.exists() ? HeapStrings.standIn(text) : text;
     }
-    return HeapBoxes.isUncached(object)
-        ? HeapBoxes.monitorOf(object)
-        : ConstantValues.monitorOf(object);
+    return HeapBoxes.cover(object) ? HeapBoxes.monitorOf(object) : ConstantValues.monitorOf(object);
   }
 
   /** Only a string needs a stand-in for its hash. Other copies are made with the same one. */

@@ -134,6 +134,22 @@ class ValueIdentityIT extends TwoNodes {
   }
 
   @Test
+  void soIsATime_butNotOneThatWasNeverStored() {
+    share(
+            () -> {
+              Instant time = Instant.ofEpochSecond(9);
+              return List.of(new Box(time), new Box(time));
+            })
+        .on(
+            bob,
+            boxes -> {
+              Object first = boxes.get(0).value;
+              assertThat(IdentityQuestions.thatTellApart(first, boxes.get(1).value)).isEmpty();
+              assertThat(first).isNotSameAs(Instant.ofEpochSecond(9));
+            });
+  }
+
+  @Test
   void aCopyKeepsItsHashWhenTheFirstCopyHasGone() {
     share(Box::new)
         .on(
@@ -347,6 +363,33 @@ class ValueIdentityIT extends TwoNodes {
               booking.values().forEach(value -> notes.put(value, "noted"));
               System.gc();
               assertThat(notes.keySet()).containsAll(booking.values());
+            });
+  }
+
+  /** The second text shows that the node has since looked for what no object has any more. */
+  @Test
+  void aWeakReferenceLastsWhileAnyObjectHasItsString() {
+    share(Booking::new)
+        .on(
+            bob,
+            booking -> {
+              assertThat(booking.copied).contains(booking.code); // Caches the list.
+              WeakReference<String> code = new WeakReference<>(booking.code);
+              WeakReference<String> note = new WeakReference<>(booking.note);
+              synchronized (booking) {
+                booking.code = "";
+                booking.note = "";
+              }
+              assertThat(
+                      Await.within(
+                          Duration.ofSeconds(30),
+                          () -> {
+                            System.gc();
+                            return note.refersTo(null);
+                          }))
+                  .isTrue();
+              System.gc();
+              assertThat(code.get()).isSameAs(booking.copied.get(3));
             });
   }
 
