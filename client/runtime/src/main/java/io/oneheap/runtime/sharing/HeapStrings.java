@@ -34,7 +34,9 @@ public final class HeapStrings {
   }
 
   private static String decoded(String text) {
-    if (!StringMarks.areFree()) {
+    if (text.isEmpty()) {
+      return ""; // The JDK's own code tests for this one with ==.
+    } else if (!StringMarks.areFree()) {
       return text.intern();
     }
     StringMarks.giveToNew(text, COPY);
