@@ -91,8 +91,10 @@ public final class JdkComparisonWeaver {
     ToIntFunction<@Nullable Object> hash = StandIns::identityHashOf;
     // Loading a class makes references and uses identity maps, so these are linked first.
     for (Object unshared : List.of("", BigInteger.ONE)) {
-      referent.apply(new WeakReference<>(unshared), unshared);
-      hash.applyAsInt(StandIns.monitorOf(unshared));
+      Object same = referent.apply(new WeakReference<>(unshared), StandIns.monitorOf(unshared));
+      if (hash.applyAsInt(same) != System.identityHashCode(unshared)) {
+        throw new IllegalStateException("What has not been in the heap has no stand-in");
+      }
     }
     Bridge.REFERENT.set(referent);
     Bridge.SOUGHT_REFERENT.set(sought);

@@ -97,7 +97,7 @@ public final class HeapBoxes {
   }
 
   private static int markOf(Object box) {
-    return (box.hashCode() * SPREAD >>> 1) | 1;
+    return ((box.hashCode() * SPREAD) >>> 1) | 1;
   }
 
   /** Tells whether two objects are boxes that count as one. */
