@@ -361,18 +361,30 @@ public final class ObjectStore {
     return readBuffer.toInput();
   }
 
-  /** Returns whether an object holds a reference. For most that hold none, it need not be read. */
-  public boolean hasReferences(long id) {
+  /**
+   * Reads an object that exists, is small enough, and then passes a test; or returns null. It first
+   * reports each id that the object refers to. Neither callback may read a body, or change one.
+   */
+  public @Nullable StoredVersion readIf(
+      long id, int maxBytes, LongPredicate test, LongConsumer references) {
     Cell cell = shown(id);
-    if (cell == null || cell.isLeaf()) {
-      return false;
+    if (cell == null || cell.size() > maxBytes || !test.test(id)) {
+      return null;
     }
-    boolean[] found = {false};
-    Body.skip(body(cell), ref -> found[0] = true);
-    if (!found[0]) {
-      cell.setLeaf();
+    Input body = body(cell);
+    if (!cell.isLeaf()) {
+      boolean[] refers = {false};
+      Body.skip(
+          body.duplicate(),
+          reference -> {
+            refers[0] = true;
+            references.accept(reference);
+          });
+      if (!refers[0]) {
+        cell.setLeaf();
+      }
     }
-    return found[0];
+    return new StoredVersion(cell.stamp(), cell.type(), cell.hash(), body);
   }
 
   /** Reports each id that an object refers to, in slot order. {@code to} may use the store. */

@@ -63,11 +63,14 @@ class ObjectStoreTest {
   @Test
   void objectFoundToHaveNoReferencesHasThemOnceOneIsSetInPlace() {
     apply(new TestBatch().on(A).create(1, values(1, 2)));
-    assertThat(store.hasReferences(A)).isFalse();
+    List<Long> references = new ArrayList<>();
+    store.readIf(A, 100, any -> true, references::add);
+    assertThat(references).isEmpty();
     assertThat(bytes(store.read(A).body())).isEqualTo(bytes(values(1, 2)));
 
     apply(new TestBatch().on(A).set(0, new Ref(5)));
-    assertThat(store.hasReferences(A)).isTrue();
+    store.readIf(A, 100, any -> true, references::add);
+    assertThat(references).containsExactly(5L);
   }
 
   @Test

@@ -13,6 +13,9 @@ public interface InstanceEntry {
    */
   void letGo();
 
+  /** Stops keeping the instance alive, if its handle is not cached. */
+  void unpinIfEvicted();
+
   /** Returns whether the program may still have the instance. */
   boolean isAlive();
 

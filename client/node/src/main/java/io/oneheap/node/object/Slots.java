@@ -189,6 +189,13 @@ public final class Slots extends SlotSource {
     return root instanceof WireLeaf;
   }
 
+  /** Hears that the reads so far are long past, and so no reason to keep what later ones decode. */
+  public void beginUse() {
+    if (root instanceof WireLeaf leaf) {
+      leaf.beginUse();
+    }
+  }
+
   @Override
   long otherBits(int slot) {
     if (width != Body.VALUES) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Decoded, each string or number is one or two Java objects, which the JVM's collector moves for
  * as long as they are cached. Most objects that a node fetches are used once, so a value is decoded
- * only when it is read. A field's string is not even kept, until the object is read over and over.
+ * only when it is read. A field's string is not even kept, until one use reads it over and over.
  */
 final class WireLeaf {
   /** A body of fewer bytes would be no smaller like this. */
@@ -45,7 +45,7 @@ final class WireLeaf {
   private final int length;
   private final int weightBytes;
 
-  /** How many strings were made and not kept. Threads that race may miscount. */
+  /** How many strings were made in this use, and not kept. Threads that race may miscount. */
   private int unkept;
 
   /** Checks and consumes {@code length} values, which must {@link #suit}. */
@@ -95,6 +95,10 @@ final class WireLeaf {
     Object value = Values.readAt(bytes, at);
     boolean isKept = value != null && (keepsString || !(value instanceof String));
     return isKept || ++unkept > 2 * length ? keep(slot, value) : value;
+  }
+
+  void beginUse() {
+    unkept = 0;
   }
 
   private @Nullable Object keep(int slot, @Nullable Object value) {

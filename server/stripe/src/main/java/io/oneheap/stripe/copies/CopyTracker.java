@@ -267,6 +267,7 @@ public final class CopyTracker {
   }
 
   public void drop(NodeCopies node, long[] ids) {
+    followers.warm(LongArrayList.wrap(ids));
     for (long id : ids) {
       if (followers.remove(id, node.stream.number)) {
         invalidate(node, id);
@@ -377,9 +378,10 @@ public final class CopyTracker {
   private int invalidate(NodeCopies node, long id) {
     node.followed--;
     followed--;
-    (node.awaited.remove(id) ? node.stream.outbox.now() : node.stream.outbox.soon()).invalidate(id);
+    boolean isAwaited = !node.awaited.isEmpty() && node.awaited.remove(id);
+    (isAwaited ? node.stream.outbox.now() : node.stream.outbox.soon()).invalidate(id);
     node.stream.tellThroughAfterPass();
-    return node.pushes.remove(id);
+    return node.pushes.isEmpty() ? 0 : node.pushes.remove(id);
   }
 
   private static void send(NodeCopies node, long id, StoredVersion version) {

@@ -1,44 +1,29 @@
 package io.oneheap.stripe.copies;
 
 import io.oneheap.protocol.Ids;
-import io.oneheap.stripe.member.IdIndex;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * For each object, the numbers of the connections that follow it.
  *
  * <p>Objects that were shared together have consecutive serial numbers, and travel together. So the
- * table is keyed by <i>runs</i> of 32 serial numbers, and an entry is a connection's number with a
- * bit for each object of the run. Following a whole graph then costs one or two cache misses. The
- * table is sharded so that growing or sweeping it is a short pause, whatever the total.
+ * table is keyed by {@linkplain Ids#run runs}, and an entry is a connection's number with a bit for
+ * each object of the run. Following a whole graph then costs one or two cache misses.
  */
 final class Followers {
   private static final long NEXT_SERIAL = Ids.of(1, 0);
-  private static final long PLACE_IN_RUN = (Integer.SIZE - 1) * NEXT_SERIAL;
-  private static final int SHARD_BITS = 9;
-  private static final long[] NONE = {};
+  private static final long EVERY_OBJECT = Integer.toUnsignedLong(-1);
 
-  /** A run's place in its table, and its array's header. */
-  private static final int RUN_BYTES = 48;
-
-  /** Hears a pair of object and follower. */
+  /** Hears a pair of object and follower. It must not use the table. */
   interface Pairs {
     void accept(long id, int number);
   }
 
-  /** A run's entries come first in its array, and zeros fill the rest. */
-  @SuppressWarnings("unchecked")
-  private final @Nullable Long2ObjectOpenHashMap<long[]>[] shards =
-      (Long2ObjectOpenHashMap<long[]>[]) new Long2ObjectOpenHashMap<?>[1 << SHARD_BITS];
-
+  private final RunEntries runs = new RunEntries();
   private int nextSweep;
   private long size;
-  private long bytes;
 
   /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
   @SuppressWarnings("unused")
@@ -51,65 +36,54 @@ final class Followers {
 
   /** Returns about how much Java heap the entries take. */
   long bytes() {
-    return bytes;
+    return runs.bytes();
   }
 
   /** Brings these objects' entries into the processor's cache, so that the misses overlap. */
   void warm(LongList ids) {
     long sum = 0;
     for (int i = 0; i < ids.size(); i++) {
-      sum += entries(ids.getLong(i)).length;
+      sum += runs.warm(ids.getLong(i));
     }
     warmed = sum;
   }
 
   boolean contains(long id, int number) {
-    long[] entries = entries(id);
-    int at = indexOf(entries, number);
-    return at < entries.length && (entries[at] & bit(id)) != 0;
+    int at = indexOf(id, number);
+    return at >= 0 && (runs.get(at) & bit(id)) != 0;
   }
 
   /** Returns whether the pair is new. */
   boolean add(long id, int number) {
-    long[] entries = entries(id);
-    int at = indexOf(entries, number);
-    if (at == entries.length) {
-      bytes -= bytesOf(entries);
-      entries = Arrays.copyOf(entries, Math.max(2, 2 * at));
-      bytes += bytesOf(entries);
-      shard(run(id)).put(run(id), entries);
-    } else if ((entries[at] & bit(id)) != 0) {
+    int at = indexOf(id, number);
+    if (at < 0) {
+      runs.add((long) number << Integer.SIZE | bit(id));
+    } else if ((runs.get(at) & bit(id)) == 0) {
+      runs.set(at, runs.get(at) | bit(id));
+    } else {
       return false;
     }
-    entries[at] |= (long) number << Integer.SIZE | bit(id);
     size++;
     return true;
   }
 
   /** Returns whether the pair was there. */
   boolean remove(long id, int number) {
-    long[] entries = entries(id);
-    int at = indexOf(entries, number);
-    boolean found = at < entries.length && (entries[at] & bit(id)) != 0;
-    if (found) {
-      clear(entries, at, bit(id));
-      compact(run(id), entries);
-    }
-    return found;
+    int at = indexOf(id, number);
+    return at >= 0 && clear(at, bit(id));
   }
 
-  /** Removes all of an object's followers but {@code kept}. Reports each, and whether any was. */
+  /**
+   * Removes all of an object's followers but {@code kept}. Reports each, and whether any was.
+   * {@code removed} must not use the table.
+   */
   boolean removeOthers(long id, int kept, IntConsumer removed) {
-    long[] entries = entries(id);
     long before = size;
-    for (int at = 0; at < entries.length; at++) {
-      if ((entries[at] & bit(id)) != 0 && number(entries[at]) != kept) {
-        clear(entries, at, bit(id));
-        removed.accept(number(entries[at]));
+    for (int at = runs.seek(id) - 1; at >= 0; at--) {
+      int number = number(runs.get(at));
+      if (number != kept && clear(at, bit(id))) {
+        removed.accept(number);
       }
-    }
-    if (size < before) {
-      compact(run(id), entries);
     }
     return size < before;
   }
@@ -117,90 +91,56 @@ final class Followers {
   /** Removes the matching numbers from one shard; successive calls go round them all. */
   void sweepNextShard(IntPredicate matches) {
     for (long run : runsOfNextShard()) {
-      long[] entries = entries(run);
-      for (int at = 0; at < entries.length && entries[at] != 0; at++) {
-        if (matches.test(number(entries[at]))) {
-          clear(entries, at, Integer.toUnsignedLong(-1));
+      for (int at = runs.seek(run) - 1; at >= 0; at--) {
+        if (matches.test(number(runs.get(at)))) {
+          clear(at, EVERY_OBJECT);
         }
       }
-      compact(run, entries);
     }
   }
 
   /** Removes and reports every pair in one shard; successive calls go round them all. */
   void emptyNextShard(Pairs removed) {
     for (long run : runsOfNextShard()) {
-      long[] entries = entries(run);
-      for (int at = 0; at < entries.length; at++) {
-        for (int bits = (int) entries[at]; bits != 0; bits &= bits - 1) {
-          removed.accept(
-              run + Integer.numberOfTrailingZeros(bits) * NEXT_SERIAL, number(entries[at]));
+      for (int at = runs.seek(run) - 1; at >= 0; at--) {
+        long entry = runs.get(at);
+        for (int bits = (int) entry; bits != 0; bits &= bits - 1) {
+          removed.accept(run + Integer.numberOfTrailingZeros(bits) * NEXT_SERIAL, number(entry));
         }
-        clear(entries, at, Integer.toUnsignedLong(-1));
+        clear(at, EVERY_OBJECT);
       }
-      compact(run, entries);
     }
   }
 
   private long[] runsOfNextShard() {
-    Long2ObjectOpenHashMap<long[]> shard = shards[nextSweep];
-    nextSweep = (nextSweep + 1) % shards.length;
-    return shard == null ? NONE : shard.keySet().toLongArray();
+    int shard = nextSweep;
+    nextSweep = (shard + 1) % RunEntries.SHARDS;
+    return runs.runsIn(shard).toLongArray();
   }
 
-  private void clear(long[] entries, int at, long bits) {
-    size -= Long.bitCount(entries[at] & bits);
-    entries[at] &= ~bits;
-  }
-
-  /** Drops the entries that have no bit left, and the run if that is all of them. */
-  private void compact(long run, long[] entries) {
-    int count = 0;
-    for (long entry : entries) {
-      if ((int) entry != 0) {
-        entries[count++] = entry;
-      }
+  /** Returns whether an entry had any of these bits. One that has none left is removed. */
+  private boolean clear(int at, long bits) {
+    long entry = runs.get(at);
+    size -= Long.bitCount(entry & bits);
+    if ((int) (entry & ~bits) == 0) {
+      runs.remove(at);
+    } else {
+      runs.set(at, entry & ~bits);
     }
-    Arrays.fill(entries, count, entries.length, 0);
-    if (count == 0) {
-      shard(run).remove(run);
-      bytes -= bytesOf(entries);
-    }
+    return (entry & bits) != 0;
   }
 
-  private static long bytesOf(long[] entries) {
-    return entries.length == 0 ? 0 : RUN_BYTES + (long) Long.BYTES * entries.length;
-  }
-
-  /** Returns where a number's entry is, or else where it would go. */
-  private static int indexOf(long[] entries, int number) {
-    int at = 0;
-    while (at < entries.length && entries[at] != 0 && number(entries[at]) != number) {
-      at++;
+  /** Goes to an id's run, and returns where a number's entry is there, or -1. */
+  private int indexOf(long id, int number) {
+    int at = runs.seek(id) - 1;
+    while (at >= 0 && number(runs.get(at)) != number) {
+      at--;
     }
     return at;
   }
 
-  private long[] entries(long id) {
-    return shard(run(id)).getOrDefault(run(id), NONE);
-  }
-
-  private Long2ObjectOpenHashMap<long[]> shard(long run) {
-    int index = IdIndex.shardIndex(run, SHARD_BITS);
-    Long2ObjectOpenHashMap<long[]> shard = shards[index];
-    if (shard == null) {
-      shard = new Long2ObjectOpenHashMap<>();
-      shards[index] = shard;
-    }
-    return shard;
-  }
-
-  private static long run(long id) {
-    return id & ~PLACE_IN_RUN;
-  }
-
   private static long bit(long id) {
-    return 1L << ((id & PLACE_IN_RUN) / NEXT_SERIAL);
+    return 1L << Ids.placeInRun(id);
   }
 
   private static int number(long entry) {

@@ -8,6 +8,7 @@ import io.oneheap.protocol.Values;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
 /** Chooses what to send along with an object that a node has never seen: what it refers to. */
@@ -26,6 +27,7 @@ public final class Neighbours {
 
   private final ObjectStore store;
   private final LongArrayList references = new LongArrayList(MAX_REFERENCES);
+  private final LongConsumer noteReference = this::noteReference;
 
   Neighbours(ObjectStore store) {
     this.store = store;
@@ -48,16 +50,12 @@ public final class Neighbours {
         store.warm(references.subList(next, warmed));
       }
       long id = references.getLong(next);
-      int bytes = store.bodyBytes(id);
-      if (bytes > 0 && bytes <= Math.min(bytesLeft, MAX_OBJECT_BYTES) && take.test(id)) {
-        boolean refers = store.hasReferences(id);
-        StoredVersion version = store.read(id);
-        if (refers) {
-          noteReferences(id, version.body().duplicate());
-        }
-        sink.accept(id, version);
+      int maxBytes = Math.min(bytesLeft, MAX_OBJECT_BYTES);
+      StoredVersion version = store.readIf(id, maxBytes, take, noteReference);
+      if (version != null) {
         objectsLeft--;
-        bytesLeft -= bytes;
+        bytesLeft -= version.body().remaining();
+        sink.accept(id, version);
       }
     }
   }
@@ -72,7 +70,7 @@ public final class Neighbours {
       Values.skip(body);
     }
     references.clear();
-    Values.skip(body, this::noteReference);
+    Values.skip(body, noteReference);
     return references.size() == 1 && !store.isElsewhere(references.getLong(0))
         ? references.getLong(0)
         : 0;
@@ -87,7 +85,7 @@ public final class Neighbours {
       if (Ids.isBucket(id) && BucketLayout.isOwner(slot)) {
         Values.skip(body); // The map, which is no part of the entry.
       } else {
-        Values.skip(body, this::noteReference);
+        Values.skip(body, noteReference);
       }
     }
   }

@@ -42,6 +42,23 @@ class FollowersTest {
   }
 
   @Test
+  void runsThatCollideAreFoundUntilTheyAreRemovedAndThenTakeNoRoom() {
+    int runs = 50_000;
+    for (int run = 0; run < runs; run++) {
+      for (int number = 1; number <= 1 + run % 9; number++) {
+        followers.add(Ids.of(1 + run * Ids.RUN_LENGTH, 0), number);
+      }
+    }
+    for (int run = 0; run < runs; run++) {
+      Set<Integer> removed = new HashSet<>();
+      followers.removeOthers(Ids.of(1 + run * Ids.RUN_LENGTH, 0), 0, removed::add);
+      assertThat(removed).hasSize(1 + run % 9);
+    }
+    assertThat(followers.size()).isZero();
+    assertThat(followers.bytes()).isZero();
+  }
+
+  @Test
   void sweepingRemovesANumberALittleAtATime() {
     for (int serial = 1; serial <= 100_000; serial++) {
       followers.add(id(serial), 1);

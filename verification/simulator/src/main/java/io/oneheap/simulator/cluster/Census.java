@@ -26,6 +26,8 @@ public final class Census {
           "Probation.queue",
           "MainQueue.queue",
           "HandleGroups.groups",
+          "HandleGroups.references",
+          "RunEntries.spilled",
           "Slots.references",
           "Guesses.scores",
           "Grants.all",

@@ -487,6 +487,10 @@ public final class Cache {
     Handle handle = inUse.remove();
     inUseAtLastTick = Math.max(0, inUseAtLastTick - 1);
     if (handle.isCached()) {
+      Slots copy = handle.shape();
+      if (copy != null) {
+        copy.beginUse();
+      }
       handle.watched = true;
     }
   }

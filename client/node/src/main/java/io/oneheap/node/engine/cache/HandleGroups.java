@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandleGroups {
   /** Larger groups need fewer references, but more of them have a live member. */
-  private static final int SIZE = 32;
+  private static final int SIZE = 64;
 
   /** Hears of each member of a group that is broken up. It may have left the group long since. */
   interface Members {
@@ -29,10 +29,12 @@ final class HandleGroups {
     final long[] ids = new long[SIZE];
     final int[] places = new int[SIZE];
     int count;
-    WeakReference<@Nullable Handle[]> members = new WeakReference<>(null);
   }
 
   private final List<Group> groups = new ArrayList<>();
+
+  /** By group. They are apart from the groups, so that the collector finds them side by side. */
+  private final List<WeakReference<@Nullable Handle[]>> references = new ArrayList<>();
 
   // Numbers of groups. The last in use takes new members.
   private final IntArrayFIFOQueue inUse = new IntArrayFIFOQueue();
@@ -50,7 +52,8 @@ final class HandleGroups {
   /** Returns the handle's membership, which is never 0. */
   int add(Handle handle) {
     Group last = inUse.size() > tested ? groups.get(inUse.lastInt()) : null;
-    @Nullable Handle[] members = last == null || last.count == SIZE ? null : last.members.get();
+    @Nullable Handle[] members =
+        last == null || last.count == SIZE ? null : references.get(inUse.lastInt()).get();
     if (members == null) {
       members = open();
     }
@@ -64,16 +67,16 @@ final class HandleGroups {
 
   /** Returns a member, or null if its group has been collected. */
   @Nullable Handle get(int membership) {
-    @Nullable Handle[] members = groupOf(membership).members.get();
+    @Nullable Handle[] members = references.get(numberOf(membership)).get();
     return members == null ? null : members[membership % SIZE];
   }
 
   boolean isAlive(int membership) {
-    return !groupOf(membership).members.refersTo(null);
+    return !references.get(numberOf(membership)).refersTo(null);
   }
 
   long idOf(int membership) {
-    return groupOf(membership).ids[membership % SIZE];
+    return groups.get(numberOf(membership)).ids[membership % SIZE];
   }
 
   static void remove(int membership, Handle member) {
@@ -107,12 +110,12 @@ final class HandleGroups {
     noticeCollection();
     if (spare.isEmpty()) {
       groups.add(new Group());
+      references.add(new WeakReference<>(null));
       spare.enqueue(groups.size() - 1);
     }
     @Nullable Handle[] members = new Handle[SIZE];
-    Group group = groups.get(spare.firstInt());
-    group.count = 0;
-    group.members = collector.watchGroup(members);
+    groups.get(spare.firstInt()).count = 0;
+    references.set(spare.firstInt(), collector.watchGroup(members));
     inUse.enqueue(spare.dequeueInt());
     return members;
   }
@@ -121,7 +124,7 @@ final class HandleGroups {
     return (number + 1) * SIZE + index;
   }
 
-  private Group groupOf(int membership) {
-    return groups.get(membership / SIZE - 1);
+  private static int numberOf(int membership) {
+    return membership / SIZE - 1;
   }
 }

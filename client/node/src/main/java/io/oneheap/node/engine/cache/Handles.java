@@ -161,6 +161,10 @@ public final class Handles {
     // Only a handle that is saved, with nothing left to do, can be replaced by a new one.
     if (handle.isLasting || handle.creation != Creation.SAVED || handle.prerequisite() != null) {
       holdAlone(handle);
+      InstanceEntry entry = handle.entry;
+      if (entry != null) {
+        entry.unpinIfEvicted();
+      }
     } else {
       joinGroup(handle);
     }

@@ -101,7 +101,7 @@ public final class RecentChanges {
     }
   }
 
-  /** By object, in the order of their last changes. */
+  /** By object, in the order of their last changes. Look one up with {@link #entry}. */
   private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
 
   private final EvictedVersions evicted = new EvictedVersions(this::keep);
@@ -319,7 +319,7 @@ public final class RecentChanges {
   }
 
   boolean hasAnyAfter(Handle handle, long time) {
-    Entry entry = entries.get(handle.id());
+    Entry entry = entry(handle.id());
     return entry != null && entry.newest > time;
   }
 

@@ -27,6 +27,9 @@ class HandlesTest {
     }
 
     @Override
+    public void unpinIfEvicted() {}
+
+    @Override
     public boolean isAlive() {
       return true;
     }
