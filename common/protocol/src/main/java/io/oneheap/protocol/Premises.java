@@ -99,7 +99,8 @@ public record Premises(
   public Output write(Output out) {
     writeAll(out, dependencies);
     out.writeVar(bases.size());
-    for (Base base : bases) {
+    for (int index = 0; index < bases.size(); index++) {
+      Base base = bases.get(index);
       out.writeVar(base.id).writeVar(base.stamp - OUTDATED).writeChoice(base.scope);
       if (base.scope != Scope.WHOLE) {
         out.writeVar(0); // Unused. Stored logs have a number here.
@@ -109,12 +110,13 @@ public record Premises(
       }
     }
     out.writeVar(2L * locks.size() + (unseen.isEmpty() ? 0 : 1));
-    for (long lock : locks) {
-      out.writeVar(lock ^ firstId(bases));
+    for (int i = 0; i < locks.size(); i++) {
+      out.writeVar(locks.get(i) ^ firstId(bases));
     }
-    if (!unseen.isEmpty()) {
-      out.writeVar(unseen.size());
+    if (unseen.isEmpty()) {
+      return out;
     }
+    out.writeVar(unseen.size());
     for (Unseen change : unseen) {
       out.writeVar(change.id)
           .writeVar(2L * change.slot) // The lowest bit is unused. Stored logs may have it set.
@@ -133,8 +135,8 @@ public record Premises(
 
   private static void writeAll(Output out, List<Long> numbers) {
     out.writeVar(numbers.size());
-    for (long number : numbers) {
-      out.writeVar(number);
+    for (int i = 0; i < numbers.size(); i++) {
+      out.writeVar(numbers.get(i));
     }
   }
 

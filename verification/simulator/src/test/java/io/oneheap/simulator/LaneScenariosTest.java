@@ -134,6 +134,25 @@ class LaneScenariosTest extends Story {
     assertThat(failures).singleElement().isInstanceOf(BatchRefusedException.class);
   }
 
+  @Test
+  void itAlsoMeetsOneFromAnotherThreadOfItsNode() {
+    Local local = new Local(a);
+    Local racer = new Local(a);
+    Handle otherLock = racer.savedNumbers(2);
+    Handle numbers = local.savedNumbers(1);
+
+    local.run(() -> a.calls.acquire(local.strand, numbers, Mode.WRITE));
+    assertThat(local.strand.readView().cleanSource(numbers)).isNotNull();
+    racer.run(() -> a.calls.acquire(racer.strand, otherLock, Mode.WRITE));
+    racer.run(() -> a.calls.set(racer.strand, numbers, 1, -2L));
+    racer.run(() -> a.calls.release(racer.strand, otherLock));
+    assertThat(numbers.isMutable()).isTrue();
+    assertThat(a.core.lanes.set(local.strand, numbers, 1, -1L)).isTrue();
+    local.run(() -> a.calls.release(local.strand, numbers));
+
+    assertThat(failures).singleElement().isInstanceOf(BatchRefusedException.class);
+  }
+
   private SimulatedThread inTheLane() {
     SimulatedThread thread = ran(a.thread().increment(one.field()).increment(one.field()));
     long before = sim.trace.count("lane enters");

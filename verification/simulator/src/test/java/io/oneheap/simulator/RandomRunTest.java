@@ -29,7 +29,6 @@ class RandomRunTest {
           "thread scans",
           "lane enters",
           "lane drafts",
-          "lane drafts with no version",
           "lane splices",
           "lane reads a draft",
           "lane encodes",

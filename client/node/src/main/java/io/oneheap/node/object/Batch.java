@@ -2,7 +2,6 @@ package io.oneheap.node.object;
 
 import io.oneheap.HeapException;
 import io.oneheap.protocol.Exposures;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +68,9 @@ public final class Batch {
 
   // Most batches have one waiter and one lock, and so need no lists.
   private @Nullable Waiter firstWaiter;
-  private @Nullable List<Waiter> laterWaiters;
+  private List<Waiter> laterWaiters = List.of();
   private @Nullable Lock firstLeft;
-  private @Nullable List<Lock> laterLeft;
+  private List<Lock> laterLeft = List.of();
 
   private boolean settled;
   private @Nullable Supplier<HeapException> failure;
@@ -99,20 +98,21 @@ public final class Batch {
   public void wakeWhenSettled(Waiter waiter) {
     if (firstWaiter == null) {
       firstWaiter = waiter;
-    } else if (firstWaiter != waiter && (laterWaiters == null || !laterWaiters.contains(waiter))) {
-      laterWaiters = plus(laterWaiters, waiter);
+    } else if (firstWaiter != waiter && !laterWaiters.contains(waiter)) {
+      laterWaiters = Lists.plus(laterWaiters, waiter);
     }
   }
 
   /** Keeps a lock on this node, and closed to further threads, until the batch is settled. */
   public void pin(Lock lock) {
-    if (pinned.isEmpty()) {
-      pinned = new ArrayList<>(2);
-    }
-    pinned.add(lock);
+    pinned = Lists.plus(pinned, lock);
     lock.closeLane();
     lock.pins++;
     lock.handle.disturb();
+  }
+
+  public boolean hasPinned() {
+    return !pinned.isEmpty() || !pinnedByReaders.isEmpty();
   }
 
   /**
@@ -126,10 +126,7 @@ public final class Batch {
 
   /** Keeps a lock on this node, and closed to writers, until the batch is settled. */
   void pinForReader(Lock lock) {
-    if (pinnedByReaders.isEmpty()) {
-      pinnedByReaders = new ArrayList<>(2);
-    }
-    pinnedByReaders.add(lock);
+    pinnedByReaders = Lists.plus(pinnedByReaders, lock);
     lock.closeLane();
     lock.readerPins++;
   }
@@ -146,14 +143,8 @@ public final class Batch {
     if (firstLeft == null) {
       firstLeft = lock;
     } else {
-      laterLeft = plus(laterLeft, lock);
+      laterLeft = Lists.plus(laterLeft, lock);
     }
-  }
-
-  private static <T> List<T> plus(@Nullable List<T> list, T element) {
-    List<T> all = list == null ? new ArrayList<>(2) : list;
-    all.add(element);
-    return all;
   }
 
   /** Any thread may call this. */
@@ -174,17 +165,17 @@ public final class Batch {
       handOn(firstLeft);
       firstLeft = null;
     }
-    if (laterLeft != null) {
+    if (!laterLeft.isEmpty()) {
       laterLeft.forEach(this::handOn);
-      laterLeft = null;
+      laterLeft = List.of();
     }
     if (firstWaiter != null) {
       firstWaiter.wake();
       firstWaiter = null;
     }
-    if (laterWaiters != null) {
+    if (!laterWaiters.isEmpty()) {
       laterWaiters.forEach(Waiter::wake);
-      laterWaiters = null;
+      laterWaiters = List.of();
     }
   }
 

@@ -75,6 +75,10 @@ public final class Edit {
     }
   }
 
+  // While it is one of an object's Overlays: its batch, and the next edit of that object.
+  @Nullable Batch batch;
+  @Nullable Edit newer;
+
   private @Nullable Undo undo;
 
   private final List<Step> steps = new ArrayList<>(4);

@@ -1,6 +1,5 @@
 package io.oneheap.node.object;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 public record HeldLock(long id, Horizon before, @Nullable HeldLock outer) {
   /** Returns the ids of the locks in a chain that pass a test. */
   public static List<Long> ids(@Nullable HeldLock chain, Predicate<HeldLock> test) {
-    List<Long> ids = new ArrayList<>(2);
+    List<Long> ids = List.of();
     for (HeldLock lock = chain; lock != null; lock = lock.outer) {
       if (test.test(lock)) {
-        ids.add(lock.id);
+        ids = Lists.plus(ids, lock.id);
       }
     }
     return ids;

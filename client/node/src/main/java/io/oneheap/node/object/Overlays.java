@@ -1,50 +1,68 @@
 package io.oneheap.node.object;
 
-import java.util.ArrayList;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** This node's unacknowledged edits of one object, oldest first. Only dependents see them. */
 public final class Overlays {
-  private final List<Overlay> chain = new ArrayList<>(2);
-
-  private record Overlay(Batch batch, Edit edit) {}
+  private @Nullable Edit oldest;
+  private @Nullable Edit newest;
+  private int size;
 
   public void add(Batch batch, Edit edit) {
-    chain.add(new Overlay(batch, edit));
+    edit.batch = batch;
+    if (newest == null) {
+      oldest = edit;
+    } else {
+      newest.newer = edit;
+    }
+    newest = edit;
+    size++;
   }
 
   /** It is the oldest, unless another stripe has refused it. */
   public Edit remove(Batch batch) {
-    return chain.remove(indexOf(batch)).edit();
+    Edit older = null;
+    Edit edit = requireNonNull(oldest);
+    while (edit.batch != batch) {
+      older = edit;
+      edit = requireNonNull(edit.newer);
+    }
+    if (older == null) {
+      oldest = edit.newer;
+    } else {
+      older.newer = edit.newer;
+    }
+    newest = edit.newer == null ? older : newest;
+    edit.batch = null;
+    edit.newer = null;
+    size--;
+    return edit;
   }
 
   public Edit of(Batch batch) {
-    return chain.get(indexOf(batch)).edit();
-  }
-
-  private int indexOf(Batch batch) {
-    int index = 0;
-    while (chain.get(index).batch() != batch) {
-      index++;
+    Edit edit = requireNonNull(oldest);
+    while (edit.batch != batch) {
+      edit = requireNonNull(edit.newer);
     }
-    return index;
+    return edit;
   }
 
   public Batch newest() {
-    return chain.get(chain.size() - 1).batch();
+    return batchOf(requireNonNull(newest));
   }
 
   public int size() {
-    return chain.size();
+    return size;
   }
 
   /** Returns a change to a slot, or to any, that is not {@code seen} and may yet be saved. */
   public @Nullable Change unseen(int slot, Predicate<Change> seen) {
-    for (Overlay overlay : chain) {
-      if (overlay.batch().failure() == null && overlay.edit().changes(slot)) {
-        Change change = new Change(Long.MAX_VALUE, overlay.batch());
+    for (Edit edit = oldest; edit != null; edit = edit.newer) {
+      if (batchOf(edit).failure() == null && edit.changes(slot)) {
+        Change change = new Change(Long.MAX_VALUE, batchOf(edit));
         if (!seen.test(change)) {
           return change;
         }
@@ -55,11 +73,9 @@ public final class Overlays {
 
   /** Returns a visible batch that has no result yet, and whose edit passes a test. */
   public @Nullable Batch find(Dependencies visible, Predicate<Edit> test) {
-    for (Overlay overlay : chain) {
-      if (!overlay.batch().isSettled()
-          && test.test(overlay.edit())
-          && visible.contains(overlay.batch())) {
-        return overlay.batch();
+    for (Edit edit = oldest; edit != null; edit = edit.newer) {
+      if (!batchOf(edit).isSettled() && test.test(edit) && visible.contains(batchOf(edit))) {
+        return edit.batch;
       }
     }
     return null;
@@ -67,29 +83,31 @@ public final class Overlays {
 
   /** Returns the last batch of another thread that changes a slot and has no result yet. */
   public @Nullable Batch newestHidden(int slot, Dependencies visible) {
-    for (int i = chain.size() - 1; i >= 0; i--) {
-      Batch batch = chain.get(i).batch();
-      if (chain.get(i).edit().changes(slot)) {
-        return batch.isRun || batch.isSettled() || visible.contains(batch) ? null : batch;
-      }
+    Batch last = requireNonNull(newest).changes(slot) ? newest.batch : null;
+    for (Edit edit = last == null ? oldest : null; edit != null; edit = edit.newer) {
+      last = edit.changes(slot) ? edit.batch : last;
     }
-    return null;
+    return last == null || last.isRun || last.isSettled() || visible.contains(last) ? null : last;
   }
 
   public boolean isEmpty() {
-    return chain.isEmpty();
+    return size == 0;
   }
 
   /** Each edit remembers its last result, so this is cheap while the chain's base stays put. */
   public Slots over(Slots copy, Dependencies visible) {
     Slots version = copy;
     int from = 0;
-    for (Overlay overlay : chain) {
-      from = visible.skipTo(overlay.batch(), from);
-      if (visible.isAt(from, overlay.batch())) {
-        version = overlay.edit().over(version);
+    for (Edit edit = oldest; edit != null; edit = edit.newer) {
+      from = visible.skipTo(batchOf(edit), from);
+      if (visible.isAt(from, batchOf(edit))) {
+        version = edit.over(version);
       }
     }
     return version;
+  }
+
+  private static Batch batchOf(Edit overlay) {
+    return requireNonNull(overlay.batch);
   }
 }

@@ -1,6 +1,7 @@
 package io.oneheap.node.section;
 
 import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,9 +36,13 @@ public final class Dependents {
 
   /** Returns the strands that depend on a batch through a lock that they hold. */
   public List<Strand> heirsOf(Batch batch) {
-    return heirs.isEmpty()
-        ? List.of()
-        : heirs.stream().filter(heir -> heir.dependencies.contains(batch)).toList();
+    List<Strand> found = List.of();
+    if (!heirs.isEmpty()) {
+      for (Strand heir : heirs) {
+        found = heir.dependencies.contains(batch) ? Lists.plus(found, heir) : found;
+      }
+    }
+    return found;
   }
 
   /** Returns the strands whose reads show an unsaved batch. */

@@ -74,11 +74,16 @@ public final class Holds {
 
   /** Notes that a release has checked the leases behind all that was read so far. */
   public void vouched() {
+    stripes = heldStripes();
+  }
+
+  /** Returns the set of the stripes of these locks, and of those that they stand for. */
+  public long heldStripes() {
     long held = 0;
     for (int i = 0; i < count && held != stripes; i++) {
       held |= get(i).stripes;
     }
-    stripes = held;
+    return held;
   }
 
   /** Returns a view, for the strand's own calls and for those of its tasks. */

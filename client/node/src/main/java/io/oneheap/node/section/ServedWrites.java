@@ -46,6 +46,10 @@ public final class ServedWrites {
     }
   }
 
+  public boolean isEmpty() {
+    return writes.isEmpty() && unseen.isEmpty();
+  }
+
   public List<Write> all() {
     return writes;
   }

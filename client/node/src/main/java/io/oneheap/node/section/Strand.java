@@ -166,7 +166,9 @@ public final class Strand {
 
   /** Tells the sections whose task this is that its work is saved, or may be. */
   public void warnParents() {
-    parents.strands().forEach(parent -> parent.section.hasSaved |= parent.holds.count() > 0);
+    if (isTask()) {
+      parents.strands().forEach(parent -> parent.section.hasSaved |= parent.holds.count() > 0);
+    }
   }
 
   /** Returns whether the strand may be reading another's drafts. */

@@ -40,8 +40,9 @@ public final class ThreadCalls {
   }
 
   public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
-    if (value instanceof Number) {
-      handle.fields = Caller.ALL_PRIMITIVE; // So that its copy may change in place.
+    if (value instanceof Number) { // So that its copy may change in place.
+      handle.fields = Caller.ALL_PRIMITIVE;
+      handle.isLasting = true;
     }
     boolean inPlace = handle.isMutable();
     return (triesLane(strand)

@@ -284,8 +284,8 @@ public final class Copies {
    */
   public void saved(Handle handle, Edit edit, long stamp, List<Strand> dependents) {
     timelineOf(handle).saved(handle.id(), stampOrLater(handle, stamp));
-    for (Strand strand : dependents) {
-      strand.inherited.edited(handle, edit, stampOrLater(handle, stamp));
+    for (int i = 0; i < dependents.size(); i++) {
+      dependents.get(i).inherited.edited(handle, edit, stampOrLater(handle, stamp));
     }
     if (handle.followed && handle.mayTakeInPlace(edit)) {
       handle.close();

@@ -159,9 +159,9 @@ public final class Batches {
     if (!memberships.isStriped()) {
       return 1;
     }
-    long stripes = 0;
-    for (Lock lock : locksOf(strand)) {
-      stripes |= 1L << lock.stripe;
+    long stripes = strand.holds.heldStripes();
+    for (Strand parent : strand.parents.strands()) {
+      stripes |= parent.holds.heldStripes();
     }
     for (Origin.Holding held : callers == null ? List.<Origin.Holding>of() : callers.locks()) {
       stripes |= memberships.of(held.lock()).bit();

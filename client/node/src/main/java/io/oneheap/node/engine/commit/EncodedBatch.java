@@ -9,6 +9,7 @@ import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.HeldLock;
+import io.oneheap.node.object.Lists;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Drafts;
@@ -25,8 +26,8 @@ import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.message.Role;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class EncodedBatch {
   final Strand strand;
   final @Nullable Callers callers;
-  final List<Share> shares = new ArrayList<>(1);
+  List<Share> shares = List.of();
 
   /** Those of the strand, of its parents and of its callers. */
   final List<Long> writeLocks;
@@ -95,10 +96,11 @@ public final class EncodedBatch {
       share.changes = Answers.before(callers.answers().toInput(), share.changes.toInput());
       bytes += share.changes.size();
     }
-    writeLocks = HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
-    if (callers != null) {
-      writeLocks.addAll(callers.writeLocks());
-    }
+    List<Long> locks = HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
+    writeLocks =
+        callers == null
+            ? locks
+            : Stream.concat(locks.stream(), callers.writeLocks().stream()).toList();
     bases = isTooLarge() ? List.of() : Conflicts.basesOf(strand);
   }
 
@@ -200,7 +202,10 @@ public final class EncodedBatch {
     int index = Long.bitCount(stripes & ((1L << stripe) - 1));
     if ((stripes & 1L << stripe) == 0) {
       stripes |= 1L << stripe;
-      shares.add(index, new Share(stripe));
+      shares = Lists.plus(shares, new Share(stripe));
+      if (index < shares.size() - 1) {
+        Collections.rotate(shares.subList(index, shares.size()), 1);
+      }
     }
     return shares.get(index);
   }
@@ -221,11 +226,11 @@ public final class EncodedBatch {
     Output out = share.changes;
     Changes.begin(out, handle.id());
     if (!found.isEmpty() && found.contains(handle)) {
-      share.created.add(handle);
+      share.created = Lists.plus(share.created, handle);
       create(out, handle, room);
     }
     if (edit != null) {
-      share.edited.add(handle);
+      share.edited = Lists.plus(share.edited, handle);
       edit.write(out, this::discover);
     }
     Changes.end(out);
@@ -257,15 +262,13 @@ public final class EncodedBatch {
   private void discoverObject(Handle handle) {
     Batch carrier = handle.carrier;
     if (handle.creation == Creation.SAVED) {
-      storedSaved = storedSaved.isEmpty() ? new ArrayList<>(2) : storedSaved;
-      storedSaved.add(handle);
+      storedSaved = Lists.plus(storedSaved, handle);
     } else if (carrier == null || !strand.dependencies.contains(carrier)) {
       if (found.isEmpty()) {
         found = new HashSet<>();
-        creations = new ArrayList<>();
       }
       if (found.add(handle)) {
-        creations.add(handle);
+        creations = Lists.plus(creations, handle);
       }
     }
   }

@@ -58,8 +58,10 @@ public final class Results {
   }
 
   void create(Batch batch, Share share, boolean followed) {
-    mayHaveCreated(batch, share, followed);
-    letGoOfCreations(batch, share);
+    if (!share.created.isEmpty()) {
+      mayHaveCreated(batch, share, followed);
+      letGoOfCreations(batch, share);
+    }
   }
 
   /** Only the stripe can now say whether the objects exist. */
@@ -83,7 +85,8 @@ public final class Results {
   void fold(Batch batch, Share share) {
     List<Strand> readers = dependents.of(batch);
     Change change = new Change(batch.settledAt, batch);
-    for (Handle handle : share.edited) {
+    for (int i = 0; i < share.edited.size(); i++) {
+      Handle handle = share.edited.get(i);
       Edit edit = copies.removeOverlay(handle, batch);
       recent.saved(handle, edit, change);
       copies.saved(handle, edit, batch.stamp, readers);
@@ -93,7 +96,9 @@ public final class Results {
 
   void settle(Batch batch, @Nullable Supplier<HeapException> failure) {
     batch.settle(failure);
-    locks.unpin(batch);
+    if (batch.hasPinned()) {
+      locks.unpin(batch);
+    }
   }
 
   Supplier<HeapException> explain(Batch batch, Share share, Refusal reason) {

@@ -4,15 +4,17 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
-import java.util.ArrayList;
 import java.util.List;
 
 /** What one stripe is sent of a batch. It has no changes if only a lock brings the stripe in. */
 final class Share {
+  /** Room for a few numbers. */
+  private static final int USUAL_BYTES = 48;
+
   final int stripe;
-  final List<Handle> edited = new ArrayList<>(2);
-  final List<Handle> created = new ArrayList<>(0);
-  Output changes = new Output();
+  List<Handle> edited = List.of();
+  List<Handle> created = List.of();
+  Output changes = new Output(USUAL_BYTES);
   Premises premises = Premises.NONE;
   int bytes;
 

@@ -145,7 +145,7 @@ public final class CallCheck {
     unseen.addAll(run.reads.servedWrites.unseen);
     for (ServedWrites.Write write : run.reads.servedWrites.all()) {
       Handle handle = write.handle();
-      List<Long> locks = HeldLock.ids(run.holds.writeLocks(), lock -> true);
+      List<Long> locks = new ArrayList<>(HeldLock.ids(run.holds.writeLocks(), lock -> true));
       locks.addAll(write.locks());
       Predicate<Change> allowed =
           change -> {

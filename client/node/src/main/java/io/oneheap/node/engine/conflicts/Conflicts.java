@@ -9,6 +9,7 @@ import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.HeldLock;
+import io.oneheap.node.object.Lists;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Failures;
@@ -61,7 +62,8 @@ public final class Conflicts {
         return refusal;
       }
     }
-    ServedWrites.Write served = calls.check(strand, unseen);
+    ServedWrites.Write served =
+        strand.reads.servedWrites.isEmpty() ? null : calls.check(strand, unseen);
     return served == null
         ? null
         : Failures.conflict(
@@ -177,6 +179,9 @@ public final class Conflicts {
   /** Returns the write locks of a strand, and of those whose task it runs. */
   public static @Nullable HeldLock writeLocksOf(Strand strand) {
     HeldLock all = strand.holds.writeLocks();
+    if (!strand.isTask()) {
+      return all;
+    }
     for (Strand parent : strand.parents.strands()) {
       for (HeldLock lock = parent.holds.writeLocks(); lock != null; lock = lock.outer()) {
         all = new HeldLock(lock.id(), lock.before(), all);
@@ -186,11 +191,11 @@ public final class Conflicts {
   }
 
   public static List<Base> basesOf(Strand strand) {
-    List<Base> bases = new ArrayList<>(strand.drafts.size());
+    List<Base> bases = List.of();
     for (int i = 0; i < strand.drafts.size(); i++) {
       Handle handle = strand.drafts.handle(i);
       if (needsBase(handle, strand.drafts.edit(i))) {
-        bases.add(strand.drafts.edit(i).base(handle.id(), stampOf(handle)));
+        bases = Lists.plus(bases, strand.drafts.edit(i).base(handle.id(), stampOf(handle)));
       }
     }
     return bases;

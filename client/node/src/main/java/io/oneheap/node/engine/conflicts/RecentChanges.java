@@ -45,6 +45,10 @@ public final class RecentChanges {
   private static final int KEPT_SHARE = 4;
 
   private static final long MIN_KEPT_BYTES = 1 << 20;
+
+  /** The table keeps this much room, or a busy node's would shrink and grow with each tick. */
+  private static final int USUAL_ENTRIES = 1 << 10;
+
   private static final int MAX_GAPS = 8;
   private static final int EVICTIONS_BETWEEN_LOOKS = 128;
 
@@ -102,7 +106,8 @@ public final class RecentChanges {
   }
 
   /** By object, in the order of their last changes. Look one up with {@link #entry}. */
-  private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Entry> entries =
+      new Long2ObjectLinkedOpenHashMap<>(USUAL_ENTRIES);
 
   private final EvictedVersions evicted = new EvictedVersions(this::keep);
   private final Cache cache;

@@ -208,7 +208,7 @@ public final class Offers {
     if (!strand.hasDrafts()) {
       return List.of();
     }
-    List<Base> bases = Conflicts.basesOf(strand);
+    List<Base> bases = new ArrayList<>(Conflicts.basesOf(strand));
     strand.drafts.forEach(
         (handle, edit) -> {
           if (edit.isEmpty()) {
