@@ -154,8 +154,7 @@ public final class Values {
   /** Reads a value that has been checked. The commonest need no {@link Input}. */
   public static @Nullable Object readAt(byte[] bytes, int at) {
     if (bytes[at] == LATIN1 && bytes[at + 1] >= 0) {
-      return DecodedStrings.mark(
-          new String(bytes, at + 2, bytes[at + 1], StandardCharsets.ISO_8859_1));
+      return DecodedStrings.mark(latin1(bytes, at + 2, bytes[at + 1]));
     } else if (bytes[at] == WIDE_LONG) {
       return (long) Output.LONGS.get(bytes, at + 1);
     }
@@ -254,7 +253,12 @@ public final class Values {
 
   private static String readLatin1(Input in) {
     int length = in.readCount(Integer.MAX_VALUE);
-    return new String(in.array(), in.skip(length), length, StandardCharsets.ISO_8859_1);
+    return latin1(in.array(), in.skip(length), length);
+  }
+
+  @SuppressWarnings("deprecation") // This constructor is right for Latin-1, and only copies.
+  private static String latin1(byte[] bytes, int at, int length) {
+    return new String(bytes, 0, at, length);
   }
 
   private static String readUtf16(Input in) {

@@ -57,7 +57,7 @@ public final class InliningLimit {
           "runtime/arrays/ArrayAccess[.](bits|element)$",
           "runtime/calls/CallMoments[.]enterSharedCall",
           "runtime/fields/FieldAccess[.](getObject|getLong|first.*|throughNode|set)$",
-          "runtime/sharing/QuietCode[.]lookUp",
+          "runtime/sharing/QuietCode[.]isAllOf",
           "runtime/sharing/Shared[.]newShell",
           "runtime/shipping/(Answer|Body|Parcel|Serving|Site|Surroundings)");
 

@@ -17,8 +17,10 @@ import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.QuietCode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -37,6 +39,7 @@ import org.objectweb.asm.tree.MethodNode;
  */
 public final class AdditionWeaver {
   private static final String CONCURRENT = "java/util/concurrent/";
+  private static final String HOOKS = Type.getInternalName(Additions.class);
   private static final String TIME_UNIT = Type.getInternalName(TimeUnit.class);
 
   private static final Pattern ADDITIONS =
@@ -129,6 +132,30 @@ public final class AdditionWeaver {
       ExposureWeaver.weaveLocks(method);
     }
     return method.instructions.size() != all.length;
+  }
+
+  /**
+   * Gives a method with several hooks on calls a variable, in which they remember a class that
+   * needs none. It comes after the passes that add frames.
+   */
+  static void rememberQuietClass(MethodNode method) {
+    List<MethodInsnNode> hooks = new ArrayList<>();
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof MethodInsnNode call
+          && call.owner.equals(HOOKS)
+          && call.name.equals("calling")) {
+        hooks.add(call);
+      }
+    }
+    if (hooks.size() > 1) {
+      Temporary quiet = Temporary.everywhereIn(method);
+      for (MethodInsnNode hook : hooks) {
+        hook.name = "callingAgain";
+        hook.desc = Type.getMethodDescriptor(Code.OBJECT, Code.OBJECT, Code.OBJECT);
+        method.instructions.insertBefore(hook, quiet.load());
+        method.instructions.insert(hook, quiet.store());
+      }
+    }
   }
 
   /** For a method that is too large for the hooks, sees to it that nothing waits while it runs. */

@@ -102,6 +102,7 @@ public final class ShippingWeaver {
    * @param access the method's modifiers before those
    */
   public void finish(MethodNode method, int access, boolean delegated) {
+    AdditionWeaver.rememberQuietClass(method);
     if (method.name.equals(INITIALISER)) {
       GuardWeaver.weaveInitialiser(node.name, method);
     } else if ((access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {

@@ -340,7 +340,7 @@ public final class Node implements AutoCloseable {
   public void warm(Strand strand, Handle handle) {
     SlotSource clean = handle.cleanSource();
     if (clean != null) {
-      strand.reads.noted.touched = clean.warmReferences();
+      strand.reads.noted.touched = clean.warm();
     }
   }
 

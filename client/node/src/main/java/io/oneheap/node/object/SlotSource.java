@@ -16,7 +16,7 @@ public abstract sealed class SlotSource permits Slots, MutableCopy {
   static final VarHandle NUMBERS = MethodHandles.arrayElementVarHandle(long[].class);
   static final long[] NO_NUMBERS = {};
 
-  private static final int MAX_WARMED_OBJECTS = 16;
+  private static final int MAX_WARMED_OBJECTS = 32;
 
   /** The first values, perhaps none. An unboxed slot has a zero, which only gives its type. */
   final @Nullable Object[] first;
@@ -92,25 +92,16 @@ public abstract sealed class SlotSource permits Slots, MutableCopy {
   }
 
   /**
-   * Loads the strings into the processor's cache, and returns a number that depends on them. In
-   * this short loop the waits for memory overlap, which they would not among a program's reads.
+   * Loads the first values into the processor's cache, and returns a number that depends on them.
+   * In this short loop the waits for memory overlap, which they would not among a program's reads.
    */
-  public final int warmStrings() {
-    int sum = 0;
-    for (Object value : first) {
-      if (value instanceof String text) {
-        sum += text.length();
-      }
-    }
-    return sum;
-  }
-
-  /** Does {@link #warmStrings} for the objects that this refers to. */
-  public final int warmReferences() {
+  public final int warm() {
     int sum = 0;
     int left = MAX_WARMED_OBJECTS;
     for (Object value : first) {
-      if (value instanceof Handle handle && left-- > 0) {
+      if (value instanceof String text) {
+        sum += text.length();
+      } else if (value instanceof Handle handle && left-- > 0) {
         sum += handle.touch();
       }
     }

@@ -14,8 +14,8 @@ import java.util.Arrays;
 public final class NotedReads {
   private static final int PLACES = 16;
 
-  /** After this many of an object's strings in a row, the rest are likely to be read too. */
-  private static final int STRINGS_BEFORE_WARMING = 2;
+  /** After this many of one object's values in a row, the rest are likely to be read too. */
+  private static final int VALUES_BEFORE_WARMING = 3;
 
   // Woven code ends a call by clearing one of these, since a store cannot overflow the stack.
   final boolean[] inCall = {false};
@@ -27,14 +27,19 @@ public final class NotedReads {
   /** The id of the thread that uses this. The runtime sets it. */
   public long threadId;
 
+  /** The one of those that was read last, or 0. Taking an unshared lock clears it. */
+  long last;
+
+  /**
+   * Whether that needs no {@link #isCurrent}, since a lock vouches for it and no floor can rise.
+   */
+  private boolean isLastSteady;
+
   /** The {@link Timeline#bitOf bit} of each object that the moment has shown. */
   public long shown;
 
   /** The newest stamp that a read may show. */
   private long limit;
-
-  /** The thread held no unshared lock in this {@link UnsharedLocks#stretch}, nor will it again. */
-  private long stretch;
 
   /** The set of the stripes that have reached that stamp, and whose leases were checked. */
   private long stripes;
@@ -45,8 +50,8 @@ public final class NotedReads {
   /** That holds until the node's floor passes this. */
   private long highestFloor;
 
-  /** How many strings the thread has read since it came to another object. */
-  private int strings;
+  /** How many values the thread has read since it came to the last object. */
+  private int values;
 
   /** Never read: storing it keeps the JIT from dropping the loads that warm an object. */
   public int touched;
@@ -65,11 +70,13 @@ public final class NotedReads {
   NotedReads(Stamps stamps, EarlyReads early) {
     this.early = early;
     this.stamps = stamps;
+    early.locks.noted = this;
   }
 
   /** Gives the strand to the current thread. */
   public void moveTo(long thread, UnsharedLocks locks) {
     early.locks = locks;
+    locks.noted = this;
     threadId = thread;
     forget();
   }
@@ -79,12 +86,28 @@ public final class NotedReads {
    * nothing to note. If not, it asks its {@link ReadView}. Nearly every read ends here.
    */
   public boolean showsAgain(Handle handle) {
-    long id = handle.id();
-    return known[placeOf(id)] == id
-        && handle.since <= limit
-        && !handle.watched
-        && early.locks.stretch == stretch
-        && isCurrent(handle);
+    return handle.id() == last
+        ? handle.since <= limit && (isLastSteady || isCurrent(handle))
+        : comesBackTo(handle);
+  }
+
+  private boolean comesBackTo(Handle handle) {
+    boolean shows =
+        known[placeOf(handle.id())] == handle.id()
+            && handle.since <= limit
+            && !handle.watched
+            && !early.locks.any()
+            && isCurrent(handle);
+    if (shows) {
+      readsOn(handle);
+    }
+    return shows;
+  }
+
+  private void readsOn(Handle handle) {
+    last = handle.id();
+    isLastSteady = (vouched >>> handle.stripe & 1) != 0 && highestFloor == Long.MAX_VALUE;
+    values = 0;
   }
 
   /** Returns whether the copy that was just loaded needs no check of its stripe or of the lease. */
@@ -97,10 +120,10 @@ public final class NotedReads {
         || ((vouched >>> handle.stripe & 1) != 0 && stamps.floor() <= highestFloor);
   }
 
-  /** Follows the read of a string. */
-  public void readString(SlotSource source) {
-    if (++strings == STRINGS_BEFORE_WARMING) {
-      touched = source.warmStrings();
+  /** Follows the read of a value that is an object of its own, such as a string. */
+  public void readValue(SlotSource source) {
+    if (++values == VALUES_BEFORE_WARMING) {
+      touched = source.warm();
     }
   }
 
@@ -134,14 +157,14 @@ public final class NotedReads {
   /** Follows the noting of a read that this {@link #admits}, made under no unshared lock. */
   void add(Handle handle) {
     known[placeOf(handle.id())] = handle.id();
-    stretch = early.locks.stretch;
-    strings = 0;
+    readsOn(handle);
   }
 
   /** Call this when the floor, the moment or the locks change, or the lists that take reads. */
   void forget() {
     if (stripes != 0) {
       stripes = 0;
+      last = 0;
       Arrays.fill(known, 0);
     }
   }

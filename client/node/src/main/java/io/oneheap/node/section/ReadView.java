@@ -245,7 +245,8 @@ public final class ReadView {
     if (!hasUnsharedLock) {
       // What is noted outlives a call, and then serves its section only if it was at the floor.
       long vouched = inSnapshot ? -1L : limit() == floor ? holds.stripes() : 0;
-      noted.checked(handle, limit(), vouched, inSnapshot || servesCalls ? Long.MAX_VALUE : floor);
+      boolean heedsFloor = memberships.isStriped() && !inSnapshot && !servesCalls;
+      noted.checked(handle, limit(), vouched, heedsFloor ? floor : Long.MAX_VALUE);
       noted.add(handle);
     }
     return source;

@@ -65,6 +65,9 @@ public final class UnsharedLocks {
   /** Numbers the stretches for which the thread has held one with no break. */
   long stretch;
 
+  /** Those of the strand that the thread has now. */
+  @Nullable NotedReads noted;
+
   // What this thread has lent or borrowed, and in which of its own stretches.
   private @Nullable LentLocks lent;
   private @Nullable Reader reader;
@@ -283,6 +286,9 @@ public final class UnsharedLocks {
 
   private void beginIfOutermost() {
     if (!any()) {
+      if (noted != null) {
+        noted.last = 0;
+      }
       stretch++;
       lent = null;
       reader = null;

@@ -66,8 +66,8 @@ class NotedReadsTest {
 
   @Test
   void aNewerCopyAndAWatchedOneTakeTheSlowerPath() {
-    read(credit, 5);
     read(debit, 5);
+    read(credit, 5);
     credit.since = 6;
     debit.watched = true;
 

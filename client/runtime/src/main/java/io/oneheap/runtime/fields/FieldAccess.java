@@ -117,11 +117,8 @@ public final class FieldAccess {
       return firstObject(handle, number);
     }
     Object value = source.field(slots[number]);
-    if (value instanceof String text) {
-      noted.readString(source);
-      return text;
-    }
-    return Shared.load(value);
+    noted.readValue(source);
+    return value instanceof String ? value : Shared.load(value);
   }
 
   /** Also gives the {@link Boxes#bitsOf bits} of any other primitive. */

@@ -120,12 +120,28 @@ public final class Additions {
 
   /** Precedes a call through an interface, or one that lets the JDK make such a call. */
   public static void calling(@Nullable Object receiver) {
-    BlockExposure.calling(receiver);
-    if (DeferredAdditions.mayExist()
-        && receiver != null
-        && !QuietCode.isAllOf(receiver.getClass())) {
-      saveBeforeUnlock();
+    callingOther(receiver, null);
+  }
+
+  /**
+   * Does {@link #calling} in a method that makes many such calls. That keeps the result, a class
+   * that needs nothing or null, and passes it to the next.
+   */
+  public static @Nullable Object callingAgain(@Nullable Object receiver, @Nullable Object quiet) {
+    return quiet != null && receiver != null && receiver.getClass() == quiet
+        ? quiet
+        : callingOther(receiver, quiet);
+  }
+
+  private static @Nullable Object callingOther(@Nullable Object receiver, @Nullable Object quiet) {
+    if (receiver == null || !(BlockExposure.isDue() || DeferredAdditions.mayExist())) {
+      return quiet;
+    } else if (QuietCode.isAllOf(receiver.getClass())) {
+      return receiver.getClass();
     }
+    BlockExposure.calling(receiver);
+    saveBeforeUnlock();
+    return quiet;
   }
 
   /** Precedes leaving what {@code Monitors.monitorFor} gave. A shared lock's release saves too. */

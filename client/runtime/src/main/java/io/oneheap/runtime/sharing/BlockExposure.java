@@ -28,7 +28,7 @@ public final class BlockExposure {
     }
   }
 
-  private static boolean isDue() {
+  static boolean isDue() {
     NotedReads noted = ThreadReads.ifAny();
     return noted != null && noted.hasUnexposedHold;
   }

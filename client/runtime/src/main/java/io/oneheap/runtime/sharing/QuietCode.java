@@ -47,16 +47,14 @@ public final class QuietCode {
 
   private QuietCode() {}
 
-  static boolean isAllOf(Class<?> type) {
-    WeakReference<Class<?>> recent = RECENT[placeOf(type)];
-    return (recent != null && recent.get() == type) || lookUp(type);
-  }
-
   /** The build keeps the compiler from inlining this into each of the program's calls. */
-  private static boolean lookUp(Class<?> type) {
-    WeakReference<Class<?>> weak = IF_QUIET.get(type).orElse(null);
-    if (weak != null) {
-      RECENT[placeOf(type)] = weak;
+  static boolean isAllOf(Class<?> type) {
+    WeakReference<Class<?>> weak = RECENT[placeOf(type)];
+    if (weak == null || weak.get() != type) {
+      weak = IF_QUIET.get(type).orElse(null);
+      if (weak != null) {
+        RECENT[placeOf(type)] = weak;
+      }
     }
     return weak != null;
   }

@@ -63,7 +63,11 @@ public final class ThreadReads {
   public static @Nullable Slots again(Handle handle) {
     NotedReads noted = current();
     Slots version = handle.clean();
-    return version != null && noted != null && noted.showsAgain(handle) ? version : null;
+    if (version == null || noted == null || !noted.showsAgain(handle)) {
+      return null;
+    }
+    noted.readValue(version);
+    return version;
   }
 
   /** Returns false if the thread is known to hold no unshared lock. */

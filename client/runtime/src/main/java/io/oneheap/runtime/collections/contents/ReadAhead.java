@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadAhead {
   private static final int FIRST_WINDOW = 16;
+  private static final int READS_BEFORE_WARMING = 2;
   private static final int MAX_WINDOW = 1024;
   private static final int CACHE_BYTES_PER_OBJECT_AHEAD = 16 << 10;
 
@@ -22,6 +23,12 @@ public final class ReadAhead {
   private final int stride;
   private int window = FIRST_WINDOW;
   private int askedTo;
+  private int reads;
+
+  /** Storing this keeps the JIT from dropping the loads that warm the elements. */
+  @SuppressWarnings("unused")
+  private int touched;
+
   private @Nullable ReadView readView;
 
   public ReadAhead(Contents contents, int stride) {
@@ -40,6 +47,9 @@ public final class ReadAhead {
 
   @SuppressWarnings("TypeParameterUnusedInFormals")
   public <T extends @Nullable Object> T get(Slots version, int slot) {
+    if (++reads == READS_BEFORE_WARMING) {
+      touched = version.warm();
+    }
     if (slot >= askedTo && missing(version, slot) != null) {
       askFrom(version, slot);
     }
