@@ -87,7 +87,7 @@
     </subpackage>
   </subpackage>
   <!-- spi < jvm < types < sharing < calls, arrays, monitors < fields < shipping
-       < collections, atomics < coordination < stored < executor < boot -->
+       < collections, atomics < coordination < stored < cache, executor < boot -->
   <subpackage name="runtime">
     <disallow pkg="io.oneheap.runtime"/>
     <subpackage name="spi">
@@ -156,6 +156,9 @@
     </subpackage>
     <subpackage name="stored">
       <allow pkg="io\.oneheap\.runtime\.(sharing|monitors|coordination|stored)" regex="true"/>
+    </subpackage>
+    <subpackage name="cache">
+      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|coordination|stored|cache)" regex="true"/>
     </subpackage>
     <subpackage name="executor">
       <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|monitors|collections|coordination|stored|executor)" regex="true"/>

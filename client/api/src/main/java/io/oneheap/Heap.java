@@ -1,7 +1,9 @@
 package io.oneheap;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.ServiceLoader;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
@@ -54,6 +56,15 @@ public interface Heap {
    * @throws IllegalArgumentException if the name is empty
    */
   ScheduledExecutorService executor(String name);
+
+  /**
+   * Returns the shared cache of this name. It is like a shared {@code ConcurrentHashMap} in which
+   * an entry is absent once {@code life} has passed since its last write. Soon after it has passed
+   * {@code maxEntries}, the oldest writes are removed. The latest call on any node sets that limit.
+   *
+   * @throws IllegalArgumentException if the name is empty, or a limit is not positive
+   */
+  <K, V> ConcurrentMap<K, V> cache(String name, Duration life, long maxEntries);
 
   /**
    * Runs {@code body} with all its reads at one moment: the heap as it is saved when the call

@@ -2,7 +2,9 @@ package com.larkspur;
 
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
@@ -37,6 +39,11 @@ public final class UnsharedHeap implements Heap {
 
   @Override
   public ScheduledExecutorService executor(String name) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <K, V> ConcurrentMap<K, V> cache(String name, Duration life, long maxEntries) {
     throw new UnsupportedOperationException();
   }
 

@@ -45,7 +45,7 @@ public final class OneHeapAutoConfiguration {
     Map<String, String> settings = new HashMap<>();
     Bindable<Map<String, String>> all = Bindable.mapOf(String.class, String.class);
     for (String key : requireNonNull(binder.bind("oneheap", all).orElse(Map.of())).keySet()) {
-      if (!key.equals("enabled") && !key.startsWith("session.")) {
+      if (!key.equals("enabled") && !key.startsWith("session.") && !key.startsWith("caching.")) {
         // Bound again as a list, because a YAML list has a key for each element.
         ConfigurationPropertyName name =
             ConfigurationPropertyName.adapt("oneheap." + key.replaceFirst("\\.\\d+$", ""), '.');

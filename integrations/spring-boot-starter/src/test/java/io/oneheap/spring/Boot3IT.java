@@ -3,6 +3,7 @@ package io.oneheap.spring;
 import static io.oneheap.spring.Client.location;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.fares.FareSite;
 import com.example.older.OlderSite;
 import com.example.site.Site;
 import io.oneheap.cluster.ClusterSpec;
@@ -52,21 +53,39 @@ class Boot3IT {
     }
   }
 
+  @Test
+  void cachesAreInTheHeap_unlessAnotherProviderIsChosen(@TempDir Path directory) throws Exception {
+    try (LocalCluster servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1));
+        SiteNode a = SiteNode.launch(servers, jars(), FareSite.class);
+        SiteNode b = SiteNode.launch(servers, jars(), FareSite.class);
+        SiteNode own =
+            SiteNode.launch(servers, jars(), FareSite.class, "--spring.cache.type=simple")) {
+      for (SiteNode node : List.of(a, b, own)) {
+        assertThat(node.awaitServing().get("/each")).isEqualTo(CachingIT.EACH);
+      }
+      assertThat(b.number("/loads")).isZero();
+      assertThat(own.number("/loads")).isEqualTo(CachingIT.CALLS);
+    }
+  }
+
+  private static List<String> jars() throws IOException {
+    try (Stream<Path> files = Files.list(JARS)) {
+      return files.map(Path::toString).toList();
+    }
+  }
+
   private static String token(String page) {
     return page.substring(page.lastIndexOf(' ')).strip();
   }
 
   private static SiteNode launch(LocalCluster servers) throws IOException {
-    try (Stream<Path> files = Files.list(JARS)) {
-      List<String> jars = files.map(Path::toString).toList();
-      return SiteNode.launch(
-          servers,
-          jars,
-          OlderSite.class,
-          "--server.servlet.session.timeout=10m",
-          "--spring.security.user.name=ada",
-          "--spring.security.user.password=" + Site.PASSWORD,
-          "--management.endpoint.health.show-details=always");
-    }
+    return SiteNode.launch(
+        servers,
+        jars(),
+        OlderSite.class,
+        "--server.servlet.session.timeout=10m",
+        "--spring.security.user.name=ada",
+        "--spring.security.user.password=" + Site.PASSWORD,
+        "--management.endpoint.health.show-details=always");
   }
 }

@@ -1,6 +1,6 @@
 /**
- * What the runtime keeps in the heap for its executors. The agent weaves this package as it does a
- * program's, and the heap knows its classes and fields by name. Not for programs.
+ * What the runtime keeps in the heap for its executors and caches. The agent weaves this package as
+ * it does a program's, and the heap knows its classes and fields by name. Not for programs.
  */
 @NullMarked
 package io.oneheap.runtime.stored;

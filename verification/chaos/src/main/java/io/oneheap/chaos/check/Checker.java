@@ -18,6 +18,7 @@ public final class Checker {
     new EntryCheck(evidence, verdicts).run();
     new QueueCheck(evidence, verdicts).run();
     new ChoreCheck(history, verdicts).run();
+    new CacheCheck(history, verdicts).run();
     new SparedCheck(evidence, verdicts).run();
     new FaultCheck(history, verdicts).run();
   }

@@ -31,7 +31,14 @@ public enum Kind {
   /** Schedules a task with its id, in a body of {@code Heap.atomically} that also notes it. */
   SCHEDULE,
   /** Tries to cancel a task, and sees its id if that succeeds. */
-  CANCEL;
+  CANCEL,
+  /** Puts its id in the cache. */
+  CACHE_PUT,
+  /** Reads a key of the cache. */
+  CACHE_GET;
+
+  /** How long the cache keeps an entry. */
+  public static final Duration CACHE_LIFE = Duration.ofSeconds(1);
 
   /** A wait looks again after this long. No fault lasts half as long. */
   public static final Duration WAIT_LIMIT = Duration.ofSeconds(60);

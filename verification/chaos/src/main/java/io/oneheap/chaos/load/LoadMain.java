@@ -64,7 +64,13 @@ public final class LoadMain {
               1,
               CASHIER_PAUSE,
               (heap, recorder, random, seat) -> new Planner(heap, recorder, random),
-              Planner::work));
+              Planner::work),
+          new Job<>(
+              "quoter",
+              1,
+              READER_PAUSE,
+              (heap, recorder, random, seat) -> new Quoter(heap, recorder, random),
+              Quoter::work));
 
   /** Makes the object through which one thread works. */
   private interface Hire<T> {

@@ -22,6 +22,7 @@ public final class RemovalMain {
     }
     heap.removeRoot(Bank.ROOT);
     heap.removeRoot("oneheap/executor/" + Desk.EXECUTOR);
+    heap.removeRoot("oneheap/cache/" + Quoter.CACHE);
     parent.send("removed");
   }
 }

@@ -33,6 +33,7 @@ class CheckerTest {
     story.take(2, offer);
     story.open(2, offer.in(0));
     story.schedule(1);
+    story.cacheGet(2, story.cachePut(1).in(Story.KEY));
     story.await(3, Duration.ofSeconds(1));
     story.blackOut(1);
     story.write(1, A).ending(Outcome.LEASE_EXPIRED).undone();

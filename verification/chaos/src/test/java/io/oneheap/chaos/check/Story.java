@@ -160,6 +160,14 @@ final class Story {
     return new Step(node, Kind.CANCEL, List.of(0), List.of(schedule.in(0)));
   }
 
+  Step cachePut(int node) {
+    return new Step(node, Kind.CACHE_PUT, List.of(KEY), List.of());
+  }
+
+  Step cacheGet(int node, Sighting seen) {
+    return new Step(node, Kind.CACHE_GET, List.of(), List.of(seen));
+  }
+
   Step await(int node, Duration time) {
     Step step = new Step(node, Kind.WAIT, List.of(), List.of(end(A)));
     pass(time);

@@ -39,6 +39,7 @@ class ChaosIT {
             "exclusive",
             "queued",
             "scheduled",
+            "cached",
             "clean",
             "recent",
             "entries",

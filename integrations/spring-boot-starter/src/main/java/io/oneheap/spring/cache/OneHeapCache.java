@@ -1,0 +1,119 @@
+package io.oneheap.spring.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.spring.stored.CacheParts;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.springframework.cache.support.AbstractValueAdaptingCache;
+
+/** One of Spring's caches, over one of the heap's. Thread-safe. */
+final class OneHeapCache extends AbstractValueAdaptingCache {
+  private final String name;
+  private final ConcurrentMap<Object, Object> store;
+
+  OneHeapCache(String name, ConcurrentMap<Object, Object> store) {
+    super(true);
+    this.name = name;
+    this.store = store;
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public Object getNativeCache() {
+    return store;
+  }
+
+  @Override
+  protected Object toStoreValue(@Nullable Object result) {
+    return result == null ? CacheParts.NULL : CacheParts.shareable(result);
+  }
+
+  @Override
+  protected @Nullable Object fromStoreValue(@Nullable Object stored) {
+    return stored == CacheParts.NULL ? null : stored;
+  }
+
+  @Override
+  protected @Nullable Object lookup(Object key) {
+    return store.get(Keys.stored(key));
+  }
+
+  /** Of all the nodes' threads that miss at once, one loads. */
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> @Nullable T get(Object key, Callable<T> loader) {
+    return (T) fromStoreValue(store.computeIfAbsent(Keys.stored(key), same -> load(key, loader)));
+  }
+
+  private Object load(Object key, Callable<?> loader) {
+    Object result;
+    try {
+      result = loader.call();
+    } catch (Exception e) {
+      throw new ValueRetrievalException(key, loader, e);
+    }
+    return toStoreValue(result);
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> retrieve(Object key) {
+    ValueWrapper found = get(key);
+    return found == null ? null : CompletableFuture.completedFuture(found);
+  }
+
+  /** No lock can be held until a future completes, so threads that miss at once each load. */
+  @Override
+  @SuppressWarnings({"unchecked", "NullAway"}) // A future may complete with null.
+  public <T> CompletableFuture<T> retrieve(Object key, Supplier<CompletableFuture<T>> loader) {
+    ValueWrapper found = get(key);
+    if (found != null) {
+      return CompletableFuture.completedFuture((T) found.get());
+    }
+    return requireNonNull(loader.get())
+        .thenApply(
+            result -> {
+              ValueWrapper first = putIfAbsent(key, result);
+              return first == null ? result : (T) first.get();
+            });
+  }
+
+  @Override
+  public void put(Object key, @Nullable Object result) {
+    store.put(Keys.stored(key), toStoreValue(result));
+  }
+
+  @Override
+  public @Nullable ValueWrapper putIfAbsent(Object key, @Nullable Object result) {
+    return toValueWrapper(store.putIfAbsent(Keys.stored(key), toStoreValue(result)));
+  }
+
+  @Override
+  public void evict(Object key) {
+    evictIfPresent(key);
+  }
+
+  @Override
+  public boolean evictIfPresent(Object key) {
+    return store.remove(Keys.stored(key)) != null;
+  }
+
+  @Override
+  public void clear() {
+    store.clear();
+  }
+
+  @Override
+  public boolean invalidate() {
+    boolean hadAny = !store.isEmpty();
+    clear();
+    return hadAny;
+  }
+}

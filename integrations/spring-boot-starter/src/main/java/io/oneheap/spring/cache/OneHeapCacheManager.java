@@ -1,0 +1,42 @@
+package io.oneheap.spring.cache;
+
+import io.oneheap.Heap;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.springframework.cache.Cache;
+import org.springframework.cache.CacheManager;
+
+/** Makes a cache in the heap for any name that is asked for. Thread-safe. */
+final class OneHeapCacheManager implements CacheManager {
+  private final Heap heap;
+  private final String namespace;
+  private final OneHeapCachingProperties settings;
+  private final Map<String, Cache> caches = new ConcurrentHashMap<>();
+
+  OneHeapCacheManager(Heap heap, String namespace, OneHeapCachingProperties settings) {
+    this.heap = heap;
+    this.namespace = namespace;
+    this.settings = settings;
+    settings.caches().keySet().forEach(this::getCache);
+  }
+
+  @Override
+  public Cache getCache(String name) {
+    Cache cache = caches.get(name);
+    if (cache == null) {
+      String inHeap = "spring/" + namespace + "/" + name;
+      cache =
+          new OneHeapCache(
+              name, heap.cache(inHeap, settings.lifeOf(name), settings.maxEntriesOf(name)));
+      caches.put(name, cache);
+    }
+    return cache;
+  }
+
+  @Override
+  public Collection<String> getCacheNames() {
+    return List.copyOf(caches.keySet());
+  }
+}

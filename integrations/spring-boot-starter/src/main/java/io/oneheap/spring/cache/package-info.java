@@ -1,0 +1,5 @@
+/** Spring's caches, kept in the heap. */
+@NullMarked
+package io.oneheap.spring.cache;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,64 @@
+package io.oneheap.spring;
+
+import static io.oneheap.spring.OnTripSite.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.fares.FareSite;
+import io.oneheap.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Spring's caching annotations on several nodes. */
+@Timeout(240)
+class CachingIT {
+  static final String EACH =
+      "[Fare[route=all, pence=0], Fare[route=York, pence=1], null, Fare[route=York-Hull, pence=2],"
+          + " Fare[route=York-null, pence=2], Fare[route=[York, Hull], pence=3],"
+          + " Optional[Fare[route=2030-01-01, pence=2]], [York, Hull], later, once]";
+  static final int CALLS = 10;
+
+  private static final String BRIEF = "--oneheap.caching.caches.brief.life=1s";
+
+  @Test
+  void whatOneNodeLoadsTheOtherFinds(@TempDir Path directory) throws IOException {
+    try (LocalCluster servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1));
+        SiteNode a = launch(servers, BRIEF);
+        SiteNode b = launch(servers, BRIEF);
+        SiteNode other = launch(servers, "--spring.application.name=other")) {
+      assertThat(a.awaitServing().get("/each")).isEqualTo(EACH);
+      assertThat(b.awaitServing().get("/each")).isEqualTo(EACH);
+      assertThat(a.number("/loads")).isEqualTo(CALLS);
+      assertThat(b.number("/loads")).isZero();
+
+      other.awaitServing().get("/each");
+      assertThat(other.number("/loads")).isEqualTo(CALLS);
+
+      a.get("/reprice");
+      a.get("/forget");
+      assertThat(b.get("/each")).isEqualTo(EACH.replace("York, pence=1", "York, pence=9"));
+      assertThat(b.number("/loads")).isEqualTo(1);
+      a.get("/forgetAll");
+      assertThat(b.get("/each")).isEqualTo(EACH);
+      assertThat(b.number("/loads")).isEqualTo(8);
+
+      CompletableFuture<String> first = CompletableFuture.supplyAsync(() -> a.get("/slow"));
+      assertThat(b.get("/slow")).isEqualTo(first.join()).isEqualTo("slow");
+      assertThat(a.number("/loads") + b.number("/loads")).isEqualTo(CALLS + 8 + 1);
+
+      long before = b.number("/loads");
+      a.get("/brief");
+      await(() -> b.get("/brief").equals("brief") && b.number("/loads") > before);
+
+      assertThat(a.get("/unshareable"))
+          .contains("UnshareableException", "java.lang.Thread", "Nothing was stored");
+    }
+  }
+
+  private static SiteNode launch(LocalCluster servers, String... settings) {
+    return SiteNode.launch(servers, SiteNode.JVM, FareSite.class, settings);
+  }
+}

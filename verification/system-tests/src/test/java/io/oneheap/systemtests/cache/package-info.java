@@ -1,0 +1,2 @@
+/** The shared cache, on real processes. */
+package io.oneheap.systemtests.cache;
