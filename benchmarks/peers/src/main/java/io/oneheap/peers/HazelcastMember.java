@@ -33,8 +33,11 @@ public final class HazelcastMember {
           "-XX:+UseG1GC",
           "-XX:+AlwaysPreTouch",
           "-XX:+UseTransparentHugePages",
-          "-XX:ActiveProcessorCount=4",
-          // Hazelcast asks for these, and is slower without them.
+          "-XX:ActiveProcessorCount=4");
+
+  /** Hazelcast asks for these, and is slower without them. */
+  static final List<String> ACCESS =
+      List.of(
           "--add-modules=java.se",
           "--add-exports=java.base/jdk.internal.ref=ALL-UNNAMED",
           "--add-opens=java.base/java.lang=ALL-UNNAMED",
@@ -57,6 +60,7 @@ public final class HazelcastMember {
         IntStream.range(port, port + MEMBERS).mapToObj(p -> new Address(Ports.HOST, p)).toList();
     Jvm jvm =
         new Jvm(given.javaHome(), JVM_OPTIONS, given.cpus())
+            .plusOptions(ACCESS)
             .plusOptions(fewThreads ? FEW_THREADS : List.of())
             .plusOptions(given.options());
     List<NodeProcess> members = new ArrayList<>();

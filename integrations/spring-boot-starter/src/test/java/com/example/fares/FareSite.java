@@ -79,6 +79,12 @@ public class FareSite {
       return loaded("slow");
     }
 
+    @Cacheable("slow")
+    public String slowFor(String anyone) throws InterruptedException {
+      Thread.sleep(1000);
+      return anyone;
+    }
+
     @Cacheable("later")
     public CompletableFuture<String> later() {
       return loaded(CompletableFuture.supplyAsync(() -> "later"));
@@ -133,6 +139,10 @@ public class FareSite {
     }
   }
 
+  private synchronized String underOwnLock() throws InterruptedException {
+    return fares.slowFor("both");
+  }
+
   private Object answer(String call) throws InterruptedException {
     switch (call) {
       case "forget" -> fares.forget("York", "Hull");
@@ -153,6 +163,7 @@ public class FareSite {
               fares.later().join(),
               fares.laterOnce().join());
       case "slow" -> fares.slow();
+      case "locked" -> underOwnLock();
       case "brief" -> fares.brief();
       case "reprice" -> fares.reprice("York");
       case "unshareable" -> fares.unshareable();

@@ -49,6 +49,9 @@ class CachingIT {
       assertThat(b.get("/slow")).isEqualTo(first.join()).isEqualTo("slow");
       assertThat(a.number("/loads") + b.number("/loads")).isEqualTo(CALLS + 8 + 1);
 
+      CompletableFuture<String> racing = CompletableFuture.supplyAsync(() -> a.get("/locked"));
+      assertThat(b.get("/locked")).isEqualTo(racing.join()).isEqualTo("both");
+
       long before = b.number("/loads");
       a.get("/brief");
       await(() -> b.get("/brief").equals("brief") && b.number("/loads") > before);

@@ -19,12 +19,13 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import io.oneheap.runtime.sharing.Places;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a cache's entries as a map in which those that have expired are absent. Thread-safe. */
 final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap<K, V> {
   /** Each write is slowed by this while writers outrun the sweeper. */
-  private static final long BRAKE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long BRAKE_MILLIS = 100;
 
   private final Node node = Shared.node();
   private final CacheState<K, V> state;
@@ -60,7 +61,11 @@ final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap
     if (strand.holds.count() == 0
         && node.lookUps.isServing(strand, stateHandle)
         && state.isOverfull()) {
-      LockSupport.parkNanos(BRAKE_NANOS);
+      try {
+        Thread.sleep(BRAKE_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
@@ -75,8 +80,14 @@ final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap
   }
 
   @Override
+  @SuppressWarnings("ReturnValueIgnored")
   public @Nullable V put(K key, V value) {
     brake();
+    // Under an unshared lock, a put is refused if another node has changed the key since this thread
+    // read it. A sweep must not count as that, so a key that is absent now is read again.
+    if (Places.areNoted() && Places.unnoted(() -> !containsKey(key))) {
+      entries.containsKey(key);
+    }
     return live(entries.put(key, written(value)));
   }
 

@@ -85,9 +85,11 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
             });
   }
 
+  /** A map's {@code put} under an unshared lock is refused if another node has just loaded too. */
   @Override
   public void put(Object key, @Nullable Object result) {
-    store.put(Keys.stored(key), toStoreValue(result));
+    Object stored = toStoreValue(result);
+    store.compute(Keys.stored(key), (same, old) -> stored);
   }
 
   @Override

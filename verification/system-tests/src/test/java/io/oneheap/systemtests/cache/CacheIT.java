@@ -32,6 +32,8 @@ import junit.framework.TestResult;
 import junit.framework.TestSuite;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import io.oneheap.BatchRefusedException;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What a program sees of a cache while nothing fails. */
@@ -144,21 +146,52 @@ class CacheIT {
   @Test
   void aHitSendsNothing_yetIsNeverStale() {
     first.run(heap -> heap.cache("hits", HOUR, 1000).putAll(numbers(0, 1000)));
-    TestNode reader = CLUSTER.node(); // It sweeps nothing, since the first has the turn.
-    reader.run(
+    second.run(
         heap -> {
           Map<Integer, Integer> cache = heap.cache("hits", HOUR, 1000);
-          IntStream.range(0, 1000).forEach(cache::get);
-          NodeStatistics before = heap.statistics();
-          for (int i = 0; i < 100_000; i++) {
-            assertThat(cache.get(i % 1000)).isEqualTo(i % 1000);
-          }
-          // That leaves room for a look at whose turn it is, but not for a byte for each key.
-          assertThat(heap.statistics().bytesSent() - before.bytesSent()).isLessThan(1000);
+          // Not the first round, nor one in which the node's own work sends something.
+          until(
+              () -> {
+                long before = heap.statistics().bytesSent();
+                IntStream.range(0, 1000).forEach(i -> assertThat(cache.get(i)).isEqualTo(i));
+                return heap.statistics().bytesSent() == before;
+              });
         });
     first.run(heap -> heap.cache("hits", HOUR, 1000).put(7, -7));
-    reader.run(heap -> assertThat(heap.cache("hits", HOUR, 1000).get(7)).isEqualTo(-7));
-    reader.process().stop();
+    second.run(heap -> assertThat(heap.cache("hits", HOUR, 1000).get(7)).isEqualTo(-7));
+  }
+
+  @Test
+  void underAnUnsharedLock_aPutIsRefusedOverAnothersPutButNotOverARemoval() {
+    Pending<Void> afterRemoval = incrementSlowly("removed");
+    second.run(heap -> meddle(heap, "removed", cache -> cache.remove(0)));
+    afterRemoval.get();
+
+    Pending<Void> afterPut = incrementSlowly("replaced");
+    second.run(heap -> meddle(heap, "replaced", cache -> cache.put(0, 7)));
+    assertThatThrownBy(afterPut::get).isInstanceOf(BatchRefusedException.class);
+  }
+
+  private static Pending<Void> incrementSlowly(String name) {
+    return first.start(
+        heap -> {
+          Map<Integer, Integer> cache = heap.cache(name, HOUR, 10);
+          AtomicInteger step = heap.root(name, AtomicInteger::new);
+          cache.put(0, 1);
+          synchronized (CacheIT.class) {
+            int seen = cache.get(0);
+            step.incrementAndGet();
+            until(() -> step.get() == 2);
+            cache.put(0, seen + 1);
+          }
+        });
+  }
+
+  private static void meddle(Heap heap, String name, Consumer<Map<Integer, Integer>> change) {
+    AtomicInteger step = heap.root(name, AtomicInteger::new);
+    until(() -> step.get() == 1);
+    change.accept(heap.cache(name, HOUR, 10));
+    step.incrementAndGet();
   }
 
   @Test
