@@ -104,7 +104,9 @@ class HazelcastTimings {
 
   @Test
   void executor() throws Exception {
-    client.getConfig().addScheduledExecutorConfig(new ScheduledExecutorConfig("holds").setCapacity(0));
+    client
+        .getConfig()
+        .addScheduledExecutorConfig(new ScheduledExecutorConfig("holds").setCapacity(0));
     IScheduledExecutorService executor = client.getScheduledExecutorService("holds");
     measure(executor, 3000, 0); // For the compilers.
     measure(executor, 3000, 4000);
@@ -193,7 +195,8 @@ class HazelcastTimings {
       medianNanos(HOT_KEYS, i -> cache.get(i % HOT_KEYS));
       long hit = medianNanos(HOT_KEYS, i -> cache.get(i % HOT_KEYS));
       long count = medianNanos(1, i -> cache.size());
-      System.out.printf("| %,d | %,d ns | %,d ns | %,d ns | %,d ns |%n", size, put, first, hit, count);
+      System.out.printf(
+          "| %,d | %,d ns | %,d ns | %,d ns | %,d ns |%n", size, put, first, hit, count);
     }
   }
 

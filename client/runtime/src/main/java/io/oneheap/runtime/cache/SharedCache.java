@@ -1,12 +1,12 @@
 package io.oneheap.runtime.cache;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.CacheState;
 import io.oneheap.runtime.stored.Cached;
@@ -16,10 +16,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import io.oneheap.runtime.sharing.Places;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a cache's entries as a map in which those that have expired are absent. Thread-safe. */
@@ -83,7 +81,8 @@ final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap
   @SuppressWarnings("ReturnValueIgnored")
   public @Nullable V put(K key, V value) {
     brake();
-    // Under an unshared lock, a put is refused if another node has changed the key since this thread
+    // Under an unshared lock, a put is refused if another node has changed the key since this
+    // thread
     // read it. A sweep must not count as that, so a key that is absent now is read again.
     if (Places.areNoted() && Places.unnoted(() -> !containsKey(key))) {
       entries.containsKey(key);

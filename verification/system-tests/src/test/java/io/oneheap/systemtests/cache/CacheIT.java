@@ -10,8 +10,8 @@ import com.google.common.collect.testing.TestStringMapGenerator;
 import com.google.common.collect.testing.features.CollectionFeature;
 import com.google.common.collect.testing.features.CollectionSize;
 import com.google.common.collect.testing.features.MapFeature;
+import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
-import io.oneheap.NodeStatistics;
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
@@ -26,14 +26,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import junit.framework.TestResult;
 import junit.framework.TestSuite;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import io.oneheap.BatchRefusedException;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What a program sees of a cache while nothing fails. */
