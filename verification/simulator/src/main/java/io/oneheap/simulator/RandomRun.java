@@ -51,6 +51,9 @@ final class RandomRun {
     if (world.oneIn(2)) {
       simulation.races.open();
     }
+    if (world.oneIn(2)) {
+      simulation.counts.open();
+    }
     RandomWorkload workload = new RandomWorkload(simulation);
     for (long count = world.between(2, 4); count > 0; count--) {
       workload.startNode("n" + count);

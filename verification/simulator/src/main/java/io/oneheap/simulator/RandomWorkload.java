@@ -99,6 +99,7 @@ final class RandomWorkload {
     simulation.tills.staff(node, simulation.transfers);
     simulation.transfers.staff(node);
     simulation.races.staff(node);
+    simulation.counts.staff(node);
     if (simulation.stripes.size() > 1) {
       new Bystander(simulation, node, () -> stopped).rest();
     }
@@ -115,12 +116,14 @@ final class RandomWorkload {
     simulation.tills.rush(nanos);
     simulation.transfers.rush(nanos);
     simulation.races.rush(nanos);
+    simulation.counts.rush(nanos);
   }
 
   /** Lets each thread end the program that it is in. */
   void stop() {
     stopped = true;
     simulation.races.close();
+    simulation.counts.close();
   }
 
   private void next(SimulatedThread thread) {

@@ -3,6 +3,7 @@ package io.oneheap.simulator;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.workload.Counts;
 import io.oneheap.simulator.workload.Garden;
 import io.oneheap.simulator.workload.RaceCheck;
 import io.oneheap.simulator.workload.Tills;
@@ -18,6 +19,7 @@ final class Simulation extends SimulatedCluster {
   final Tills tills = new Tills(this, garden);
   final Transfers transfers = new Transfers(this, garden);
   final RaceCheck races = new RaceCheck(this);
+  final Counts counts = new Counts(this);
 
   Simulation(World world, Setup setup, @Nullable Consumer<String> lines) {
     super(world, setup, lines);

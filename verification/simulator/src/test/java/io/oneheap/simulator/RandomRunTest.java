@@ -29,6 +29,7 @@ class RandomRunTest {
           "thread scans",
           "lane enters",
           "lane drafts",
+          "lane drafts with no version",
           "lane splices",
           "lane reads a draft",
           "lane encodes",

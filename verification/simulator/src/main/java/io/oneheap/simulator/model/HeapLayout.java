@@ -52,6 +52,9 @@ public final class HeapLayout {
   public final int racedSlot;
   public final long racedList;
 
+  /** An object of two numbers, which is no cell either. */
+  public final long counter;
+
   private final Map<Long, LockedCell> newObjects = new HashMap<>();
   private final Map<Long, List<LockedCell>> guarded = new HashMap<>();
   private final KnownBatch origin;
@@ -93,6 +96,8 @@ public final class HeapLayout {
     raced.add(FIRST_RACED_VALUE);
     racedList = newId(places.place("raced", 0));
     images.put(racedList, new ArrayList<>(List.of(FIRST_RACED_VALUE)));
+    counter = newId(places.place("raced", 0));
+    images.put(counter, new ArrayList<>(List.of(0L, 0L)));
   }
 
   /** Returns the object that refers to all of a stripe's objects that are not new. */
