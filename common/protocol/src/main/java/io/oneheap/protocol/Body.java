@@ -34,9 +34,7 @@ public final class Body {
     int width = readWidth(in);
     int length = readLength(in);
     if (width == VALUES) {
-      for (int slot = 0; slot < length; slot++) {
-        Values.skip(in, refs);
-      }
+      Values.skipMany(in, length, refs);
     } else {
       in.skip((long) width * length);
     }

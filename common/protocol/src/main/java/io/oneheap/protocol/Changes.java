@@ -70,6 +70,15 @@ public final class Changes {
 
   /** Consumes and checks {@code in}; a visitor may hear some steps before a flaw is found. */
   public static void read(Input in, Visitor visitor) {
+    read(in, visitor, true);
+  }
+
+  /** Reads changes that have been checked, without consuming them. New bodies cost nothing. */
+  public static void reread(Input changes, Visitor visitor) {
+    read(changes.duplicate(), visitor, false);
+  }
+
+  private static void read(Input in, Visitor visitor, boolean checksBodies) {
     if (Answers.isRun(in)) {
       Answers.take(in);
     }
@@ -83,7 +92,9 @@ public final class Changes {
           throw new MalformedException("a creation's hash is out of range");
         }
         Input body = in.readSized();
-        Body.skip(body.duplicate(), ref -> {});
+        if (checksBodies) {
+          Body.skip(body.duplicate(), ref -> {});
+        }
         visitor.create(
             (int) hashAndType & Integer.MAX_VALUE, (int) (hashAndType >>> TYPE_BITS), body);
         step = readStep(in);

@@ -171,27 +171,20 @@ public final class Values {
     skip(in, refs, 0);
   }
 
-  /** Returns the place after some values that have been checked. The commonest need no call. */
-  public static int skipChecked(byte[] bytes, int start, int count) {
-    int at = start;
+  /** Does {@link #skip} for several values, and is quicker at it. */
+  public static void skipMany(Input in, int count, LongConsumer refs) {
+    byte[] bytes = in.array();
+    int at = in.position();
     for (int left = count; left > 0; left--) {
-      int tag = bytes[at++];
-      if (tag == LATIN1 && bytes[at] >= 0) {
-        at += 1 + bytes[at];
-      } else if (tag == WIDE_LONG || tag == DOUBLE) {
-        at += Long.BYTES;
-      } else if (tag == REF || (tag >= BYTE && tag <= FLOAT)) {
-        while (bytes[at] < 0) {
-          at++;
-        }
-        at++;
-      } else if (tag > TRUE) {
-        Input rest = new Input(bytes, at - 1, bytes.length - at + 1);
-        skip(rest);
-        at = rest.position();
+      int size = sizeOfPlain(bytes, at);
+      at += size;
+      if (size == 0) {
+        in.skip(at - in.position());
+        skip(in, refs, 0);
+        at = in.position();
       }
     }
-    return at;
+    in.skip(at - in.position());
   }
 
   /** Returns whether a value with this first byte may hold a reference. */

@@ -130,8 +130,14 @@ public final class Block {
     if (blocks.size() == 1) {
       return ByteBuffer.wrap(blocks.get(0).bytes());
     }
-    ByteBuffer joined = ByteBuffer.allocate(blocks.stream().mapToInt(Block::length).sum());
-    blocks.forEach(block -> joined.put(block.bytes()));
+    int length = 0;
+    for (Block block : blocks) {
+      length += block.length();
+    }
+    ByteBuffer joined = ByteBuffer.allocate(length);
+    for (Block block : blocks) {
+      joined.put(block.bytes());
+    }
     return joined.flip();
   }
 }

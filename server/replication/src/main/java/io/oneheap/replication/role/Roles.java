@@ -97,7 +97,11 @@ public final class Roles implements Link.Handler {
 
   /** Returns the latest answer to a ping from each peer that is up. */
   public List<Pong> pongs() {
-    return peers.up().stream().flatMap(link -> link.pings().answer().stream()).toList();
+    List<Pong> pongs = new ArrayList<>(2);
+    for (Link link : peers.up()) {
+      link.pings().answer().ifPresent(pongs::add);
+    }
+    return pongs;
   }
 
   public Link accept(Connection connection) {

@@ -32,7 +32,7 @@ public final class BaseCheck implements Changes.Visitor {
       Input changes, List<Base> bases, Cells cells, SlotOffsets slotOffsets) {
     BaseCheck check = new BaseCheck(cells, slotOffsets);
     bases.forEach(base -> check.bases.put(base.id(), base));
-    Changes.read(changes.duplicate(), check);
+    Changes.reread(changes, check);
     return check.holds;
   }
 

@@ -17,7 +17,7 @@ public final class BatchCheck implements Changes.Visitor {
   }
 
   public static void addChanged(Input changes, LongList to) {
-    Changes.read(changes.duplicate(), new BatchCheck(to));
+    Changes.reread(changes, new BatchCheck(to));
   }
 
   public static LongArrayList check(Input changes) {
@@ -25,7 +25,7 @@ public final class BatchCheck implements Changes.Visitor {
       throw new MalformedException("a batch is longer than " + Limits.BATCH_BYTES + " bytes");
     }
     LongArrayList changed = new LongArrayList(4);
-    addChanged(changes, changed);
+    Changes.read(changes.duplicate(), new BatchCheck(changed));
     long[] ids = changed.elements();
     Arrays.sort(ids, 0, changed.size());
     for (int i = 1; i < changed.size(); i++) {

@@ -87,7 +87,7 @@ public final class Forecast {
   /** Measures a checked batch as if all that are counted came before it, without consuming it. */
   public Growth measure(Input changes, long stamp) {
     Growth growth = new Growth(stamp);
-    Changes.read(changes.duplicate(), growth);
+    Changes.reread(changes, growth);
     return growth;
   }
 

@@ -8,10 +8,10 @@ import io.oneheap.protocol.SlotSets;
 
 /** Bounds what a short batch can add to any store, beyond its own bytes. It looks up no object. */
 final class GrowthBound implements Changes.Visitor {
-  /** More than a short object's header and the spare room in its cell. */
+  /** More than an object's header. Its cell has up to an eighth more to spare. */
   static final int BYTES_PER_OBJECT = 1 << 10;
 
-  private static final int MAX_BATCH_BYTES = 4 << 10;
+  private static final int MAX_BATCH_BYTES = 128 << 10;
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final SlotSets sets = new SlotSets();
@@ -33,7 +33,7 @@ final class GrowthBound implements Changes.Visitor {
     }
     splices = false;
     createsLong = false;
-    Changes.read(changes.duplicate(), this);
+    Changes.reread(changes, this);
     return createsLong || (splices && !maySplice) ? UNKNOWN : bytes;
   }
 
@@ -45,7 +45,7 @@ final class GrowthBound implements Changes.Visitor {
 
   @Override
   public void create(int type, int hash, Input body) {
-    bytes += BYTES_PER_OBJECT;
+    bytes += BYTES_PER_OBJECT + body.remaining() / 8;
     Body.readWidth(body);
     createsLong |= Body.readLength(body) > Forecast.SHORT_SLOTS;
   }

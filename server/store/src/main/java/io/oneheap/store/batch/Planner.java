@@ -29,7 +29,7 @@ public final class Planner {
    */
   boolean plan(Input changes, Predicate<Rewrite> accepts) {
     Pass pass = new Pass(changes.array(), accepts);
-    Changes.read(changes.duplicate(), pass);
+    Changes.reread(changes, pass);
     return !pass.stopped;
   }
 

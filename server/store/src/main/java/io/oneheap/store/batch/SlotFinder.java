@@ -94,7 +94,9 @@ final class SlotFinder {
   }
 
   private void walkTo(int wanted) {
-    place = Values.skipChecked(buffer.array(), place, wanted - slot);
+    Input rest = new Input(buffer.array(), place, buffer.size() - place);
+    Values.skipMany(rest, wanted - slot, id -> {});
+    place = rest.position();
     slot = Math.max(slot, wanted);
   }
 

@@ -27,8 +27,8 @@ public final class MentionedIds {
 
   /** Reports every id to {@code mentioned}, and those with a creation to {@code created} too. */
   public static void read(Input changes, LongConsumer mentioned, LongConsumer created) {
-    Changes.read(
-        changes.duplicate(),
+    Changes.reread(
+        changes,
         new Changes.Visitor() {
           private long current;
 

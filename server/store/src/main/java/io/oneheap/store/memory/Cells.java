@@ -26,6 +26,9 @@ public final class Cells {
               bytes -> bytes + Math.max(16, Integer.highestOneBit(bytes) / 8))
           .toArray();
 
+  private static final int EVEN_BYTES = 256;
+  private static final int EVEN_CLASSES = EVEN_BYTES / 16 - 1;
+
   public static final int SIZE_CLASSES = CELL_BYTES.length;
   private static final int CLASS_BITS = 8;
 
@@ -74,9 +77,15 @@ public final class Cells {
     return classThatHolds(Cell.HEADER_BYTES + bodyBytes);
   }
 
+  /** Works out the first of {@link #CELL_BYTES} that is large enough, since a search is slow. */
   private static int classThatHolds(int bytes) {
-    int found = Arrays.binarySearch(CELL_BYTES, bytes);
-    return found >= 0 ? found : -found - 1;
+    if (bytes <= EVEN_BYTES) {
+      return Math.max(0, (bytes - 1) / 16 - 1);
+    }
+    int doublings =
+        Integer.numberOfLeadingZeros(EVEN_BYTES) - Integer.numberOfLeadingZeros(bytes - 1);
+    int eighths = ((bytes - 1) / (EVEN_BYTES / 8)) >> doublings;
+    return EVEN_CLASSES + 8 * doublings + eighths - 8;
   }
 
   public long count() {

@@ -54,7 +54,7 @@ final class ChangedSlots implements Changes.Visitor {
         }
       }
     } else {
-      Changes.read(changes.duplicate(), this);
+      Changes.reread(changes, this);
     }
     return (pairs.size() - start) / 2;
   }

@@ -11,10 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the batches that are applied next, so that their objects can be fetched all at once. */
 final class Lookahead {
-  /**
-   * A longer batch mostly creates objects, and reading it once more would cost more than it saves.
-   */
-  private static final int FORESEEN_BYTES = 1 << 10;
+  /** A longer batch mostly names more objects than the processor's cache would keep. */
+  private static final int FORESEEN_BYTES = 32 << 10;
 
   private final ArrayDeque<Input> records = new ArrayDeque<>();
   private final ArrayDeque<Records.Batch> batches = new ArrayDeque<>();

@@ -119,7 +119,9 @@ final class OpenParts {
   }
 
   long heldBytes() {
-    return held.values().stream().flatMap(ArrayDeque::stream).mapToLong(Held::bytes).sum();
+    return held.isEmpty()
+        ? 0
+        : held.values().stream().flatMap(ArrayDeque::stream).mapToLong(Held::bytes).sum();
   }
 
   /** Drops what is held back for a node whose expiry is logged. */
