@@ -8,7 +8,7 @@ This also tells of `library-sees-two-strings`.
 - **Cause:** a copy that is kept as bytes decoded each value at each read, and each fetch made new ones. Only `==` on strings in woven code made up for it.
 - **Fix:**
   - `WireLeaf` keeps what it has decoded, and a copy with a boxed field no longer changes in place.
-  - `HeapStrings` interns a string when a program first reads or stores it.
+  - `HeapStrings` interned a string when a program first read or stored it, [until that proved too slow](strings-without-interning.md).
   - `HeapValues` keeps one weak instance for each other value, and prefers the JDK's constants.
   - `HeapBoxes` treats equal boxes as one for monitors and, if both have been in the heap, for `==`. JLS 5.1.7 lets boxing cache any number, so that is one JVM's behaviour. A box made with `new` stays distinct. `wait` or `notify` on such a box through `Method.invoke` may be refused.
   - A static string that was worked out is interned as its class initializes, or else is `==` to the interned one.
