@@ -9,8 +9,8 @@ import java.util.Arrays;
  * Maps ids to numbers. The ids of one {@linkplain Ids#run run} lie side by side, so objects that
  * come and go together share their cache lines, where a library's table would scatter them.
  */
-final class IdNumbers {
-  static final int ABSENT = -1;
+public final class IdNumbers {
+  public static final int ABSENT = -1;
 
   private static final long FREE = 0;
 
@@ -31,13 +31,13 @@ final class IdNumbers {
     return size;
   }
 
-  int get(long id) {
+  public int get(long id) {
     int at = seek(id);
     return ids[at] == FREE ? ABSENT : numbers[at];
   }
 
   /** Returns the number that the id had. */
-  int put(long id, int number) {
+  public int put(long id, int number) {
     int at = seek(id);
     int before = ids[at] == FREE ? ABSENT : numbers[at];
     numbers[at] = number;
@@ -51,7 +51,7 @@ final class IdNumbers {
   }
 
   /** Closes the gap with any later entry that would otherwise be cut off from its home. */
-  void remove(long id) {
+  public void remove(long id) {
     int gap = seek(id);
     if (ids[gap] == FREE) {
       return;

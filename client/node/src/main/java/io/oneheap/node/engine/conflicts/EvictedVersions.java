@@ -1,70 +1,72 @@
 package io.oneheap.node.engine.conflicts;
 
+import io.oneheap.node.engine.cache.IdNumbers;
 import io.oneheap.node.object.Change;
 import io.oneheap.node.object.Slots;
-import io.oneheap.protocol.Ids;
-import it.unimi.dsi.fastutil.HashCommon;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copies that were evicted last, oldest first. Nearly all are forgotten within milliseconds, as
- * the sections that could have read them end. So each is passed on to {@link RecentChanges}, where
- * it costs far more, only if it is asked about or lasts.
+ * The copies that were evicted last, oldest first. Nearly all are soon forgotten, as the sections
+ * that could have read them end. So each is passed on to {@link RecentChanges}, where it costs far
+ * more, only if it has been read, is asked about, or is pushed out.
  */
 final class EvictedVersions {
-  private static final int CAPACITY = 1024;
-  private static final long MAX_BYTES = 4 << 20;
-  private static final int FILTER_SIZE = 8192;
+  private static final int CAPACITY = 4096;
+  private static final long PASSED_ON = 0;
 
-  /** Takes a version, and the time from which the node may have missed changes to it. */
+  /** Takes the time from which the node may have missed changes, and the version if it is kept. */
   interface Keeper {
-    void keep(long id, Slots version, Change from);
+    void keep(long id, @Nullable Slots version, Change from);
   }
 
   private final long[] ids = new long[CAPACITY];
   private final long[] times = new long[CAPACITY];
   private final long[] throughs = new long[CAPACITY];
-  private final long[] weights = new long[CAPACITY];
-
-  /** Null for one that has been passed on. */
   private final @Nullable Slots[] versions = new Slots[CAPACITY];
-
-  /** How many of the ids have each hash. */
-  private final short[] filter = new short[FILTER_SIZE];
-
+  private final IdNumbers places = new IdNumbers();
   private final Keeper keeper;
   private int first;
   private int count;
-  private long bytes;
+
+  /** How many of the last have come since {@link #sift}, and what they weighed. */
+  private int unsifted;
+
+  private long unsiftedBytes;
 
   EvictedVersions(Keeper keeper) {
     this.keeper = keeper;
   }
 
+  boolean hasUnsifted() {
+    return Math.min(count, unsifted) > 0;
+  }
+
+  long unsiftedBytes() {
+    return unsiftedBytes;
+  }
+
   void add(long id, Slots version, long weight, long time, long through) {
+    if (count == CAPACITY) {
+      passOnAt(first);
+      removeFirst();
+    }
     passOn(id);
     int at = place(count++);
     ids[at] = id;
     times[at] = time;
     throughs[at] = through;
-    weights[at] = weight;
     versions[at] = version;
-    bytes += weight;
-    filter[hash(id)]++;
-    while (count == CAPACITY || bytes > MAX_BYTES) {
-      passOnAt(first);
-      removeFirst();
-    }
+    places.put(id, at);
+    unsifted++;
+    unsiftedBytes += weight;
   }
 
-  /** Passes on an object's version, if that is here. */
+  /** Passes on an object, if it is here. */
   void passOn(long id) {
-    if (filter[hash(id)] != 0) {
-      for (int i = 0; i < count; i++) {
-        if (ids[place(i)] == id) {
-          passOnAt(place(i));
-        }
-      }
+    int at = places.get(id);
+    if (at != IdNumbers.ABSENT) {
+      passOnAt(at);
     }
   }
 
@@ -75,6 +77,19 @@ final class EvictedVersions {
     }
   }
 
+  /** Passes on the versions that have been read, and keeps only the times of the others. */
+  void sift(LongPredicate isRead) {
+    for (int index = Math.max(0, count - unsifted); index < count; index++) {
+      int at = place(index);
+      if (isRead.test(ids[at])) {
+        passOnAt(at);
+      }
+      versions[at] = null;
+    }
+    unsifted = 0;
+    unsiftedBytes = 0;
+  }
+
   void forgetThrough(long time) {
     while (count > 0 && times[first] <= time) {
       removeFirst();
@@ -82,27 +97,31 @@ final class EvictedVersions {
   }
 
   private void passOnAt(int at) {
+    long id = ids[at];
     Slots version = versions[at];
-    if (version != null) {
-      versions[at] = null;
-      keeper.keep(ids[at], version, new Change(times[at], null, throughs[at]));
+    if (clear(at)) {
+      keeper.keep(id, version, new Change(times[at], null, throughs[at]));
     }
   }
 
   private void removeFirst() {
-    filter[hash(ids[first])]--;
-    bytes -= weights[first];
-    versions[first] = null;
+    clear(first);
     first = place(1);
     count--;
   }
 
-  private int place(int index) {
-    return (first + index) & (CAPACITY - 1);
+  /** Returns whether the place had an object. */
+  private boolean clear(int at) {
+    if (ids[at] == PASSED_ON) {
+      return false;
+    }
+    places.remove(ids[at]);
+    ids[at] = PASSED_ON;
+    versions[at] = null;
+    return true;
   }
 
-  /** Each run has a row of the filter, so that its ids share a cache line. */
-  private static int hash(long id) {
-    return ((int) HashCommon.mix(Ids.run(id)) + Ids.placeInRun(id)) & (FILTER_SIZE - 1);
+  private int place(int index) {
+    return (first + index) & (CAPACITY - 1);
   }
 }

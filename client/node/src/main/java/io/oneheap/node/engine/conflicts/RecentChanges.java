@@ -50,7 +50,7 @@ public final class RecentChanges {
   private static final int USUAL_ENTRIES = 1 << 10;
 
   private static final int MAX_GAPS = 8;
-  private static final int EVICTIONS_BETWEEN_LOOKS = 128;
+  private static final long MAX_UNSIFTED_BYTES = 4 << 20;
 
   /** One object's recent changes. */
   private static final class Entry {
@@ -119,7 +119,6 @@ public final class RecentChanges {
   private final long maxKeptBytes;
   private long keptBytes;
   private long ticks;
-  private long evictions;
 
   /** No open section has missed a change up to this time. */
   private long oldestStart;
@@ -213,8 +212,8 @@ public final class RecentChanges {
   /** Does {@link #outdating} for a copy that is unlikely to be wanted again soon. */
   public void evicting(Handle handle) {
     if (mayHaveBeenRead(handle)) {
-      if (++evictions % EVICTIONS_BETWEEN_LOOKS == 0) {
-        evicted.forgetThrough(earliestStart());
+      if (evicted.unsiftedBytes() > MAX_UNSIFTED_BYTES) {
+        siftEvicted(earliestStart());
       }
       evicted.add(
           handle.id(),
@@ -225,16 +224,26 @@ public final class RecentChanges {
     }
   }
 
+  /** A read that is not listed yet loses nothing by this: its version just becomes a gap. */
+  private void siftEvicted(long earliestStart) {
+    evicted.forgetThrough(earliestStart);
+    LongSet read = new LongOpenHashSet();
+    boolean listed = !evicted.hasUnsifted() || addReadsTo(read);
+    evicted.sift(id -> !listed || read.contains(id));
+  }
+
   private boolean mayHaveBeenRead(Handle handle) {
     return !(strands.isEmpty() && early.isEmpty()) && handle.hasGoodCopy() && matters(handle);
   }
 
-  private void keep(long id, Slots version, Change change) {
+  private void keep(long id, @Nullable Slots version, Change change) {
     Entry entry = touch(id, change);
     entry.outdating = change;
     slowSections.outdated(id);
     expect(entry, version);
-    if (keptBytes > maxKeptBytes) {
+    if (version == null) {
+      addGap(entry, change);
+    } else if (keptBytes > maxKeptBytes) {
       dropVersions();
     }
   }
@@ -447,8 +456,7 @@ public final class RecentChanges {
   public void tick() {
     early.removeIf(RecentChanges::endIfOver);
     oldestStart = earliestStart();
-    evicted.forgetThrough(oldestStart);
-    evicted.passOnAll();
+    siftEvicted(oldestStart);
     while (!entries.isEmpty() && entries.get(entries.firstLongKey()).newest <= oldestStart) {
       expect(entries.removeFirst(), null);
     }
