@@ -116,6 +116,29 @@ class ExposedBlocksIT {
         });
   }
 
+  static final class Level {
+    int value;
+
+    void keepPositive() {
+      synchronized (this) {
+        if (value < 0) {
+          value = 0;
+        }
+      }
+    }
+  }
+
+  @Test
+  void norIsOneWhoseOfferOfAnInnerSectionSavedNothing() {
+    other.run(heap -> heap.root("elsewhere", Level::new).keepPositive());
+    node.run(
+        heap -> {
+          Level elsewhere = heap.root("elsewhere", Level::new);
+          assertThat(besideABlock(fresh(heap, Plain::new), elsewhere::keepPositive, () -> {}))
+              .isEqualTo(BEFORE_THE_SALE);
+        });
+  }
+
   @ParameterizedTest
   @EnumSource
   void oneThatMayHaveToldSomebodyIs(Channel channel) {

@@ -73,6 +73,9 @@ public final class Calls {
 
     private long sentAtTick;
 
+    /** From when others could know of the caller's outer blocks, if the call saves anything. */
+    private long sentAtMicros;
+
     private final Strand caller;
 
     /** Its stamp is the answer's. */
@@ -209,6 +212,7 @@ public final class Calls {
                     stamp, Math.max(stamp, call.fate.stamp), call.lock.id(), overtaken, held)));
     if (receipt.isSaved()) {
       strand.writes().addCall();
+      strand.holds.sendingPart(call.sentAtMicros, strand.writes().steps());
       strand.noteSaved();
     }
     LongSet written = receipt.writtenIds();
@@ -302,9 +306,7 @@ public final class Calls {
   Call send(Strand strand, Handle lock, @Nullable Object[] arguments, Message message) {
     Call call = new Call(strand, lock, memberships.of(lock.id()), arguments);
     call.sentAtTick = ticks;
-    if (strand.holds.count() > 0) {
-      strand.holds.sendingPart(memberships.nowMicros(), strand.writes().steps() + 1);
-    }
+    call.sentAtMicros = strand.holds.count() > 0 ? memberships.nowMicros() : 0;
     occupants.calls(strand, lock);
     open.put(++lastNumber, call);
     byStrand.put(strand, call);
