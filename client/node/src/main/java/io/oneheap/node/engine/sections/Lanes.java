@@ -139,7 +139,7 @@ public final class Lanes {
 
   /** Reads an object that the strand has drafted. */
   public @Nullable Slots read(Strand strand, Handle handle) {
-    Edit draft = strand.drafts.get(handle);
+    Edit draft = plainDraft(strand, handle);
     return draft != null && beneath(strand, handle, draft, Edit.ANY_SLOT) instanceof Slots version
         ? draft.over(version)
         : null;
@@ -147,7 +147,7 @@ public final class Lanes {
 
   /** Does {@link #read} for one {@linkplain SlotSource#boxed boxed} slot. */
   public @Nullable Object readSlot(Strand strand, Handle handle, int slot) {
-    Edit draft = strand.drafts.get(handle);
+    Edit draft = plainDraft(strand, handle);
     SlotSource source = draft == null ? null : beneath(strand, handle, draft, slot);
     if (draft == null || source == null) {
       return DECLINED;
@@ -158,9 +158,17 @@ public final class Lanes {
     return strand.readView().stillShows(handle) ? value : DECLINED;
   }
 
+  /** The engine may be adding to the drafts of a strand that is not plain. */
+  private static @Nullable Edit plainDraft(Strand strand, Handle handle) {
+    return strand.hasDrafts() && strand.isPlain() ? strand.drafts.get(handle) : null;
+  }
+
   private @Nullable Edit draft(Strand strand, Handle handle, int slot) {
+    if (!strand.holdsWriteLock() || !strand.isPlain()) {
+      return null;
+    }
     Edit draft = strand.drafts.get(handle);
-    SlotSource source = strand.holdsWriteLock() ? beneath(strand, handle, draft, slot) : null;
+    SlotSource source = beneath(strand, handle, draft, slot);
     if (source == null) {
       return null;
     } else if (draft == null) {
@@ -180,8 +188,7 @@ public final class Lanes {
   /** Returns the latest copy, if the strand's own draft is all that lies over it, and suits it. */
   private static @Nullable SlotSource beneath(
       Strand strand, Handle handle, @Nullable Edit draft, int slot) {
-    SlotSource source =
-        strand.isPlain() ? strand.readView().beneathDrafts(handle, draft == null ? 0 : 1) : null;
+    SlotSource source = strand.readView().beneathDrafts(handle, draft == null ? 0 : 1);
     if (source == null || source instanceof Slots) {
       return source == null || (draft != null && draft.mayNotSuit(source)) ? null : source;
     }
