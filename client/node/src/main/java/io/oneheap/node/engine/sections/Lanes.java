@@ -56,15 +56,14 @@ public final class Lanes {
    */
   public boolean reenter(Strand strand, Handle handle, Mode mode) {
     Hold hold = strand.holds.on(handle);
-    boolean isHeld =
-        hold != null
-            && hold.mode.covers(mode)
-            && strand.isUntroubled()
-            && isLeased(strand, 1L << hold.lock.stripe);
-    if (isHeld) {
-      hold.depth++;
+    if (hold == null
+        || !hold.mode.covers(mode)
+        || !strand.isUntroubled()
+        || !isLeased(strand, 1L << hold.lock.stripe)) {
+      return false;
     }
-    return isHeld;
+    hold.depth++;
+    return true;
   }
 
   /** Takes a lock that no thread holds. */
