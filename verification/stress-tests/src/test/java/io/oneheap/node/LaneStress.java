@@ -35,6 +35,7 @@ public final class LaneStress {
     return lock;
   }
 
+  /** Two threads try the lane at once. */
   @JCStressTest
   @Outcome(
       id = {"1, 1", "2, 2"},
@@ -96,6 +97,7 @@ public final class LaneStress {
     }
   }
 
+  /** A thread takes its first lock as a tick takes its idle strand off the list. */
   @JCStressTest
   @Outcome(
       id = {"true, false", "false, true"},
@@ -125,6 +127,7 @@ public final class LaneStress {
     }
   }
 
+  /** A thread leaves its outer lock first, while the engine looks at its holds. */
   @JCStressTest
   @Outcome(id = "1", expect = ACCEPTABLE)
   @Outcome(expect = FORBIDDEN, desc = "Another thread missed a hold as it moved, or saw it twice.")

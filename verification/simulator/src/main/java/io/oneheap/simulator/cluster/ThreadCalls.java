@@ -10,7 +10,6 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Mode;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ public final class ThreadCalls {
   private final SimulatedCluster cluster;
   private final NodeCore core;
   private final Lanes lanes;
-  private final Map<Strand, EncodedBatch> prepared = new IdentityHashMap<>();
+  private final IdentityHashMap<Strand, EncodedBatch> prepared = new IdentityHashMap<>();
 
   ThreadCalls(SimulatedCluster cluster, NodeCore core) {
     this.cluster = cluster;
