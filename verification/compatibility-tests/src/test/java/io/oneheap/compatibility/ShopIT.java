@@ -73,6 +73,21 @@ class ShopIT {
     assertVisit(1, deploy("hidden", war("oneheap-api")));
   }
 
+  /** It would leave a method to the interpreter. Kotlin's blocks have a shape of their own. */
+  @Test
+  void theJitCanPairEveryWovenMonitor() throws Exception {
+    List<String> options =
+        List.of(
+            AGENT,
+            "-Xcomp",
+            "-XX:CompileCommand=compileonly,com.shop.*::*",
+            "-XX:+PrintCompilation",
+            "-Xlog:monitormismatch=info");
+    assertThat(java("compiled", options, "-cp", CLASS_PATH, Visitor.class.getName()))
+        .contains("Wallet::pay", "Wallet::describe")
+        .doesNotContain("Monitor mismatch");
+  }
+
   @Test
   void aMissingAgentIsNamed() throws Exception {
     assertThat(java("none", List.of(), "-cp", CLASS_PATH, Visitor.class.getName()))

@@ -52,11 +52,13 @@ public final class InliningLimit {
           "node/object/(Batch|Dependencies|Edit|Lock[.]|Overlays|WireLeaf)",
           "node/object/Slots[.](build|values|with)",
           "node/object/SlotSource[.]warm",
-          "runtime/collections/buckets/",
           "node/section/ReadView[.](source|checkedSource|enterCall)$",
           "runtime/arrays/ArrayAccess[.](bits|element)$",
           "runtime/calls/CallMoments[.]enterSharedCall",
+          "runtime/collections/buckets/",
+          "runtime/collections/contents/SharedElements[.]holdsShared",
           "runtime/fields/FieldAccess[.](getObject|getLong|first.*|throughNode|set)$",
+          "runtime/sharing/BlockExposure[.]exposeOutOfLine",
           "runtime/sharing/QuietCode[.]isAllOf",
           "runtime/sharing/Shared[.]newShell",
           "runtime/shipping/(Answer|Body|Parcel|Serving|Site|Surroundings)");
@@ -101,8 +103,9 @@ public final class InliningLimit {
     CodeSizeEvaluator size = new CodeSizeEvaluator(null);
     method.instructions.accept(size);
     int bytes = size.getMinSize();
+    boolean isWorthACall = bytes > SMALL_BYTES || method.name.endsWith("OutOfLine");
     // An object stays off the heap only if its constructor is inlined.
-    if (bytes > SMALL_BYTES && bytes < PADDED_BYTES && !method.name.startsWith("<")) {
+    if (isWorthACall && bytes < PADDED_BYTES && !method.name.startsWith("<")) {
       method.visitFrame(F_FULL, 0, new Object[0], 1, new Object[] {"java/lang/Throwable"});
       for (; bytes < PADDED_BYTES; bytes++) {
         method.visitInsn(NOP);

@@ -105,7 +105,8 @@ public abstract class LockFreeFields extends Ref {
   /** Loads what a read of this object begins with, and returns a number that depends on it. */
   int touch() {
     SlotSource copy = clean;
-    int found = instance instanceof Handle ? 1 : 0; // Testing an object's class is what loads it.
+    // Testing an object's class is what loads it.
+    int found = instance instanceof Handle || (Object) entry instanceof Handle ? 1 : 0;
     return copy == null ? found : found + copy.first.length + copy.numbers.length;
   }
 

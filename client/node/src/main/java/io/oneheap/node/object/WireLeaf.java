@@ -56,7 +56,7 @@ final class WireLeaf {
     System.arraycopy(in.array(), in.position(), bytes, at, size);
     @Nullable Object[] found = Slots.NO_VALUES;
     int count = 0;
-    long weight = 80 + bytes.length;
+    long weight = 80L + bytes.length;
     for (int slot = 0; slot < length; slot++) {
       int valueBytes = Values.sizeOfPlain(bytes, at);
       if (valueBytes > 0) {

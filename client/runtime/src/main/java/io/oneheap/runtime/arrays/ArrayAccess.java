@@ -198,8 +198,9 @@ public final class ArrayAccess {
         return bits;
       }
     }
-    Node node = Shared.node();
-    return node.readBits(node.strand(), handle, index);
+    Strand strand = Shared.node().strand();
+    ThreadReads.use(strand);
+    return Shared.node().readBits(strand, handle, index);
   }
 
   private static void storeBits(Object array, Handle handle, int index, long bits) {

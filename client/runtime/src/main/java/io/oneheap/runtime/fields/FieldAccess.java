@@ -137,14 +137,15 @@ public final class FieldAccess {
 
   private static @Nullable Object firstObject(Handle handle, int number) {
     int slot = slotOf(handle, number);
-    SlotSource source = ThreadReads.view().cleanSource(handle);
+    ReadView view = ThreadReads.view();
+    SlotSource source = handle.cleanSource() == null ? null : view.cleanSource(handle);
     return Shared.load(source != null ? source.field(slot) : throughNode(handle, number));
   }
 
   private static long firstBits(Handle handle, int number) {
     int slot = slotOf(handle, number);
     ReadView view = ThreadReads.view();
-    SlotSource source = view.cleanSource(handle);
+    SlotSource source = handle.cleanSource() == null ? null : view.cleanSource(handle);
     long bits = source == null ? 0 : source.bits(slot);
     return source != null && view.stillShows(handle)
         ? bits

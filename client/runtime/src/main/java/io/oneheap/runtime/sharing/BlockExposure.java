@@ -14,7 +14,7 @@ public final class BlockExposure {
   /** Precedes code that has no hooks, such as a library's or the JDK's for output. */
   public static void expose() {
     if (isDue()) {
-      Shared.node().strand().expose();
+      exposeOutOfLine();
     }
   }
 
@@ -24,8 +24,13 @@ public final class BlockExposure {
         && receiver != null
         && !QuietCode.isAllOf(receiver.getClass())
         && Shared.handleOf(receiver) == null) {
-      Shared.node().strand().expose();
+      exposeOutOfLine();
     }
+  }
+
+  /** The build keeps the compiler from inlining this into the program. */
+  private static void exposeOutOfLine() {
+    Shared.node().strand().expose();
   }
 
   static boolean isDue() {
