@@ -70,7 +70,23 @@ public final class Input {
     return readLongVar();
   }
 
+  /** Takes a number of up to eight bytes, such as an id or a stamp, from one word. */
   private long readLongVar() {
+    long word =
+        bytes.length - position < Long.BYTES ? -1 : (long) Output.LONGS.get(bytes, position);
+    long lastBytes = ~word & 0x8080_8080_8080_8080L;
+    int count = (Long.numberOfTrailingZeros(lastBytes) >> 3) + 1;
+    if (lastBytes == 0 || count > remaining()) {
+      return readVarByBytes();
+    }
+    position += count;
+    long bits = word & (lastBytes ^ (lastBytes - 1));
+    bits = (bits & 0x007F_007F_007F_007FL) | (bits & 0x7F00_7F00_7F00_7F00L) >>> 1;
+    bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x3FFF_0000_3FFF_0000L) >>> 2;
+    return (bits & 0x0FFF_FFFFL) | (bits & 0x0FFF_FFFF_0000_0000L) >>> 4;
+  }
+
+  private long readVarByBytes() {
     long value = 0;
     int at = position;
     for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {

@@ -91,12 +91,15 @@ public final class Output {
   /** Writes seven bits a byte, lowest first. Negative numbers take ten bytes. */
   public Output writeVar(long value) {
     ensure(MAX_VARINT_BYTES);
+    byte[] to = bytes;
+    int at = size;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
+      to[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[size++] = (byte) rest;
+    to[at] = (byte) rest;
+    size = at + 1;
     return this;
   }
 
@@ -141,11 +144,15 @@ public final class Output {
 
   private void ensure(int count) {
     if (bytes.length - size < count) {
-      int needed = Math.addExact(size, count);
-      if (needed > limit) {
-        throw new Full();
-      }
-      bytes = Arrays.copyOf(bytes, Math.max(needed, Math.min(limit, bytes.length * 2)));
+      grow(count);
     }
+  }
+
+  private void grow(int count) {
+    int needed = Math.addExact(size, count);
+    if (needed > limit) {
+      throw new Full();
+    }
+    bytes = Arrays.copyOf(bytes, Math.max(needed, Math.min(limit, bytes.length * 2)));
   }
 }

@@ -11,9 +11,10 @@ import java.util.function.LongConsumer;
  * within each are sorted by slot.
  */
 public final class SlotSets {
+  public static final int MAX_OBJECTS = 16;
+  public static final int MAX_SETS = 64;
+
   private static final int MAX_BYTES = 4 << 10;
-  private static final int MAX_OBJECTS = 16;
-  private static final int MAX_SETS = 64;
   private static final int PLACE_BITS = 16;
   private static final int PLACE_MASK = (1 << PLACE_BITS) - 1;
 
@@ -72,7 +73,7 @@ public final class SlotSets {
         return false;
       }
       int at = in.position();
-      Values.skip(in, noteReference);
+      Values.skipMany(in, 1, noteReference);
       int place = count;
       for (; place > first && slot(place - 1) >= slot; place--) {
         if (slot(place - 1) == slot) {

@@ -187,9 +187,31 @@ public final class Values {
     in.skip(at - in.position());
   }
 
-  /** Returns whether a value with this first byte may hold a reference. */
-  public static boolean mayRefer(int tag) {
-    return tag >= REF;
+  /** Returns the place after some values that have been checked. The commonest need no call. */
+  public static int skipChecked(byte[] bytes, int start, int count) {
+    int at = start;
+    for (int left = count; left > 0; left--) {
+      int tag = bytes[at];
+      if (tag == LATIN1 && bytes[at + 1] >= 0) {
+        at += 2 + bytes[at + 1];
+      } else if (tag == WIDE_LONG) {
+        at += 1 + Long.BYTES;
+      } else if (tag == REF || tag == LONG || tag == INT) {
+        do {
+          at++;
+        } while (bytes[at] < 0);
+        at++;
+      } else {
+        at = endOf(bytes, at);
+      }
+    }
+    return at;
+  }
+
+  private static int endOf(byte[] bytes, int at) {
+    Input value = new Input(bytes, at, bytes.length - at);
+    skip(value);
+    return value.position();
   }
 
   private static void skip(Input in, LongConsumer refs, int depth) {

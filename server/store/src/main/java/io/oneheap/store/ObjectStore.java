@@ -157,8 +157,9 @@ public final class ObjectStore {
    */
   public Outcome apply(Input changes, long stamp, List<Long> locks, Room room) {
     past.beginBatch(stamp);
-    if (overwrites.plan(changes, room)) {
-      return overwrite(stamp, locks);
+    Cell[] targets = overwrites.plan(changes, room);
+    if (targets != null) {
+      return overwrite(targets, stamp, locks);
     }
     if (!mentions.areAllThere(changes)) {
       return Outcome.refused(Refusal.COLLECTED);
@@ -184,8 +185,9 @@ public final class ObjectStore {
    */
   public Outcome applyAfterTrial(Input changes, long stamp, List<Long> locks) {
     past.beginBatch(stamp);
-    return overwrites.plan(changes, Room.FREE)
-        ? overwrite(stamp, locks)
+    Cell[] targets = overwrites.plan(changes, Room.FREE);
+    return targets != null
+        ? overwrite(targets, stamp, locks)
         : carryOut(new BatchPlan(changes, planner, Room.FREE), changes, stamp, locks);
   }
 
@@ -202,13 +204,11 @@ public final class ObjectStore {
     return BaseCheck.holds(changes, bases, cells, slotOffsets);
   }
 
-  private Outcome overwrite(long stamp, List<Long> locks) {
-    List<Cell> targets = overwrites.targets();
-    LongList changed = new LongArrayList(targets.size());
-    LongList previousStamps = new LongArrayList(targets.size());
-    overwrites.noteIn(past);
-    for (int i = 0; i < targets.size(); i++) {
-      Cell cell = targets.get(i);
+  private Outcome overwrite(Cell[] targets, long stamp, List<Long> locks) {
+    LongList changed = new LongArrayList(targets.length);
+    LongList previousStamps = new LongArrayList(targets.length);
+    overwrites.noteIn(past, targets);
+    for (Cell cell : targets) {
       long id = cell.id();
       long previous = cell.stamp();
       changed.add(id);
@@ -218,7 +218,7 @@ public final class ObjectStore {
       cell.setLocks(cell.locks().after(id, previous, stamp, locks));
       cell.describe(stamp, cell.type(), snapshot.epoch());
     }
-    overwrites.write();
+    overwrites.write(targets);
     return new Outcome(null, changed, LongList.of(), previousStamps);
   }
 

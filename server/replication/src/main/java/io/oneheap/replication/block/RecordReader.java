@@ -16,7 +16,6 @@ public final class RecordReader {
 
   private static final int FORESEEN_RECORDS = 64;
 
-  private final List<Input> next = new ArrayList<>(FORESEEN_RECORDS);
   private final List<Input> parts = new ArrayList<>();
   private final Consumer<List<Input>> foresee;
   private final Sink sink;
@@ -39,6 +38,7 @@ public final class RecordReader {
     }
     parts.clear();
     while (block.kind() == Block.RECORDS && payload.hasRemaining()) {
+      List<Input> next = new ArrayList<>(FORESEEN_RECORDS);
       while (payload.hasRemaining() && next.size() < FORESEEN_RECORDS) {
         next.add(payload.readSized());
       }
@@ -46,7 +46,6 @@ public final class RecordReader {
       for (Input record : next) {
         sink.accept(block.position() + record.position() + record.remaining(), record);
       }
-      next.clear();
     }
   }
 

@@ -9,9 +9,8 @@ import io.oneheap.protocol.Values;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.past.Past;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A short cut for the commonest batch: one that only replaces values with others, none of them a
@@ -19,83 +18,92 @@ import java.util.List;
  * refused, so it needs no {@link BatchPlan}.
  */
 public final class Overwrites {
+  // A range is what one object's sets of neighbouring slots replace. These are its numbers.
   private static final int OFFSET = 0;
   private static final int OLD_BYTES = 1;
   private static final int NEW_BYTES = 2;
-  private static final int NUMBERS_PER_SET = 3;
+  private static final int NUMBERS = 3;
 
   private final Cells cells;
   private final SlotOffsets slotOffsets;
   private final SlotSets sets = new SlotSets();
   private final Output buffer = new Output();
-  private final Output oldValue = new Output();
-  private final List<Cell> targets = new ArrayList<>();
+  private final Output oldValues = new Output();
+  private final int[] ranges = new int[NUMBERS * SlotSets.MAX_SETS];
 
-  /** For each set: its offset in the old body, the bytes that it replaces, and its own. */
-  private final IntArrayList ranges = new IntArrayList();
+  /** Where each object's ranges start, and then where the last one's end. */
+  private final int[] starts = new int[SlotSets.MAX_OBJECTS + 1];
 
   /** The values of all the sets, as their bodies will hold them. */
   private final Output fresh = new Output();
+
+  private boolean refers;
+  private final LongConsumer noteReference = id -> refers = true;
 
   public Overwrites(Cells cells, SlotOffsets slotOffsets) {
     this.cells = cells;
     this.slotOffsets = slotOffsets;
   }
 
-  /** Returns whether a batch is of this kind. It changes nothing. */
-  public boolean plan(Input changes, Room room) {
+  /** Returns the cells that a batch changes, in its order, or null if it is not of this kind. */
+  public Cell @Nullable [] plan(Input changes, Room room) {
     if (!sets.read(changes)) {
-      return false;
+      return null;
     }
-    targets.clear();
-    ranges.clear();
     fresh.clear();
-    for (int object = 0; object < sets.objects(); object++) {
+    refers = false;
+    Cell[] targets = new Cell[sets.objects()];
+    for (int object = 0; object < targets.length; object++) {
       Cell cell = cells.find(sets.id(object));
-      if (cell == null || cell.isDoubted() || !planSets(object, cell, changes, room)) {
-        return false;
+      if (cell == null || cell.isDoubted() || !planRanges(object, cell, changes, room)) {
+        return null;
       }
-      targets.add(cell);
+      targets[object] = cell;
     }
-    return true;
+    return targets;
   }
 
-  private boolean planSets(int object, Cell cell, Input changes, Room room) {
+  private boolean planRanges(int object, Cell cell, Input changes, Room room) {
     SlotFinder slots = new SlotFinder(cell, buffer);
+    int end = sets.endOfSets(object);
+    if (sets.slot(end - 1) >= slots.length()) {
+      return false;
+    }
     slots.use(slotOffsets, sets.id(object));
+    int range = starts[object];
     int growth = 0;
     boolean moves = false;
-    for (int set = sets.firstSet(object); set < sets.endOfSets(object); set++) {
-      int slot = sets.slot(set);
-      if (slot >= slots.length()) {
-        return false;
-      }
-      int offset = slots.offsetOf(slot);
-      int oldBytes = slots.offsetOf(slot + 1) - offset;
-      if (slots.width() == Body.VALUES && refers(cell, offset, oldBytes)) {
-        return false;
-      }
+    for (int set = sets.firstSet(object); set < end; range += NUMBERS) {
+      int first = sets.slot(set);
       int start = fresh.size();
-      Rewrite.encode(sets.value(set, changes), slots.width(), fresh);
+      int count = 0;
+      for (; set < end && sets.slot(set) == first + count; set++, count++) {
+        addValue(sets.value(set, changes), slots.width());
+      }
+      int offset = slots.offsetOf(first);
+      int oldBytes = slots.offsetOf(first + count) - offset;
       int newBytes = fresh.size() - start;
-      ranges.add(offset);
-      ranges.add(oldBytes);
-      ranges.add(newBytes);
+      if (slots.width() == Body.VALUES) {
+        oldValues.clear();
+        cell.copy(offset, oldBytes, oldValues);
+        Values.skipMany(oldValues.toInput(), count, noteReference);
+      }
+      ranges[range + OFFSET] = offset;
+      ranges[range + OLD_BYTES] = oldBytes;
+      ranges[range + NEW_BYTES] = newBytes;
       growth += newBytes - oldBytes;
       moves |= newBytes != oldBytes;
     }
-    return !moves || mayMove(slots.length(), cell.size(), cell.size() + growth, room);
+    starts[object + 1] = range;
+    return !refers && (!moves || mayMove(slots.length(), cell.size(), cell.size() + growth, room));
   }
 
-  private boolean refers(Cell cell, int offset, int bytes) {
-    if (!Values.mayRefer(cell.byteAt(offset))) {
-      return false;
+  private void addValue(Input value, int width) {
+    if (width == Body.VALUES) {
+      fresh.writeBytes(value);
+    } else {
+      Rewrite.encode(value, width, fresh);
     }
-    boolean[] found = {false};
-    oldValue.clear();
-    cell.copy(offset, bytes, oldValue);
-    Values.skip(oldValue.toInput(), id -> found[0] = true);
-    return found[0];
   }
 
   /** A longer body has {@link SlotOffsets} to move too, and a full store has its own verdicts. */
@@ -106,54 +114,46 @@ public final class Overwrites {
         && Cells.costBytes(newSize) == Cells.costBytes(oldSize);
   }
 
-  /** Returns the cells that the planned batch changes, in its order. */
-  public List<Cell> targets() {
-    return targets;
-  }
-
   /** Notes what {@link #write} will replace. */
-  public void noteIn(Past past) {
-    for (int object = 0; object < targets.size(); object++) {
-      Cell cell = targets.get(object);
+  public void noteIn(Past past, Cell[] targets) {
+    for (int object = 0; object < targets.length; object++) {
+      Cell cell = targets[object];
       past.begin(cell);
-      for (int set = sets.firstSet(object); set < sets.endOfSets(object); set++) {
-        past.replacing(cell, range(set, OFFSET), range(set, OLD_BYTES), range(set, NEW_BYTES));
+      for (int at = starts[object]; at < starts[object + 1]; at += NUMBERS) {
+        past.replacing(cell, ranges[at + OFFSET], ranges[at + OLD_BYTES], ranges[at + NEW_BYTES]);
       }
       past.end(cell);
     }
   }
 
-  public void write() {
-    for (int object = 0, taken = 0; object < targets.size(); object++) {
-      Cell cell = targets.get(object);
-      int set = sets.firstSet(object);
-      int end = sets.endOfSets(object);
-      for (; set < end && range(set, NEW_BYTES) == range(set, OLD_BYTES); set++) {
-        cell.write(range(set, OFFSET), new Input(fresh.array(), taken, range(set, NEW_BYTES)));
-        taken += range(set, NEW_BYTES);
+  public void write(Cell[] targets) {
+    for (int object = 0, taken = 0; object < targets.length; object++) {
+      Cell cell = targets[object];
+      int at = starts[object];
+      int end = starts[object + 1];
+      for (; at < end && ranges[at + NEW_BYTES] == ranges[at + OLD_BYTES]; at += NUMBERS) {
+        cell.write(ranges[at + OFFSET], new Input(fresh.array(), taken, ranges[at + NEW_BYTES]));
+        taken += ranges[at + NEW_BYTES];
       }
-      if (set < end) {
-        taken = writeTail(cell, set, end, taken);
+      if (at < end) {
+        taken = writeTail(cell, at, end, taken);
       }
     }
   }
 
-  /** Writes a body anew from a set on. Returns how much of {@link #fresh} is then taken. */
+  /** Writes a body anew from a range on. Returns how much of {@link #fresh} is then taken. */
   private int writeTail(Cell cell, int first, int end, int takenBefore) {
     int taken = takenBefore;
     buffer.clear();
-    for (int set = first; set < end; set++) {
-      buffer.writeBytes(fresh.array(), taken, range(set, NEW_BYTES));
-      taken += range(set, NEW_BYTES);
-      int kept = range(set, OFFSET) + range(set, OLD_BYTES);
-      cell.copy(kept, (set + 1 < end ? range(set + 1, OFFSET) : cell.size()) - kept, buffer);
+    for (int at = first; at < end; at += NUMBERS) {
+      buffer.writeBytes(fresh.array(), taken, ranges[at + NEW_BYTES]);
+      taken += ranges[at + NEW_BYTES];
+      int kept = ranges[at + OFFSET] + ranges[at + OLD_BYTES];
+      int until = at + NUMBERS < end ? ranges[at + NUMBERS + OFFSET] : cell.size();
+      cell.copy(kept, until - kept, buffer);
     }
-    int offset = range(first, OFFSET);
+    int offset = ranges[first + OFFSET];
     cells.resize(cell, offset + buffer.size(), offset).write(offset, buffer.toInput());
     return taken;
-  }
-
-  private int range(int set, int number) {
-    return ranges.getInt(NUMBERS_PER_SET * set + number);
   }
 }

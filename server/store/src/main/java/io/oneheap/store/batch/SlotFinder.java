@@ -94,9 +94,7 @@ final class SlotFinder {
   }
 
   private void walkTo(int wanted) {
-    Input rest = new Input(buffer.array(), place, buffer.size() - place);
-    Values.skipMany(rest, wanted - slot, id -> {});
-    place = rest.position();
+    place = Values.skipChecked(buffer.array(), place, wanted - slot);
     slot = Math.max(slot, wanted);
   }
 

@@ -117,10 +117,6 @@ public record Cell(Region region, long start) implements BodySource {
     region.read(start + HEADER_BYTES + from, count, to);
   }
 
-  public int byteAt(int offset) {
-    return region.getByte(start + HEADER_BYTES + offset);
-  }
-
   /** Overwrites part of the body with what remains of {@code bytes}, and consumes it. */
   public void write(int at, Input bytes) {
     region.write(start + HEADER_BYTES + at, bytes);

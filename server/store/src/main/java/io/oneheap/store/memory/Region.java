@@ -5,8 +5,7 @@ import static io.oneheap.store.memory.Slabs.BYTES;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * A run of bytes over slabs, which grows and shrinks at its end. Numbers must be aligned, so that
@@ -14,9 +13,11 @@ import java.util.List;
  */
 public final class Region {
   private static final int SMALLEST_BYTES = 256;
+  private static final int SLAB_BITS = Integer.numberOfTrailingZeros(BYTES);
 
   private final Slabs pool;
-  private final List<ByteBuffer> slabs = new ArrayList<>(1);
+  private ByteBuffer[] slabs = new ByteBuffer[1];
+  private int slabCount;
   private long size;
 
   public Region(Slabs pool) {
@@ -31,11 +32,13 @@ public final class Region {
   public long grow(int bytes) {
     long start = size;
     size += bytes;
-    if (slabs.isEmpty() || slabs.get(0).capacity() < Math.min(size, BYTES)) {
+    if (slabCount == 0 || slabs[0].capacity() < Math.min(size, BYTES)) {
       growFirstSlab();
     }
-    while ((long) slabs.size() * BYTES < size) {
-      slabs.add(pool.take());
+    while ((long) slabCount * BYTES < size) {
+      slabs = slabCount < slabs.length ? slabs : Arrays.copyOf(slabs, 2 * slabCount);
+      slabs[slabCount] = pool.take();
+      slabCount++;
     }
     return start;
   }
@@ -43,27 +46,24 @@ public final class Region {
   private void growFirstSlab() {
     long wanted = Math.max(SMALLEST_BYTES, 2 * Long.highestOneBit(size - 1));
     ByteBuffer grown = wanted >= BYTES ? pool.take() : pool.allocate((int) wanted);
-    if (slabs.isEmpty()) {
-      slabs.add(grown);
+    if (slabCount == 0) {
+      slabCount = 1;
     } else {
-      ByteBuffer old = slabs.set(0, grown);
-      grown.put(0, old, 0, old.capacity());
+      grown.put(0, slabs[0], 0, slabs[0].capacity());
     }
+    slabs[0] = grown;
   }
 
   public void truncate(long newSize) {
     size = newSize;
-    while (slabs.size() > 1 && (slabs.size() - 1L) * BYTES >= size) {
-      pool.giveBack(slabs.remove(slabs.size() - 1));
+    while (slabCount > 1 && (slabCount - 1L) * BYTES >= size) {
+      pool.giveBack(slabs[--slabCount]);
+      slabs[slabCount] = null;
     }
   }
 
   public long getLong(long at) {
     return slab(at).getLong(offset(at));
-  }
-
-  int getByte(long at) {
-    return slab(at).get(offset(at));
   }
 
   int getInt(long at) {
@@ -120,7 +120,7 @@ public final class Region {
   }
 
   private ByteBuffer slab(long at) {
-    return slabs.get((int) (at / BYTES));
+    return slabs[(int) (at >>> SLAB_BITS)];
   }
 
   private static int offset(long at) {

@@ -5,7 +5,6 @@ import io.oneheap.protocol.SlotSets;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Records;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,19 +13,27 @@ final class Lookahead {
   /** A longer batch mostly names more objects than the processor's cache would keep. */
   private static final int FORESEEN_BYTES = 32 << 10;
 
-  private final ArrayDeque<Input> records = new ArrayDeque<>();
-  private final ArrayDeque<Records.Batch> batches = new ArrayDeque<>();
+  private static final Decoded[] NONE = {};
+
+  private record Decoded(Input record, Records.Batch batch) {}
+
   private final SlotSets sets = new SlotSets();
+
+  /** Each group has a new array, since the JVM's collector makes stores into an old one slow. */
+  private Decoded[] decoded = NONE;
+
+  private int next;
+  private int count;
 
   /** Adds the objects that these records will change to {@code ids}. */
   void read(List<Input> coming, LongList ids) {
-    records.clear();
-    batches.clear();
+    decoded = new Decoded[coming.size()];
+    next = 0;
+    count = 0;
     for (int i = 0; i < coming.size(); i++) {
       Records.Batch batch = Records.batchIn(coming.get(i));
       if (batch != null) {
-        records.add(coming.get(i));
-        batches.add(batch);
+        decoded[count++] = new Decoded(coming.get(i), batch);
         addChanged(batch.changes(), ids);
       }
     }
@@ -44,10 +51,13 @@ final class Lookahead {
 
   /** Returns the batch in a record, if it is the next that has been decoded. */
   Records.@Nullable Batch take(Input record) {
-    if (records.peek() != record) {
+    if (next == count || decoded[next].record != record) {
       return null;
     }
-    records.remove();
-    return batches.remove();
+    Records.Batch batch = decoded[next++].batch;
+    if (next == count) {
+      decoded = NONE;
+    }
+    return batch;
   }
 }

@@ -48,7 +48,9 @@ final class UnconfirmedBatches {
   }
 
   private long lastChangeByOthers(long id, long stamp) {
-    if (Arrays.binarySearch(stamps.elements(), 0, stamps.size(), stamp) < 0) {
+    if (stamps.isEmpty()
+        || stamp < stamps.getLong(0)
+        || Arrays.binarySearch(stamps.elements(), 0, stamps.size(), stamp) < 0) {
       return stamp;
     }
     Covered beneath = covered.get(id);
