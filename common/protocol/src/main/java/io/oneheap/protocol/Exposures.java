@@ -34,6 +34,9 @@ public final class Exposures {
    * have to move each new set that it held. Thread-safe.
    */
   public static final class Log {
+    /** It is taken at once, since each later array would be one more for a pause to move. */
+    private static final int ROOM = 2 * MAX_BLOCKS + 2;
+
     private long[] blocks = NONE.blocks;
     private int size;
 
@@ -47,7 +50,7 @@ public final class Exposures {
     private synchronized void addExposed(long time, long stamp) {
       if (stamp > stampAt(blocks, size, time)) {
         if (blocks.length < size + 2) {
-          blocks = Arrays.copyOf(blocks, size == 0 ? 4 : 2 * MAX_BLOCKS + 2);
+          blocks = Arrays.copyOf(blocks, ROOM);
         }
         size = insert(blocks, size, time, stamp);
       }
@@ -56,7 +59,7 @@ public final class Exposures {
     public synchronized void set(Exposures all) {
       size = all.blocks.length;
       if (blocks.length < size) {
-        blocks = new long[size <= 4 ? 4 : 2 * MAX_BLOCKS + 2];
+        blocks = new long[ROOM];
       }
       System.arraycopy(all.blocks, 0, blocks, 0, size);
     }

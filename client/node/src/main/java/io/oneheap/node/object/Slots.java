@@ -272,7 +272,10 @@ public final class Slots extends SlotSource {
     } else if (first == other.first && isUnboxed(slot) && bits(slot) == other.bits(slot)) {
       return true;
     }
-    return Objects.equals(get(slot), other.get(slot));
+    return (root instanceof WireLeaf leaf
+            && other.root instanceof WireLeaf others
+            && leaf.hasSameBytes(slot, others))
+        || Objects.equals(get(slot), other.get(slot));
   }
 
   @Override
@@ -327,6 +330,10 @@ public final class Slots extends SlotSource {
       long[] bits = numbers.clone();
       bits[indexOf(slot)] = Boxes.bitsOf(value);
       return withNumbers(bits);
+    } else if (root instanceof WireLeaf leaf && value instanceof Number && leaf.isPlain(slot)) {
+      Slots next = new Slots(leaf.withNumber(slot, value), length, width, 0);
+      next.references = references;
+      return next;
     } else if (isEncoded() || isUnboxed(slot)) {
       return decoded().with(slot, value);
     } else if (slot >= length) {

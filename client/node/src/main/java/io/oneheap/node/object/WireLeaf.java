@@ -1,6 +1,7 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -61,7 +62,7 @@ final class WireLeaf {
       int valueBytes = Values.sizeOfPlain(bytes, at);
       if (valueBytes > 0) {
         SHORTS.set(bytes, slot * Short.BYTES, (short) at);
-        weight += valueBytes == 1 ? 0 : 40 + valueBytes; // Null and booleans become no object.
+        weight += weighDecoded(valueBytes);
         at += valueBytes;
       } else {
         Input rest = new Input(bytes, at, bytes.length - at);
@@ -76,6 +77,59 @@ final class WireLeaf {
     whole = count == found.length ? found : Arrays.copyOf(found, count);
     this.length = length;
     weightBytes = (int) weight;
+  }
+
+  private WireLeaf(WireLeaf before, byte[] bytes, @Nullable Object[] kept, int gainedWeight) {
+    this.bytes = bytes;
+    this.kept = kept;
+    whole = before.whole;
+    length = before.length;
+    weightBytes = before.weightBytes + gainedWeight;
+  }
+
+  /** Null and booleans take one byte, and become no object. */
+  private static int weighDecoded(int valueBytes) {
+    return valueBytes == 1 ? 0 : 40 + valueBytes;
+  }
+
+  /** Returns whether a slot exists, and its value is in the bytes alone. */
+  boolean isPlain(int slot) {
+    return slot < length && offsetOf(slot) >= 0;
+  }
+
+  /** Returns a leaf with a number in a {@link #isPlain plain} slot. It decodes nothing. */
+  WireLeaf withNumber(int slot, Object number) {
+    Output value = new Output(16);
+    Values.write(value, number);
+    int at = offsetOf(slot);
+    int replaced = Values.sizeOfPlain(bytes, at);
+    int gained = value.size() - replaced;
+    byte[] next = Arrays.copyOf(bytes, bytes.length + gained);
+    System.arraycopy(value.array(), 0, next, at, value.size());
+    if (gained != 0) {
+      System.arraycopy(bytes, at + replaced, next, at + value.size(), bytes.length - at - replaced);
+      for (int later = slot + 1; later < length; later++) {
+        if (offsetOf(later) >= 0) {
+          SHORTS.set(next, later * Short.BYTES, (short) (offsetOf(later) + gained));
+        }
+      }
+    }
+    @Nullable Object[] known = Arrays.copyOf(kept, length);
+    known[slot] = number;
+    int gainedWeight = gained + weighDecoded(value.size()) - weighDecoded(replaced);
+    return new WireLeaf(this, next, known, gainedWeight);
+  }
+
+  /** Returns true only if a slot is the same in both. It decodes nothing. */
+  boolean hasSameBytes(int slot, WireLeaf other) {
+    if (!isPlain(slot) || !other.isPlain(slot)) {
+      return false;
+    }
+    int at = offsetOf(slot);
+    int otherAt = other.offsetOf(slot);
+    int end = at + Values.sizeOfPlain(bytes, at);
+    int otherEnd = otherAt + Values.sizeOfPlain(other.bytes, otherAt);
+    return Arrays.equals(bytes, at, end, other.bytes, otherAt, otherEnd);
   }
 
   /** Returns whether the rest of a body is worth keeping as bytes. */

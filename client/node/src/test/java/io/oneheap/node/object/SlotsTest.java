@@ -113,6 +113,37 @@ class SlotsTest {
   }
 
   @Test
+  void anEncodedVersionTakesNumbersOfAnySizeAndStaysEncoded() {
+    Handle child = Handle.create(7, 1);
+    Object[] values = {1L, "x".repeat(100), null, child, 2, "\u20ac", 3.5, "end"};
+    Output out = new Output();
+    Slots.of(values).write(out);
+    Slots slots = Slots.read(out.toInput(), id -> child);
+    Random numbers = new Random(1);
+    int[] plain = {0, 2, 4, 5, 6};
+
+    for (int step = 0; step < 1_000; step++) {
+      int slot = plain[numbers.nextInt(plain.length)];
+      long bits = numbers.nextLong() >> numbers.nextInt(Long.SIZE);
+      Object[] before = values.clone();
+      values[slot] = List.<Object>of(bits, (int) bits, (double) bits, (float) bits).get(step % 4);
+      Slots next = slots.with(slot, values[slot]);
+
+      List<Integer> changed = new ArrayList<>();
+      slots.diff(next, changed::add);
+      assertThat(changed).isEqualTo(values[slot].equals(before[slot]) ? List.of() : List.of(slot));
+      assertThat(next.get(slot)).isSameAs(values[slot]);
+      assertThat(next.bits(slot)).isEqualTo(Boxes.bitsOf(values[slot]));
+      assertThat(next.bits(6)).isEqualTo(Boxes.bitsOf(values[6]));
+      slots = next;
+    }
+
+    assertThat(slots.isEncoded()).isTrue();
+    assertThat(contents(slots)).containsExactly(values);
+    assertThat(slots.references()).containsExactly(child);
+  }
+
+  @Test
   void aFieldOfAnEncodedVersionIsReadWithoutKeepingIt() {
     Object[] values = {
       "x".repeat(200),

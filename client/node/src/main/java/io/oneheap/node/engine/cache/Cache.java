@@ -47,8 +47,6 @@ public final class Cache {
   /** The node's threads wait during a trim, so one that has more to do goes on at the next tick. */
   private static final int MAX_TRIM_STEPS = 1 << 16;
 
-  private static final Handle[] NO_MEMBERS = {};
-
   public final Handles handles;
   public final QuietLocks quietLocks = new QuietLocks();
   public final NotedUses noted = new NotedUses();
@@ -149,28 +147,9 @@ public final class Cache {
     use(handle);
   }
 
-  /** Gives a handle's members entries of their own, with its uses. They are not yet queued. */
-  private static Handle[] unbundle(Handle root) {
-    Handle[] members = root.members;
-    if (members == null) {
-      return NO_MEMBERS;
-    }
-    root.members = null;
-    for (Handle member : members) {
-      member.uses = root.uses;
-      member.closeUses = root.closeUses;
-      member.usedAtTick = root.usedAtTick;
-      member.gapTicks = root.gapTicks;
-      member.queuedAtTick = root.queuedAtTick;
-      member.isSpared = false;
-      member.watched = true;
-    }
-    return members;
-  }
-
   /** Has the members of a handle that is on probation go on by themselves. */
   private int breakUp(Handle root) {
-    Handle[] members = unbundle(root);
+    Handle[] members = Bundles.unbundle(root);
     for (Handle member : members) {
       probation.add(member);
     }
@@ -326,8 +305,8 @@ public final class Cache {
     } else if (!handle.isSpared && (!handle.watched || handle.members != null)) {
       handle.isSpared = true; // It may have been used, or have come, only just now.
       probation.add(handle);
-    } else if (!isAnyInUse(handle) && letGo.test(handle)) {
-      int size = Probation.sizeOf(handle);
+    } else if (!Bundles.isAnyInUse(handle) && letGo.test(handle)) {
+      int size = Bundles.sizeOf(handle);
       history.add(handle, size, ticks, count());
       probation.evicted(size);
       evictMembers(handle, letGo);
@@ -342,10 +321,7 @@ public final class Cache {
 
   /** Once the budget is spent, a newcomer must find its own victims, unless it is used at once. */
   private boolean winsPlace(Handle newcomer, Predicate<Handle> letGo) {
-    long needed = newcomer.cachedBytes;
-    for (Handle member : membersOf(newcomer)) {
-      needed += member.cachedBytes;
-    }
+    long needed = Bundles.bytesOf(newcomer);
     if (budget.isSpent() && newcomer.gapTicks > 1) {
       int turns = TURNS_FOR_NEWCOMER;
       while (freedBytes < needed && turns-- > 0 && main.mayTurnFor(newcomer, ticks)) {
@@ -382,23 +358,8 @@ public final class Cache {
     return before - bytes;
   }
 
-  private static Handle[] membersOf(Handle handle) {
-    return handle.members == null ? NO_MEMBERS : handle.members;
-  }
-
-  private static boolean isAnyInUse(Handle root) {
-    for (Handle member : membersOf(root)) {
-      if (member.pins > 0
-          || member.drafts() > 0
-          || (member.lock != null && member.lock.isInUse())) {
-        return true;
-      }
-    }
-    return root.pins > 0;
-  }
-
   private void evictMembers(Handle root, Predicate<Handle> letGo) {
-    for (Handle member : membersOf(root)) {
+    for (Handle member : Bundles.membersOf(root)) {
       if (member.standing == Standing.MEMBER && letGo.test(member)) {
         evict(member);
       } else {
@@ -419,7 +380,7 @@ public final class Cache {
   }
 
   private void promote(Handle handle) {
-    Handle[] members = unbundle(handle);
+    Handle[] members = Bundles.unbundle(handle);
     addToMain(handle);
     for (Handle member : members) {
       addToMain(member);

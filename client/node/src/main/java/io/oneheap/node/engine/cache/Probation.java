@@ -8,9 +8,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The cached handles that have yet to earn a place, oldest first. The objects that came unasked
- * with one of them are its <i>members</i>. That <i>bundle</i> has one entry, and stays or goes
- * whole.
+ * The cached handles that have yet to earn a place, oldest first. Each of the {@link Bundles} has
+ * one entry.
  *
  * <p>All that is here survives the JVM's young collections, so it is short. It grows while most of
  * what it evicts comes back.
@@ -39,10 +38,6 @@ final class Probation {
 
   /** It falls slowly. Each swing of the size would let some in, and then force others out. */
   private double recent;
-
-  static int sizeOf(Handle handle) {
-    return handle.members == null ? 1 : 1 + handle.members.length;
-  }
 
   int size() {
     return size + sizeAside;
@@ -80,19 +75,19 @@ final class Probation {
   void add(Handle handle) {
     handle.standing = Standing.ON_PROBATION;
     queue.add(handle);
-    size += sizeOf(handle);
+    size += Bundles.sizeOf(handle);
   }
 
   Handle remove() {
     Handle handle = queue.remove();
-    size -= sizeOf(handle);
+    size -= Bundles.sizeOf(handle);
     return handle;
   }
 
   void setAside(Handle handle) {
     handle.standing = Standing.ASIDE;
     aside.add(handle);
-    sizeAside += sizeOf(handle);
+    sizeAside += Bundles.sizeOf(handle);
   }
 
   void addUnasked(Handle handle) {

@@ -15,7 +15,6 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Premises.Scope;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -52,61 +51,8 @@ public final class RecentChanges {
   private static final int MAX_GAPS = 8;
   private static final long MAX_UNSIFTED_BYTES = 4 << 20;
 
-  /** One object's recent changes. */
-  private static final class Entry {
-    private @Nullable Int2ObjectOpenHashMap<Change> bySlot;
-
-    // Most entries are never asked about, so the latest change waits here with a bit for each slot.
-    private @Nullable Change unlisted;
-    private long unlistedSlots;
-
-    @Nullable Change resize;
-    long newest;
-    long changedElsewhereAt;
-
-    /** While the copy is out of date: since when, and what it would be if only by this node. */
-    @Nullable Change outdating;
-
-    @Nullable KeptVersion expected;
-
-    /** The times from which the node had no version, so that only the stripe knows what changed. */
-    List<Change> gaps = List.of();
-
-    void changed(Edit edit, Change change) {
-      long slots = edit.lowSlots();
-      if (slots == 0 || (unlistedSlots & ~slots) != 0) {
-        bySlot();
-      }
-      if (slots == 0) {
-        for (int slot : edit.slots()) {
-          bySlot().put(slot, change);
-        }
-      } else {
-        unlisted = change;
-        unlistedSlots = slots;
-      }
-    }
-
-    Int2ObjectOpenHashMap<Change> bySlot() {
-      if (bySlot == null) {
-        bySlot = new Int2ObjectOpenHashMap<>(2);
-      }
-      for (; unlistedSlots != 0; unlistedSlots &= unlistedSlots - 1) {
-        bySlot.put(Long.numberOfTrailingZeros(unlistedSlots), unlisted);
-      }
-      return bySlot;
-    }
-
-    /** Slots have moved, so a write that has not seen this conflicts wherever it is. */
-    void resized(Change change) {
-      resize = change;
-      bySlot = null;
-      unlistedSlots = 0;
-    }
-  }
-
   /** By object, in the order of their last changes. Look one up with {@link #entry}. */
-  private final Long2ObjectLinkedOpenHashMap<Entry> entries =
+  private final Long2ObjectLinkedOpenHashMap<ObjectChanges> entries =
       new Long2ObjectLinkedOpenHashMap<>(USUAL_ENTRIES);
 
   private final EvictedVersions evicted = new EvictedVersions(this::keep);
@@ -180,7 +126,7 @@ public final class RecentChanges {
       return;
     }
     evicted.passOn(handle.id());
-    Entry entry = touch(handle.id(), change);
+    ObjectChanges entry = touch(handle.id(), change);
     if (edit.isResizing()) {
       entry.resized(change);
     } else {
@@ -237,7 +183,7 @@ public final class RecentChanges {
   }
 
   private void keep(long id, @Nullable Slots version, Change change) {
-    Entry entry = touch(id, change);
+    ObjectChanges entry = touch(id, change);
     entry.outdating = change;
     slowSections.outdated(id);
     expect(entry, version);
@@ -248,12 +194,12 @@ public final class RecentChanges {
     }
   }
 
-  private @Nullable Entry entry(long id) {
+  private @Nullable ObjectChanges entry(long id) {
     evicted.passOn(id);
     return entries.get(id);
   }
 
-  private void expect(Entry entry, @Nullable Slots version) {
+  private void expect(ObjectChanges entry, @Nullable Slots version) {
     keptBytes -= entry.expected == null ? 0 : entry.expected.weightBytes();
     entry.expected = version == null ? null : new KeptVersion(version);
     keptBytes += entry.expected == null ? 0 : entry.expected.weightBytes();
@@ -267,7 +213,7 @@ public final class RecentChanges {
       for (LongIterator ids = entries.keySet().iterator();
           ids.hasNext() && keptBytes > maxKeptBytes / 2; ) {
         long id = ids.nextLong();
-        Entry entry = entries.get(id);
+        ObjectChanges entry = entries.get(id);
         if (entry.expected != null && !spared.contains(id)) {
           expect(entry, null);
           addGap(entry, Objects.requireNonNull(entry.outdating));
@@ -276,7 +222,7 @@ public final class RecentChanges {
     }
   }
 
-  private void addGap(Entry entry, Change gap) {
+  private void addGap(ObjectChanges entry, Change gap) {
     List<Change> gaps = new ArrayList<>(entry.gaps);
     gaps.removeIf(earlier -> earlier.time() <= oldestStart);
     gaps.add(gap);
@@ -305,7 +251,7 @@ public final class RecentChanges {
 
   /** Finds what other nodes changed, if the copy is now good again. */
   public void refreshed(long id) {
-    Entry entry = entry(id);
+    ObjectChanges entry = entry(id);
     Handle handle = entry == null ? null : cache.peek(id);
     Slots after = handle == null ? null : handle.goodCopy();
     if (entry == null || handle == null || after == null || entry.expected == null) {
@@ -333,7 +279,7 @@ public final class RecentChanges {
   }
 
   boolean hasAnyAfter(Handle handle, long time) {
-    Entry entry = entry(handle.id());
+    ObjectChanges entry = entry(handle.id());
     return entry != null && entry.newest > time;
   }
 
@@ -343,7 +289,7 @@ public final class RecentChanges {
 
   /** Returns whether another node may have made a slot's last change, or any, after a time. */
   boolean isChangedElsewhere(Handle handle, int slot, long after) {
-    Entry entry = entry(handle.id());
+    ObjectChanges entry = entry(handle.id());
     if (entry == null) {
       return false;
     }
@@ -372,7 +318,7 @@ public final class RecentChanges {
 
   /** Returns the batches of a section and its tasks that are the last changes to any slots. */
   List<Batch> savedBy(Strand strand, long id) {
-    Entry entry = entry(id);
+    ObjectChanges entry = entry(id);
     return entry == null
         ? List.of()
         : Stream.concat(entry.bySlot().values().stream(), Stream.ofNullable(entry.resize))
@@ -388,7 +334,7 @@ public final class RecentChanges {
 
   /** Returns the times at which another node may have made a slot's last change, unknown here. */
   List<Change> gaps(Handle handle, int slot) {
-    Entry entry = entry(handle.id());
+    ObjectChanges entry = entry(handle.id());
     if (entry == null || entry.gaps.isEmpty()) {
       return List.of();
     }
@@ -400,7 +346,7 @@ public final class RecentChanges {
 
   /** Returns a stamp before all of an object's changes that pass a test, or the largest stamp. */
   long stampBefore(long id, Predicate<Change> test) {
-    Entry entry = entry(id);
+    ObjectChanges entry = entry(id);
     if (entry == null) {
       return Long.MAX_VALUE;
     }
@@ -428,7 +374,7 @@ public final class RecentChanges {
 
   /** Returns the last change to a slot, to its place or to any slot, if it is not {@code seen}. */
   @Nullable Change unseen(Handle handle, int slot, Predicate<Change> seen) {
-    Entry entry = entry(handle.id());
+    ObjectChanges entry = entry(handle.id());
     if (entry == null) {
       return null;
     } else if (entry.resize != null && !seen.test(entry.resize)) {
@@ -469,7 +415,7 @@ public final class RecentChanges {
     time.stamp(memberships.lowestThrough());
     if (++ticks % TICKS_BETWEEN_ENCODINGS == 0) {
       strands.forEach(strand -> strand.reads.encodeOlder());
-      for (Entry entry : entries.values()) {
+      for (ObjectChanges entry : entries.values()) {
         if (entry.expected != null) {
           entry.expected.encode();
         }
@@ -499,10 +445,10 @@ public final class RecentChanges {
     return listed;
   }
 
-  private Entry touch(long id, Change change) {
-    Entry entry = entries.getAndMoveToLast(id);
+  private ObjectChanges touch(long id, Change change) {
+    ObjectChanges entry = entries.getAndMoveToLast(id);
     if (entry == null) {
-      entry = new Entry();
+      entry = new ObjectChanges();
       entries.put(id, entry);
     }
     entry.newest = Math.max(entry.newest, change.time());
