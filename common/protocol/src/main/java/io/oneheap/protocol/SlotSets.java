@@ -25,7 +25,10 @@ public final class SlotSets {
   private final long[] sets = new long[MAX_SETS];
 
   private boolean refers;
+
+  @SuppressWarnings("UnnecessaryLambda") // Each use would make a new one.
   private final LongConsumer noteReference = id -> refers = true;
+
   private int objects;
   private int start;
 

@@ -26,6 +26,7 @@ final class Sender {
   private static final int MAX_SPARE_BYTES = 64 << 10;
 
   /** The start of an array, which may be reused if it {@code isOwn}. */
+  @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
   private record Frame(byte[] bytes, int length, boolean isOwn) {}
 
   private final NioSocketChannel channel;

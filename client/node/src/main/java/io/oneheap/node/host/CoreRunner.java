@@ -51,9 +51,6 @@ public final class CoreRunner {
   private final SocketNetwork sockets;
   private final Frames frames;
   private final NodeCore core;
-  private final Runnable nothing = () -> {};
-  private final Runnable serveLeftovers = () -> onLoop(nothing);
-  private final Runnable timerRings = () -> onLoop(() -> this.isTimerSet = false);
 
   private volatile boolean tickScheduled;
   private volatile boolean closed;
@@ -453,10 +450,9 @@ public final class CoreRunner {
       frames.write();
       callers.wakeThreads();
       if (setsTimer) {
-        later(timerRings, GATHER_NANOS);
+        later(() -> isTimerSet = false, GATHER_NANOS);
       }
-      if ((hasLeftovers || (++turns >= MAX_TURNS && callers.hasQueued()))
-          && later(serveLeftovers, 0)) {
+      if ((hasLeftovers || (++turns >= MAX_TURNS && callers.hasQueued())) && later(() -> {}, 0)) {
         return;
       }
     } while (callers.hasQueued() && mutex.lockIfFree());
@@ -487,11 +483,11 @@ public final class CoreRunner {
     return setsTimer;
   }
 
-  /** Returns false if the node has closed. */
+  /** Has the network thread run an event under the mutex. Returns false if the node has closed. */
   @SuppressWarnings("FutureReturnValueIgnored") // onLoop notes failures.
   private boolean later(Runnable event, long nanos) {
     try {
-      sockets.loop().schedule(event, nanos, TimeUnit.NANOSECONDS);
+      sockets.loop().schedule(() -> onLoop(event), nanos, TimeUnit.NANOSECONDS);
       return true;
     } catch (RejectedExecutionException e) {
       return false;
