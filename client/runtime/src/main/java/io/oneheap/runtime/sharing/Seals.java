@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +35,33 @@ public final class Seals {
           StringBuilder.class,
           StringWriter.class);
 
+  /** Whether a class is a buffer or a renderer's own. Every piece of a rendering's output asks. */
+  private static final ClassValue<Boolean> STAYS_INSIDE =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return BUFFERS.contains(type) || isRenderer(type.getName().replace('.', '/'));
+        }
+      };
+
   /** For a thread that {@link ThreadReads} does not know. A guard must not make it a strand. */
   private static final ThreadLocal<@Nullable Seal> LATEST = new ThreadLocal<>();
 
   /** A thread needs to see only its own write of this. */
   private static boolean hasAnyBegun;
+
+  /** The seal outlives the rendering. A plain weak reference would count as the program's. */
+  private static final class IsPlainData extends WeakReference<Object> implements BooleanSupplier {
+    IsPlainData(Object top) {
+      super(top);
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      Object top = get();
+      return top != null && PlainData.isAllThatIsIn(top);
+    }
+  }
 
   private Seals() {}
 
@@ -55,12 +78,7 @@ public final class Seals {
         seal.breakOpen();
       }
     } else if (top != null) {
-      WeakReference<Object> weak = new WeakReference<>(top); // The seal outlives the rendering.
-      seal.require(
-          () -> {
-            Object same = weak.get();
-            return same != null && PlainData.isAllThatIsIn(same);
-          });
+      seal.require(new IsPlainData(top));
     }
   }
 
@@ -90,10 +108,7 @@ public final class Seals {
 
   /** Precedes a renderer's output, which may wait for whoever reads it. */
   public static void writingTo(@Nullable Object target) {
-    if (target != null
-        && unbroken() != null
-        && !BUFFERS.contains(target.getClass())
-        && !isRenderer(target.getClass().getName().replace('.', '/'))) {
+    if (hasAnyBegun && target != null && !STAYS_INSIDE.get(target.getClass())) {
       breakOpen();
     }
   }
