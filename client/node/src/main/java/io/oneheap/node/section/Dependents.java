@@ -48,11 +48,11 @@ public final class Dependents {
   /** Returns the strands whose reads show an unsaved batch. */
   public List<Strand> of(Batch batch) {
     List<Strand> all = orderedAfter(batch);
-    return all.isEmpty()
-        ? all
-        : all.stream()
-            .filter(strand -> !strand.isBehindLock() || strand.shownBatches().contains(batch))
-            .toList();
+    List<Strand> shown = List.of();
+for (int i = 0; i < all.size(); i++) {
+Strand strand = all.get(i);
+if (!strand.isBehindLock() || strand.shownBatches().contains(batch)) { shown = Lists.plus(shown, strand); } }
+return shown;
   }
 
   /** Returns a batch's heirs, with the tasks that depend on it or whose parents do. */
