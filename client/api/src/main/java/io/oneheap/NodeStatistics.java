@@ -19,6 +19,8 @@ import java.util.Map;
  * @param callsSent {@link Delegated} calls, and offers of sections, that went to the stripe
  * @param callsServed such calls, from any node, whose bodies this node ran and published
  * @param sectionsShipped sections of this node's threads that their lock's holder ran
+ * @param sectionsSpeculated sections of this node's threads that were saved without taking their
+ *     lock
  * @param hotLocks the plain locks that would gain from {@link Delegated}, by class and call site.
  *     Each counts the times that it was found moving between nodes, at most four a second
  */
@@ -36,4 +38,5 @@ public record NodeStatistics(
     long callsSent,
     long callsServed,
     long sectionsShipped,
+    long sectionsSpeculated,
     Map<String, Long> hotLocks) {}

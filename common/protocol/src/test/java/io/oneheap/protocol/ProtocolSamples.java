@@ -155,6 +155,10 @@ final class ProtocolSamples {
     to.done(3, 7);
     to.tokensUsed();
     to.keepLocks(new long[] {21, 22});
+    Output slots = new Output();
+    ReadSet.addAddition(slots, 3, -1);
+    ReadSet reads = new ReadSet(ID, List.of(new ReadSet.Entry(ID, 9, true, slots.toInput())));
+    to.speculation(8, 6, reads, Premises.NONE, new Input(encode("changes")));
     to.askOutcome(-64, 65);
     to.askAnswer(-66, 67);
     to.fetchAt(18, 25, new long[] {19, 20});
@@ -270,6 +274,8 @@ final class ProtocolSamples {
           shipment.needs(),
           shipment.bases(),
           comparable(shipment.drafts()));
+    } else if (argument instanceof ReadSet reads) {
+      return comparable(reads.write(new Output()).toInput());
     } else if (argument instanceof Input in) {
       return HexFormat.of().formatHex(in.array(), in.position(), in.position() + in.remaining());
     }

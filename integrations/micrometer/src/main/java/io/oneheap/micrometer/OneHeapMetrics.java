@@ -32,7 +32,11 @@ public final class OneHeapMetrics implements MeterBinder {
           new Count(
               "sections.shipped",
               "Sections run by their lock's holder",
-              NodeStatistics::sectionsShipped));
+              NodeStatistics::sectionsShipped),
+          new Count(
+              "sections.speculated",
+              "Sections saved without taking their lock",
+              NodeStatistics::sectionsSpeculated));
 
   private static final List<Count> TRAFFIC =
       List.of(

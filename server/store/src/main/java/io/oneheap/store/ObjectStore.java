@@ -8,6 +8,7 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.store.batch.BaseCheck;
 import io.oneheap.store.batch.BatchCheck;
@@ -15,6 +16,7 @@ import io.oneheap.store.batch.BatchPlan;
 import io.oneheap.store.batch.Forecast;
 import io.oneheap.store.batch.Overwrites;
 import io.oneheap.store.batch.Planner;
+import io.oneheap.store.batch.ReadCheck;
 import io.oneheap.store.batch.Rewrite;
 import io.oneheap.store.batch.Room;
 import io.oneheap.store.batch.SlotOffsets;
@@ -202,6 +204,11 @@ public final class ObjectStore {
   /** Returns whether these objects hold what a checked batch's writer saw, in each base's scope. */
   public boolean stillHas(Input changes, List<Premises.Base> bases) {
     return BaseCheck.holds(changes, bases, cells, slotOffsets);
+  }
+
+  /** See {@link ReadCheck#changesNow}. */
+  public @Nullable Input changesNow(ReadSet reads, Input changes) {
+    return ReadCheck.changesNow(reads, changes, cells, slotOffsets);
   }
 
   private Outcome overwrite(Cell[] targets, long stamp, List<Long> locks) {

@@ -32,6 +32,7 @@ final class Audit {
     nodes.forEach(node -> node.threads.forEach(simulation::finish));
     simulation.tills.audit();
     simulation.transfers.audit();
+    simulation.train.audit();
     simulation.garden.audit();
     demandProgress(nodes);
     drain(nodes);

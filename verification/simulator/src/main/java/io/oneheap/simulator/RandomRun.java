@@ -54,6 +54,9 @@ final class RandomRun {
     if (world.oneIn(2)) {
       simulation.counts.open();
     }
+    if (stripes == 1 && seed % 3 == 0 && !simulation.storeMayFill()) {
+      simulation.train.open(world.oneIn(2));
+    }
     RandomWorkload workload = new RandomWorkload(simulation);
     for (long count = world.between(2, 4); count > 0; count--) {
       workload.startNode("n" + count);

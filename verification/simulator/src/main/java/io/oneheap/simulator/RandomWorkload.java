@@ -98,6 +98,7 @@ final class RandomWorkload {
     simulation.garden.tend(node);
     simulation.tills.staff(node, simulation.transfers);
     simulation.transfers.staff(node);
+    simulation.train.staff(node);
     simulation.races.staff(node);
     simulation.counts.staff(node);
     if (simulation.stripes.size() > 1) {
@@ -115,6 +116,7 @@ final class RandomWorkload {
     List.copyOf(dozing).forEach(this::rouse);
     simulation.tills.rush(nanos);
     simulation.transfers.rush(nanos);
+    simulation.train.rush(nanos);
     simulation.races.rush(nanos);
     simulation.counts.rush(nanos);
   }

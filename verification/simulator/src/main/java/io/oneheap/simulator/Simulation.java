@@ -7,6 +7,7 @@ import io.oneheap.simulator.workload.Counts;
 import io.oneheap.simulator.workload.Garden;
 import io.oneheap.simulator.workload.RaceCheck;
 import io.oneheap.simulator.workload.Tills;
+import io.oneheap.simulator.workload.Train;
 import io.oneheap.simulator.workload.Transfers;
 import io.oneheap.simulator.world.World;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ final class Simulation extends SimulatedCluster {
   final Garden garden = new Garden(this);
   final Tills tills = new Tills(this, garden);
   final Transfers transfers = new Transfers(this, garden);
+  final Train train = new Train(this);
   final RaceCheck races = new RaceCheck(this);
   final Counts counts = new Counts(this);
 

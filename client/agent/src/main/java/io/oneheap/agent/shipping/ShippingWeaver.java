@@ -11,6 +11,8 @@ import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.runtime.shipping.Initialisers;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Site;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.tree.ClassNode;
@@ -28,6 +30,7 @@ public final class ShippingWeaver {
   private final SealWeaver seals;
   private final AdditionWeaver additions;
   private final Set<String> tooLarge;
+  private final Set<MethodNode> mayLoopForEver = new HashSet<>();
 
   /** Takes the names and descriptors of the methods that have no room for offers and guards. */
   public ShippingWeaver(ClassNode node, Hierarchy hierarchy, Set<String> tooLarge) {
@@ -65,12 +68,23 @@ public final class ShippingWeaver {
 
   /** Adds the twins of the blocks. Comes before the passes that rewrite code. */
   public void outlineBlocks() {
+    for (MethodNode method : node.methods) {
+      if (EndlessLoops.mayBeIn(method)) {
+        mayLoopForEver.add(method);
+      }
+    }
     // An interface can have no twin before Java 8.
     if ((node.version & 0xFFFF) >= ((node.access & ACC_INTERFACE) != 0 ? V1_8 : V1_7)) {
       for (MethodNode method : List.copyOf(node.methods)) {
         if (hasRoom(method)) {
           List<MethodNode> twins = BlockOutliner.weave(node.name, method, hierarchy);
           twins.forEach(GuardWeaver::weaveLoops);
+          twins.stream()
+              .filter(
+                  twin ->
+                      Arrays.stream(twin.instructions.toArray())
+                          .anyMatch(EndlessLoops::makesEndlessStream))
+              .forEach(mayLoopForEver::add);
           node.methods.addAll(twins);
         }
       }
@@ -80,6 +94,7 @@ public final class ShippingWeaver {
   /** Comes before the passes that replace calls and fields. */
   public void guard(MethodNode method) {
     if (hasRoom(method)) {
+      Counters.weave(node.name, method);
       additions.weave(method);
     } else {
       additions.weaveWithoutRoom(method);
@@ -91,6 +106,9 @@ public final class ShippingWeaver {
     } else if (hasRoom(method)) {
       GuardWeaver.weave(method, checks, hierarchy);
       seals.weaveBlocks(method);
+      if (mayLoopForEver.contains(method)) {
+        method.instructions.insert(GuardWeaver.hook("mayLoopForEver"));
+      }
     } else {
       method.instructions.insert(GuardWeaver.trap("calls a method that is too large to guard"));
     }

@@ -8,7 +8,6 @@ import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.engine.conflicts.Names;
 import io.oneheap.node.engine.core.NodeCore;
 import io.oneheap.node.engine.core.NodeSettings;
-import io.oneheap.node.engine.delegation.Outcome;
 import io.oneheap.node.engine.delegation.Run;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.locks.HotLocks;
@@ -48,6 +47,7 @@ public final class Node implements AutoCloseable {
   public final Blocks blocks;
   public final CommitListeners commitListeners;
   public final LockSets lockSets;
+  public final ShippingCalls shipping;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -67,6 +67,7 @@ public final class Node implements AutoCloseable {
     blocks = new Blocks(this, runner);
     commitListeners = new CommitListeners(this, runner);
     lockSets = new LockSets(this, runner);
+    shipping = new ShippingCalls(runner);
     skippedReleases = new SkippedReleases(runner);
     rewrites = new Rewrites(this, runner);
     lanes = new LaneCalls(runner);
@@ -238,6 +239,9 @@ public final class Node implements AutoCloseable {
    */
   public @Nullable Object readSlot(
       Strand strand, Handle handle, int slot, @Nullable Slots inOutage) {
+    if (strand.speculation != null) {
+      return strand.speculation.get(handle, slot);
+    }
     SlotSource clean = strand.readView().cleanSource(handle);
     Object value = clean == null ? null : clean.get(slot);
     if (clean != null && strand.readView().stillShows(handle)) {
@@ -254,6 +258,9 @@ public final class Node implements AutoCloseable {
 
   /** Does {@link #readSlot} for a packed body. */
   public long readBits(Strand strand, Handle handle, int slot) {
+    if (strand.speculation != null) {
+      return strand.speculation.get(handle, slot) instanceof Long bits ? bits : 0;
+    }
     SlotSource clean = strand.readView().cleanSource(handle);
     long bits = clean == null ? 0 : clean.bits(slot);
     if (clean != null && strand.readView().stillShows(handle)) {
@@ -265,6 +272,9 @@ public final class Node implements AutoCloseable {
   }
 
   private Slots readFor(Strand strand, Handle handle, int slot) {
+    if (strand.speculation != null) {
+      return strand.speculation.read(handle);
+    }
     Slots drafted = core.lanes.read(strand, handle);
     return drafted != null ? drafted : runner.block(() -> core.read(strand, handle, slot));
   }
@@ -277,6 +287,10 @@ public final class Node implements AutoCloseable {
 
   /** Drafts a write. The value is a slot's value, with a handle for a reference. */
   public void set(Strand strand, Handle handle, int slot, @Nullable Object value) {
+    if (strand.speculation != null) {
+      strand.speculation.set(handle, slot, value);
+      return;
+    }
     StackRoom.forStep();
     try {
       if (!strand.setAgain(handle, slot, value) && !lanes.set(strand, handle, slot, value)) {
@@ -289,6 +303,10 @@ public final class Node implements AutoCloseable {
 
   /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
   public void splice(Strand strand, Handle handle, int index, int removed, int inserted) {
+    if (strand.speculation != null) {
+      strand.speculation.splice(handle, index, removed, inserted);
+      return;
+    }
     try {
       if (!lanes.splice(strand, handle, index, removed, inserted)) {
         runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
@@ -301,6 +319,9 @@ public final class Node implements AutoCloseable {
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
     strand.noteRequest(mode);
+    if (strand.shipped != null && strand.shipped.reenter(handle, mode)) {
+      return;
+    }
     if (mode == Mode.READ) {
       strand.readView().seal.check();
     }
@@ -348,6 +369,9 @@ public final class Node implements AutoCloseable {
   public boolean acquire(Strand strand, Handle handle, Mode mode, long limitNanos)
       throws InterruptedException {
     strand.noteRequest(mode);
+    if (strand.shipped != null && strand.shipped.reenter(handle, mode)) {
+      return true;
+    }
     commitListeners.beforeAcquire(strand, mode);
     if (lanes.reenter(strand, handle, mode)
         || lanes.enter(strand, handle, mode)
@@ -470,6 +494,9 @@ public final class Node implements AutoCloseable {
 
   /** See {@link NodeCore#release}. */
   public void release(Strand strand, Handle handle) {
+    if (strand.shipped != null && strand.shipped.leftOwn(handle)) {
+      return;
+    }
     boolean hadFailed = strand.section.failure != null;
     try {
       saveAdditions(strand, handle);
@@ -521,29 +548,6 @@ public final class Node implements AutoCloseable {
     } finally {
       commitListeners.afterRelease(strand, false);
     }
-  }
-
-  /** See {@link NodeCore#call}. */
-  public @Nullable Object[] delegate(Handle lock, @Nullable Object[] arguments) {
-    Strand strand = strand();
-    strand.noteRequest(Mode.WRITE);
-    return runner.blockForAnswer(() -> core.call(strand, lock, arguments), strand);
-  }
-
-  /** See {@link Handle#isIdleHere}. */
-  public static boolean isIdleHere(Handle lock) {
-    return lock.isIdleHere();
-  }
-
-  /** See {@link Strand#mayOffer}. It takes no lock. */
-  public boolean mayOffer(Strand strand, Handle lock) {
-    return strand.mayOffer(lock);
-  }
-
-  /** See {@link NodeCore#offer}. */
-  public Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
-    strand.noteRequest(Mode.WRITE);
-    return runner.blockForAnswer(() -> core.offer(strand, lock, parcel), strand);
   }
 
   /** Makes a strand the current thread's, and returns the one that was. */

@@ -23,6 +23,9 @@ public abstract class LockFields extends CacheFields {
   /** Whether the last section that this node offered on the lock went to its holder. */
   public boolean isShipped;
 
+  /** Set once this node has speculated on the lock, or served sections that were shipped to it. */
+  public @Nullable SpeculationRecord speculations;
+
   /** What must run before the next recall is answered. Any thread may set it. */
   public volatile @Nullable Runnable lastCall;
 
@@ -68,5 +71,15 @@ public abstract class LockFields extends CacheFields {
     Lock grant = lock;
     return (grant != null && grant.granted() == Mode.WRITE && !grant.isRecalled() && !isServed)
         || creation != Creation.SAVED;
+  }
+
+  /** Returns {@link #speculations}, and makes that first if need be. */
+  public SpeculationRecord speculationRecord() {
+    SpeculationRecord record = speculations;
+    if (record == null) {
+      record = new SpeculationRecord();
+      speculations = record;
+    }
+    return record;
   }
 }

@@ -74,7 +74,7 @@ public abstract sealed class SlotSource permits Slots, MutableCopy {
   }
 
   /** Returns what {@link #boxed} would give after a write of this value. */
-  final @Nullable Object asStored(@Nullable Object value) {
+  public final @Nullable Object asStored(@Nullable Object value) {
     if (width == Body.VALUES) {
       return value;
     }

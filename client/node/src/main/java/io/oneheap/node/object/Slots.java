@@ -139,7 +139,7 @@ public final class Slots extends SlotSource {
   }
 
   /** Writes one slot as the body has it. Past the end it is null or zero. */
-  void write(Output out, int slot) {
+  public void write(Output out, int slot) {
     if (width == Body.VALUES) {
       Values.write(out, get(slot));
       return;

@@ -4,6 +4,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Lock;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Shipment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.AbstractList;
@@ -209,5 +210,14 @@ public final class Holds {
 
   public boolean isAnyBackdated() {
     return all().stream().anyMatch(hold -> hold.isBackdated);
+  }
+
+  /** Returns the locks as a section that runs elsewhere, or speculates, counts them. */
+  public List<Shipment.HeldLock> forShipment() {
+    List<Shipment.HeldLock> locks = new ArrayList<>(count());
+    for (Hold hold : all()) {
+      locks.add(new Shipment.HeldLock(hold.lock.handle.id(), hold.mode, hold.depth));
+    }
+    return locks;
   }
 }

@@ -65,6 +65,11 @@ public final class ShippedBody {
     return taken.remove(lock);
   }
 
+  /** Does {@link #left} for a lock that is the body's from the start, which asks nothing more. */
+  public boolean leftOwn(Handle lock) {
+    return (lock.equals(hotLock) || callers(lock) != null) && left(lock);
+  }
+
   public boolean isInside(Handle lock) {
     return taken.contains(lock);
   }

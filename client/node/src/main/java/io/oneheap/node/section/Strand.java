@@ -9,6 +9,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Waiter;
 import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Shipment;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,9 @@ public final class Strand {
   /** Set while the strand runs a section that was shipped to it. */
   public @Nullable ShippedBody shipped;
 
+  /** Set, along with {@link #shipped}, while the strand runs a section without its lock. */
+  public @Nullable Speculation speculation;
+
   /** Set once a delegated body relies on not holding a lock, which its caller may well hold. */
   public boolean askedAboutOtherLock;
 
@@ -89,7 +93,7 @@ public final class Strand {
   }
 
   public boolean holdsWriteLock() {
-    return holds.writeCount() > 0;
+    return holds.writeCount() > 0 || speculation != null;
   }
 
   public void noteRequest(Mode mode) {
@@ -257,6 +261,17 @@ public final class Strand {
   /** Returns whether a section on this lock could run elsewhere, with the strand's drafts. */
   public boolean mayOffer(Handle lock) {
     return isUntroubled() && !holds(lock) && mayCallElsewhere();
+  }
+
+  /** Returns whether a strand that {@link #mayOffer} a section could also speculate. */
+  public boolean maySpeculate() {
+    return drafts.signalled == null
+        && !readView.hasSignals
+        && !reads.early.locks.any()
+        && !reads.early.isOn()
+        && section.correction == null
+        && holds.count() + drafts.size() <= Shipment.MAX_IDS
+        && (holds.count() == 0 || holds.all().get(0).mode == Mode.WRITE);
   }
 
   /** Returns whether a call, shipped or delegated, would see elsewhere all that it sees here. */

@@ -78,6 +78,23 @@ public final class ExplicitHolds {
     }
   }
 
+  /** Hides the thread's holds from a speculation, until {@link #resume} is given the result. */
+  public static @Nullable ExplicitHolds setAside() {
+    ExplicitHolds callers = everTaken ? CURRENT.get() : null;
+    if (callers != null) {
+      CURRENT.set(new ExplicitHolds());
+    }
+    return callers;
+  }
+
+  public static void resume(@Nullable ExplicitHolds callers) {
+    if (callers != null) {
+      CURRENT.set(callers);
+    } else {
+      forgetAll();
+    }
+  }
+
   static boolean hasAfter(@Nullable Object mark) {
     return latest() instanceof Taken taken && taken.serial >= serialAfter(mark);
   }

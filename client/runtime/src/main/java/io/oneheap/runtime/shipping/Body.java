@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a shipped section on an executor, under all the guards. */
+/** One run of a shipped section on an executor, or of a speculation, under all the guards. */
 final class Body extends ServedBody {
   /** These two causes end in a name, from which the caller learns what to do next time. */
   static final String READS = "reads a final field that differs between nodes: ";
@@ -19,13 +19,15 @@ final class Body extends ServedBody {
   private static final int LOOPS_BETWEEN_CLOCK_READS = 1024;
   private static final int MAX_CAUSES = 16;
 
-  final Surroundings surroundings;
+  /** Null for a speculation, which runs on its own node with its own inputs. */
+  private final @Nullable Surroundings surroundings;
+
   private final long startNanos = System.nanoTime();
   private List<Object> inputs = List.of();
   private List<Object> copiedInputs = List.of();
   private int loops;
 
-  Body(Handle lock, Surroundings surroundings) {
+  Body(Handle lock, @Nullable Surroundings surroundings) {
     super(lock);
     this.surroundings = surroundings;
   }
@@ -65,7 +67,7 @@ final class Body extends ServedBody {
     Long hash = constant.hash();
     if (hash == null) {
       throw trap("uses " + constant.name + ", which holds an unshared object that can change");
-    } else if (!surroundings.constants().contains(hash)) {
+    } else if (surroundings != null && !surroundings.constants().contains(hash)) {
       throw trap(READS + constant.name);
     }
     constant.objects().forEach(this::reaching);
@@ -80,6 +82,11 @@ final class Body extends ServedBody {
       throw trap("uses a " + type.getName() + ", which has native methods or a library's");
     } else if (!CodeDigest.covers(type)) {
       throw trap("uses a " + type.getName() + ", whose class file its loader does not list");
+    } else if (surroundings == null && !Initialisers.isReady(type)) {
+      throw trap(
+          "needs "
+              + type.getName()
+              + ", which is not initialised"); // Its caller may be an initialiser.
     }
     super.using(type);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Iterated;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +22,8 @@ final class ChangedCollections {
   private final Map<Long, Boolean> resizedById = new HashMap<>();
 
   void add(Handle collection, boolean resized) {
-    if (collection.creation != Creation.PRIVATE) { // The caller has no iterator on a new one.
+    // The caller of a shipped section has no iterator on a new one.
+    if (collection.creation != Creation.PRIVATE || ExecutorThread.speculating() != null) {
       resizedById.merge(collection.id(), resized, Boolean::logicalOr);
     }
   }
@@ -42,11 +44,23 @@ final class ChangedCollections {
     int last = values.length - 1;
     int first = last - 2 * (Integer) requireNonNull(values[last]);
     for (int i = first; i < last; i += 2) {
-      Handle collection = Shared.node().handle((Long) requireNonNull(values[i]));
-      if (collection.instance() instanceof Iterated iterated) {
-        iterated.oneheapChanged((Boolean) requireNonNull(values[i + 1]));
-      }
+      noteAsOwn((Long) requireNonNull(values[i]), (Boolean) requireNonNull(values[i + 1]));
     }
     return Arrays.copyOf(values, first);
+  }
+
+  /** Notes these changes as the current thread's. */
+  void noteAsOwn() {
+    resizedById.forEach(ChangedCollections::noteAsOwn);
+  }
+
+  private static void noteAsOwn(long id, boolean resized) {
+    if (Shared.node().handle(id).instance() instanceof Iterated iterated) {
+      iterated.oneheapChanged(resized);
+    }
+  }
+
+  boolean has(Handle collection) {
+    return resizedById.containsKey(collection.id());
   }
 }

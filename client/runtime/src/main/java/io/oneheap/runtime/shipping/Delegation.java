@@ -65,7 +65,10 @@ final class Delegation {
         STAYING.contains(site) || HeldMonitors.current().any() || ExecutorThread.guarded() != null;
     Parcel parcel = new Parcel(site);
     @Nullable Object[] message = staysHere ? null : pack(parcel, site, inputs);
-    @Nullable Object[] answer = message == null ? null : Shared.node().delegate(lock, message);
+    @Nullable Object[] answer =
+        message == null
+            ? null
+            : Shared.node().shipping.delegate(Shared.node().strand(), lock, message);
     return answer == null || answer.length == 0
         ? DroppedFrames.<Locals, Throwable>watch(() -> runInPlace(lock, site, inputs))
         : Answer.open(parcel, site, ChangedCollections.takeFrom(answer));

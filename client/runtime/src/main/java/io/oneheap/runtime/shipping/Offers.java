@@ -65,9 +65,8 @@ public final class Offers {
     if (lock.isIdleHere() || !enabled) {
       return false;
     }
-    Node node = Shared.node();
     // A monitor that is shared meanwhile would be held with no shared lock to show for it.
-    return node.mayOffer(node.strand(), lock) && !HeldMonitors.current().any();
+    return Shared.node().strand().mayOffer(lock) && !HeldMonitors.current().any();
   }
 
   /** Returns null if a marked method is to run as a plain one does. */
@@ -97,7 +96,10 @@ public final class Offers {
   }
 
   static @Nullable Locals offer(Handle lock, Site site, Locals inputs) throws Throwable {
-    Locals outputs = site.skipsCall() ? null : ship(lock, site, inputs);
+    Locals outputs = Speculating.attempt(lock, site, inputs);
+    if (outputs == null && !site.offers.skips()) {
+      outputs = ship(lock, site, inputs);
+    }
     if (outputs == null && Shared.node().hotLocks().isSought(lock)) {
       Object locked =
           switch (site.form) {
@@ -125,9 +127,9 @@ public final class Offers {
       return null;
     }
     Node node = Shared.node();
-    Outcome outcome = node.offer(node.strand(), lock, message);
+    Outcome outcome = node.shipping.offer(node.strand(), lock, message);
     if (outcome.values() != null) {
-      site.succeeded();
+      site.offers.succeeded();
       return Answer.open(parcel, site, ChangedCollections.takeFrom(outcome.values()));
     } else if (outcome.cause() != null && !learn(site, outcome.cause())) {
       site.failed(outcome.cause());

@@ -76,10 +76,19 @@ final class Parcel {
   private @Nullable List<FinalField> constantsRead;
 
   private List<FinalField> suggested = List.of();
+  private @Nullable List<Object> sharedObjects;
 
   Parcel(Site site) {
     // With no guards, the copy of any other object could pass for a second one.
     onlyRecords = site.form == Site.Form.DELEGATED;
+  }
+
+  /** Lists what a value would take along: its copies, and the shared objects that they refer to. */
+  static void addObjectsIn(Object value, Site site, List<Object> objects) throws CannotSend {
+    Parcel parcel = new Parcel(site);
+    parcel.sharedObjects = objects;
+    parcel.pack(value);
+    objects.addAll(parcel.copies);
   }
 
   List<Object> copies() {
@@ -159,6 +168,8 @@ final class Parcel {
     if (handle != null) {
       if (StaticConstants.nameOfCopy(value) != null) {
         throw new CannotSend("another node's static constant");
+      } else if (sharedObjects != null) {
+        sharedObjects.add(value);
       }
       return PendingMapEntries.saveFor(handle);
     }

@@ -89,4 +89,9 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
   public final void changed(Handle collection, boolean resized) {
     changed.add(collection, resized);
   }
+
+  @Override
+  public final boolean hasChanged(Handle collection) {
+    return changed.has(collection);
+  }
 }

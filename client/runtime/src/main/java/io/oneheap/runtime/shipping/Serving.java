@@ -42,7 +42,7 @@ public final class Serving {
     Body body = new Body(run.lock(), caller);
     @Nullable Object[] answer = null;
     try {
-      answer = outcomeOf(body, site, message);
+      answer = outcomeOf(body, site, message, 1 + caller.length());
     } catch (Parcel.CannotSend e) {
       body.noteTrap("hands back " + e.getMessage());
     } catch (Throwable e) {
@@ -59,14 +59,14 @@ public final class Serving {
 
   /** Returns the answer, or null after a trap. */
   private static @Nullable Object @Nullable [] outcomeOf(
-      Body body, Site site, @Nullable Object[] message) throws Throwable {
+      Body body, Site site, @Nullable Object[] message, int firstInput) throws Throwable {
     Parcel parcel = new Parcel(site);
     Locals outputs = Locals.empty();
     Throwable thrown = null;
     ExecutorThread.guard(body);
     try {
       body.using(site.owner);
-      List<@Nullable Object> inputs = parcel.unpackFrom(1 + body.surroundings.length(), message);
+      List<@Nullable Object> inputs = parcel.unpackFrom(firstInput, message);
       body.begin(parcel);
       outputs = site.invoke(inputs);
     } catch (Throwable e) {

@@ -24,8 +24,8 @@ public final class Site {
   private static final String PREFIX = "oneheap$";
   private static final MethodType TWIN = MethodType.methodType(Locals.class, Locals.class);
 
-  /** A site that always traps is still offered once in this many calls. */
-  private static final int MAX_SKIPS = 1024;
+  /** A section first speculates after this many calls on locks that other nodes use too. */
+  private static final int CALLS_BEFORE_SPECULATING = 64;
 
   private static final Map<String, Site> BY_NAME = new ConcurrentHashMap<>();
   private static final ClassValue<Map<String, Site>> BY_TWIN =
@@ -79,13 +79,11 @@ public final class Site {
   final Set<String> storedClasses = ConcurrentHashMap.newKeySet();
 
   final CallSite callSite = new CallSite();
+  final Backoff offers = new Backoff(0);
+  final Backoff speculations = new Backoff(CALLS_BEFORE_SPECULATING);
 
   private final String description;
   private final MethodHandle twin;
-
-  // Threads race for these, which at worst costs or spares a few offers.
-  private int penalty;
-  private int skips;
 
   Site(Class<?> owner, String twinName) {
     boolean isOperation = owner == Operations.class;
@@ -148,25 +146,9 @@ public final class Site {
     return description;
   }
 
-  /** Returns whether this call should not be offered, since recent ones were in vain. */
-  boolean skipsCall() {
-    int left = skips;
-    if (left > 0) {
-      skips = left - 1;
-    }
-    return left > 0;
-  }
-
-  /** Each failure in a row doubles the calls to skip, from the third on. */
+  /** Notes an offer that was in vain. */
   void failed(String why) {
     HotLockAdvice.sentBack(why);
-    penalty = Math.min(4 * MAX_SKIPS, 2 * penalty + 1);
-    skips = penalty / 4;
-  }
-
-  void succeeded() {
-    if (penalty > 0) {
-      penalty /= 2;
-    }
+    offers.failed();
   }
 }

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.shipping;
 
 import io.oneheap.node.api.Node;
+import io.oneheap.node.section.Speculation;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.InitializerEffects;
@@ -176,6 +177,30 @@ public final class Traps {
     Body body = Body.current();
     if (body != null && Body.mayBeOwnTrouble(thrown)) {
       throw body.trap("meets " + thrown);
+    }
+  }
+
+  /** Starts a method that old copies could keep looping, with no read that would end that. */
+  public static void mayLoopForEver() {
+    if (ExecutorThread.speculating() instanceof Body body) {
+      throw body.trap("may loop for ever");
+    }
+  }
+
+  /** Precedes the store in {@code x.field += amount}, where nothing else uses either value. */
+  public static void beginAddition() {
+    adding(true);
+  }
+
+  public static void endAddition() {
+    adding(false);
+  }
+
+  private static void adding(boolean isAdding) {
+    Speculation speculation =
+        ExecutorThread.speculating() == null ? null : Shared.node().strand().speculation;
+    if (speculation != null) {
+      speculation.isAdding = isAdding;
     }
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
 
 /** Writes and reads {@link CommitMessages}. */
@@ -24,6 +25,8 @@ public final class CommitCodec {
   private static final int KEEP_LOCKS = Tags.COMMIT + 12;
   private static final int COUNTED = Tags.COMMIT + 13;
 
+  private static final int SPECULATION = Tags.COMMIT + 14;
+
   private CommitCodec() {}
 
   /** Writes what a node sends. */
@@ -32,6 +35,14 @@ public final class CommitCodec {
     default void batch(long number, long confirmed, Premises premises, Input changes) {
       premises
           .write(begin(BATCH).writeVar(number).writeVar(number - confirmed))
+          .writeSized(changes);
+    }
+
+    @Override
+    default void speculation(
+        long number, long confirmed, ReadSet reads, Premises premises, Input changes) {
+      premises
+          .write(reads.write(begin(SPECULATION).writeVar(number).writeVar(number - confirmed)))
           .writeSized(changes);
     }
 
@@ -73,6 +84,11 @@ public final class CommitCodec {
       case BATCH -> {
         long number = in.readVar();
         to.batch(number, number - in.readVar(), Premises.read(in), in.readSized());
+      }
+      case SPECULATION -> {
+        long number = in.readVar();
+        to.speculation(
+            number, number - in.readVar(), ReadSet.read(in), Premises.read(in), in.readSized());
       }
       case PART -> {
         long number = in.readVar();

@@ -3,6 +3,7 @@ package io.oneheap.protocol.message;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
 
 /** The messages about batches and their results. */
@@ -20,6 +21,13 @@ public final class CommitMessages {
      * @param changes as {@code Changes} defines them
      */
     void batch(long number, long confirmed, Premises premises, Input changes);
+
+    /**
+     * Does {@link #batch} for a section that ran without its lock, in a heap of one stripe. It is
+     * refused as {@link Refusal#ABORTED} if a node has or awaits the lock. New versions of the
+     * objects whose slots it lists follow the result.
+     */
+    void speculation(long number, long confirmed, ReadSet reads, Premises premises, Input changes);
 
     /**
      * Publishes this stripe's part of a batch over several stripes. It is numbered and resent as a

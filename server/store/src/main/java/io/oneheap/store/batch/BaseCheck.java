@@ -71,13 +71,7 @@ public final class BaseCheck implements Changes.Visitor {
       present.writeVar(slots.length());
     }
     for (int slot : scope.slotsBehind(written.toIntArray())) {
-      if (slot < slots.length()) {
-        int offset = slots.offsetOf(slot);
-        cell.copy(offset, slots.offsetOf(slot + 1) - offset, present);
-      } else {
-        int bytes = Math.max(1, slots.width());
-        present.writeBytes(new byte[bytes], 0, bytes);
-      }
+      slots.copySlot(slot, present);
     }
     return Premises.digest(present);
   }

@@ -73,6 +73,17 @@ final class SlotFinder {
     return windowOffset + place;
   }
 
+  /** Adds a slot to {@code out}. One past the end counts as null or zero. */
+  void copySlot(int wanted, Output out) {
+    if (wanted < length) {
+      int offset = offsetOf(wanted);
+      body.copy(offset, offsetOf(wanted + 1) - offset, out);
+    } else {
+      int bytes = Math.max(1, width);
+      out.writeBytes(new byte[bytes], 0, bytes);
+    }
+  }
+
   /** Goes to the last multiple of the stride before a slot, noting those that were not known. */
   private void leapTowards(int wanted, IntArrayList known) {
     int passed = Math.min(wanted / STRIDE, known.size());

@@ -7,6 +7,7 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.SlotSets;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.batch.Forecast;
@@ -86,6 +87,21 @@ public final class BatchLogger {
     } else {
       logBatch(sent, false);
     }
+  }
+
+  /** Returns false for a resend. Otherwise {@link #logSpeculation} must follow. */
+  public boolean acceptSpeculation(Sent sent, BatchWindow window) {
+    boolean isNew = !window.hasLogged(sent.number());
+    if (isNew) {
+      accept(sent, window);
+    }
+    return isNew;
+  }
+
+  /** Nothing is held back, since its heap has no parts. */
+  public void logSpeculation(Sent sent, ReadSet reads, boolean blocked) {
+    Records.Batch batch = stamped(sent);
+    log.append(out -> Records.speculation(out, batch, reads, blocked));
   }
 
   public void part(Sent sent, Part part, BatchWindow window) {

@@ -6,6 +6,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.ThisRelease;
@@ -32,33 +33,6 @@ import org.jspecify.annotations.Nullable;
  * tokens. It depends on nothing but the records, so it is the same on every server.
  */
 public final class SavedState implements Records.Visitor {
-  /** Hears what each record did, once it has done it. */
-  public interface Observer {
-    /** A hint that these objects will change next. */
-    void foresee(LongList ids);
-
-    /** Unlike the others, this comes before the store changes. */
-    void beforeChanges(Input changes, long stamp);
-
-    /** A batch has its result, or a part is refused. */
-    void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome);
-
-    void prepared(PreparedPart part);
-
-    void decided(PreparedPart part, long stamp, ObjectStore.Outcome outcome);
-
-    /** Follows {@link #decided}, and the answers to any calls that the part had claimed. */
-    void afterOutcome();
-
-    void expired(Incarnation incarnation);
-
-    void tokenEra(long name);
-
-    void freed(LongList ids);
-
-    void answered(long caller, long number, Input parcel);
-  }
-
   private final ObjectStore store;
   private final Counters counters;
   private final boolean isFirstStripe;
@@ -85,7 +59,7 @@ public final class SavedState implements Records.Visitor {
   private Grace grace = new Grace(0);
   private long stripesInUse;
   private long leaseNanos = ServerSettings.LEASE_NANOS;
-  private @Nullable Observer observer;
+  private @Nullable StateObserver observer;
 
   /** With plenty of Java heap. */
   public SavedState(ObjectStore store, LongPredicate owns, Counters counters) {
@@ -212,7 +186,7 @@ public final class SavedState implements Records.Visitor {
   }
 
   /** Has the processor fetch what these records will change, for all of them at once. */
-  public void foresee(List<Input> records, @Nullable Observer watching) {
+  public void foresee(List<Input> records, @Nullable StateObserver watching) {
     lookahead.read(records, foreseen);
     store.warmForChange(foreseen);
     if (watching != null) {
@@ -221,7 +195,7 @@ public final class SavedState implements Records.Visitor {
     foreseen.clear();
   }
 
-  public void apply(Input record, @Nullable Observer watching) {
+  public void apply(Input record, @Nullable StateObserver watching) {
     observer = watching;
     Records.Batch decoded = lookahead.take(record);
     if (decoded != null) {
@@ -253,6 +227,29 @@ public final class SavedState implements Records.Visitor {
             ? store.apply(batch.changes(), batch.stamp(), batch.premises().locks(), batch.room())
             : ObjectStore.Outcome.refused(refusal);
     giveResult(batch, sender, isRun, outcome);
+  }
+
+  @Override
+  public void speculation(ReadSet reads, boolean blocked, Records.Batch batch) {
+    Incarnation sender = advance(batch);
+    Input changes =
+        checkPremises(batch, sender, false) == null && !blocked
+            ? store.changesNow(reads, batch.changes())
+            : null;
+    if (changes != null && observer != null) {
+      observer.beforeChanges(changes, batch.stamp());
+    }
+    ObjectStore.Outcome outcome =
+        changes != null
+            ? store.apply(changes, batch.stamp(), batch.premises().locks(), batch.room())
+            : ObjectStore.Outcome.refused(blocked ? Refusal.ABORTED : Refusal.CONFLICT);
+    count(batch, sender, false, outcome);
+    if (outcome.refusal() == null) {
+      sender.trail.disown(batch, reads);
+    }
+    if (observer != null) {
+      observer.speculationSaved(batch, reads, changes != null ? changes : batch.changes(), outcome);
+    }
   }
 
   @Override
@@ -347,7 +344,7 @@ public final class SavedState implements Records.Visitor {
     return wellBased && batch.premises().unseen().isEmpty() ? null : Refusal.CONFLICT;
   }
 
-  private void giveResult(
+  private void count(
       Records.Batch batch, Incarnation sender, boolean isRun, ObjectStore.Outcome outcome) {
     Refusal refusal = outcome.refusal();
     if (refusal != null) {
@@ -356,11 +353,16 @@ public final class SavedState implements Records.Visitor {
       lockHistory.add(batch.stamp(), batch.premises(), batch.changes());
     }
     counters.batches++;
+  }
+
+  private void giveResult(
+      Records.Batch batch, Incarnation sender, boolean isRun, ObjectStore.Outcome outcome) {
+    count(batch, sender, isRun, outcome);
     if (observer != null) {
       observer.resultSaved(batch, outcome);
     }
     if (isRun) {
-      answers.settle(batch, refusal == null, this::answered);
+      answers.settle(batch, outcome.refusal() == null, this::answered);
     }
   }
 

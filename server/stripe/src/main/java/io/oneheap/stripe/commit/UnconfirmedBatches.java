@@ -3,6 +3,7 @@ package io.oneheap.stripe.commit;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Records;
@@ -45,6 +46,15 @@ final class UnconfirmedBatches {
     }
     stamps.add(batch.stamp());
     return behind.isEmpty() || store.stillHas(batch.changes(), behind);
+  }
+
+  /** Follows a speculation. Its node has checked nothing against the slots that it lists. */
+  void disown(Records.Batch batch, ReadSet reads) {
+    for (ReadSet.Entry entry : reads.entries()) {
+      if (entry.isWritten()) {
+        covered.putAndMoveToLast(entry.id(), new Covered(batch.stamp(), batch.number()));
+      }
+    }
   }
 
   private long lastChangeByOthers(long id, long stamp) {

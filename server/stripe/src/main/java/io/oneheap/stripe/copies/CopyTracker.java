@@ -2,6 +2,7 @@ package io.oneheap.stripe.copies;
 
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.store.ObjectStore;
@@ -43,6 +44,8 @@ public final class CopyTracker {
   /** A steady reader's copy that the present batch has outdated. */
   private record Push(NodeCopies node, long id, long stamp, int left) {}
 
+  private record Refresh(NodeStream stream, Want want) {}
+
   private final ObjectStore store;
   private final PartWaits waits;
   private final Absences absences;
@@ -54,6 +57,7 @@ public final class CopyTracker {
   private final Int2ObjectOpenHashMap<NodeCopies> nodes = new Int2ObjectOpenHashMap<>();
   private final LongList warming = new LongArrayList();
   private final List<Push> due = new ArrayList<>();
+  private final List<Refresh> refreshes = new ArrayList<>();
 
   /** The objects of which an undecided part has invalidated a copy. */
   private final LongSet outdatedByParts = new LongOpenHashSet(0);
@@ -176,6 +180,38 @@ public final class CopyTracker {
         && follow(node, want.id())) {
       stream.tellThrough();
       bringUpToDate(node, want);
+    }
+  }
+
+  /**
+   * Invalidates a speculating node's own copies of the objects whose new versions it cannot know.
+   */
+  public void outdateWritten(NodeStream stream, ReadSet reads) {
+    for (ReadSet.Entry entry : reads.entries()) {
+      if (entry.isWritten() && followers.remove(entry.id(), stream.number)) {
+        invalidate(of(stream), entry.id());
+      }
+    }
+  }
+
+  /** Has {@link #sendRefreshes} send the objects of which a speculation has read single slots. */
+  public void refresh(NodeStream stream, ReadSet reads) {
+    for (ReadSet.Entry entry : reads.entries()) {
+      if (!entry.isWhole()) {
+        refreshes.add(new Refresh(stream, new Want(entry.id(), entry.stamp())));
+      }
+    }
+  }
+
+  /**
+   * Ends a pass. A busy object is sent once to each node, from the latest version that it named.
+   */
+  public void sendRefreshes() {
+    while (!refreshes.isEmpty()) {
+      Refresh last = refreshes.remove(refreshes.size() - 1);
+      if (nodes.containsKey(last.stream.number)) {
+        sendAhead(last.stream, last.want);
+      }
     }
   }
 

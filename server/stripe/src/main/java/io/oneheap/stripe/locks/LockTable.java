@@ -61,6 +61,7 @@ public final class LockTable {
   private final Clock clock;
   private final SavedParts parts;
   private final LockStamps stamps = new LockStamps();
+  private final Speculators speculators = new Speculators();
   private final CopyTracker copies;
   private final Counters counters;
   private final Meters meters;
@@ -248,6 +249,28 @@ public final class LockTable {
     serve(lock);
   }
 
+  /**
+   * Lends a lock to one batch, if no node has or awaits it: it passes on only when that is saved.
+   * Otherwise this recalls another node's write grant, so that a later one may find the lock free.
+   * Returns that still ride are no obstacle, since their batches are earlier in the log.
+   */
+  public boolean lendToBatch(NodeLocks node, long lock, long batch) {
+    if (queues.containsKey(lock) || vouchedFor != null || clock.awaitsCeiling()) {
+      return false;
+    }
+    int sole = holders.sole(lock);
+    if (sole == IdIndex.NONE) {
+      node.ridingReturns.add(new RidingReturn(lock, batch, Exposures.NONE));
+      ridingReturns.addTo(lock, 1);
+      if (speculators.isAlone(lock, node.number(), meters.nowNanos())) {
+        guess(node, lock);
+      }
+    } else if (sole != IdIndex.SEVERAL && sole != node.number() && holders.writes(sole, lock)) {
+      recall(holders.node(sole), lock, Mode.NONE);
+    }
+    return sole == IdIndex.NONE;
+  }
+
   /** Passes on the locks of a part that is decided. Their later holders read nothing older. */
   public void partDecided(List<Long> locks, long stamp) {
     locks.forEach(lock -> stamps.raise(lock, stamp));
@@ -431,17 +454,21 @@ public final class LockTable {
   private void recallFromOthers(NodeLocks waiter, long lock, Mode keep) {
     for (int number : holders.numbers(lock)) {
       NodeLocks holder = holders.node(number);
-      long grant = holder.grants.get(lock);
-      if (holder.member.hasExpired()) {
-        takeBack(holder, lock, Mode.NONE);
-      } else if (number != waiter.number()
-          && holder.isConnected()
-          && !keep.covers(Grant.keep(grant))) {
-        holder.grants.put(lock, Grant.keeping(grant, keep));
-        counters.recalls++;
-        holder.sendTime(nowMicros());
-        holder.sendRecall(lock, keep);
+      if (number != waiter.number() || holder.member.hasExpired()) {
+        recall(holder, lock, keep);
       }
+    }
+  }
+
+  private void recall(NodeLocks holder, long lock, Mode keep) {
+    long grant = holder.grants.get(lock);
+    if (holder.member.hasExpired()) {
+      takeBack(holder, lock, Mode.NONE);
+    } else if (holder.isConnected() && !keep.covers(Grant.keep(grant))) {
+      holder.grants.put(lock, Grant.keeping(grant, keep));
+      counters.recalls++;
+      holder.sendTime(nowMicros());
+      holder.sendRecall(lock, keep);
     }
   }
 

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.store.batch.Room;
@@ -22,7 +23,7 @@ public final class Records {
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
    * 4 added past eras, the history of locks, the stripes in use and their progress, standing
    * doubts, blocked batches and the mark of a recovery. Format 5 added each object's identity hash
-   * and common locks, the servers' uptimes, and the use of tokens.
+   * and common locks, the servers' uptimes, the use of tokens, and speculations.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -57,6 +58,8 @@ public final class Records {
 
   /** It is also the kind of a snapshot's chunk. */
   public static final int TOKENS_USED = 32;
+
+  private static final int SPECULATION = 33;
 
   private Records() {}
 
@@ -129,6 +132,9 @@ public final class Records {
      * it found no memory.
      */
     void part(Part part, boolean blocked, Batch batch);
+
+    /** It is {@code blocked} if a node had or awaited its lock. */
+    void speculation(ReadSet reads, boolean blocked, Batch batch);
 
     void outcome(PartId id, long stamp);
 
@@ -206,6 +212,10 @@ public final class Records {
 
   public static void part(Output out, Batch batch, Part part, boolean blocked) {
     batch.write(part.write(begin(out, PART)).writeBoolean(blocked));
+  }
+
+  public static void speculation(Output out, Batch batch, ReadSet reads, boolean blocked) {
+    batch.write(reads.write(begin(out, SPECULATION)).writeBoolean(blocked));
   }
 
   public static void outcome(Output out, PartId id, long stamp) {
@@ -325,6 +335,8 @@ public final class Records {
       case BATCH, RANGED_BATCH, BLOCKED_BATCH ->
           to.batch(readBatch(in, kind, whenFull), kind == BLOCKED_BATCH);
       case PART -> to.part(Part.read(in), in.readBoolean(), readBatch(in, BATCH, whenFull));
+      case SPECULATION ->
+          to.speculation(ReadSet.read(in), in.readBoolean(), readBatch(in, BATCH, whenFull));
       case OUTCOME -> to.outcome(PartId.read(in), in.readVar());
       case BAR -> to.bar(PartId.read(in));
       case FORGET_COMMIT -> {

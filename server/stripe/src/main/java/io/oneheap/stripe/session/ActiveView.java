@@ -3,6 +3,7 @@ package io.oneheap.stripe.session;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.BatchLogger;
@@ -11,6 +12,7 @@ import io.oneheap.stripe.commit.Eras;
 import io.oneheap.stripe.commit.Incarnation;
 import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.commit.StateObserver;
 import io.oneheap.stripe.copies.Absences;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.copies.PartWaits;
@@ -48,7 +50,7 @@ import java.util.function.LongSupplier;
  * view starts, drives their timers, and tells them what is saved. It is thrown away when the view
  * ends.
  */
-public final class ActiveView implements SavedState.Observer {
+public final class ActiveView implements StateObserver {
   public final StripesInUse inUse;
   final Appender log;
   final OtherStripes others;
@@ -200,6 +202,7 @@ public final class ActiveView implements SavedState.Observer {
   public void afterFlush() {
     meters.savedThrough(saved.lastStamp());
     absences.resume();
+    copies.sendRefreshes();
     streams.endPass();
     others.flush();
   }
@@ -254,6 +257,28 @@ public final class ActiveView implements SavedState.Observer {
     if (refusal != null) {
       meters.partsAborted += refusal == Refusal.ABORTED ? 1 : 0;
       batches.refused(batch);
+    }
+    passOn(writer, batch, refusal == null);
+  }
+
+  /** The order is that of {@link #resultSaved}. The writer's next speculation needs new copies. */
+  @Override
+  public void speculationSaved(
+      Records.Batch batch, ReadSet reads, Input changes, ObjectStore.Outcome outcome) {
+    AdmittedNode writer = admissions.get(batch.incarnation());
+    NodeStream stream = writer.member.stream();
+    Refusal refusal = outcome.refusal();
+    if (stream != null && refusal == null) {
+      copies.outdateWritten(stream, reads);
+    }
+    copies.changed(changes, outcome, stream);
+    if (stream != null) {
+      if (refusal == null) {
+        stream.tellSaved(batch.number(), batch.stamp());
+      } else {
+        stream.outbox.now().refused(batch.number(), refusal);
+      }
+      copies.refresh(stream, reads);
     }
     passOn(writer, batch, refusal == null);
   }

@@ -2,6 +2,7 @@ package io.oneheap.stripe.session;
 
 import static io.oneheap.stripe.session.NodeSession.expect;
 
+import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
@@ -10,6 +11,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.CheckIn;
@@ -76,6 +78,21 @@ final class NodeMessages implements ToStripe {
   public void batch(long number, long confirmed, Premises premises, Input changes) {
     BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
     active().batches.batch(sent, session.checkedInNode().batches);
+  }
+
+  @Override
+  public void speculation(
+      long number, long confirmed, ReadSet reads, Premises premises, Input changes) {
+    BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
+    AdmittedNode node = session.checkedInNode();
+    expect(own().ownsAll() && !Answers.isRun(changes), "such a speculation");
+    reads.check();
+    if (active().batches.acceptSpeculation(sent, node.batches)) {
+      // A node that is checking in may have yet to claim the lock.
+      boolean isFree =
+          session.isWelcomed() && active().locks.lendToBatch(node.locks, reads.lock(), number);
+      active().batches.logSpeculation(sent, reads, !isFree);
+    }
   }
 
   @Override

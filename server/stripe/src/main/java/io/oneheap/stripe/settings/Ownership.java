@@ -44,4 +44,8 @@ public final class Ownership {
       check(ids.get(i));
     }
   }
+
+  public boolean ownsAll() {
+    return ownsAll;
+  }
 }

@@ -34,6 +34,12 @@ public final class Drafting {
     return draft;
   }
 
+  /** Gives a strand back the draft that a refused speculation has taken. */
+  public void reopen(Strand strand, Handle handle, Edit draft) {
+    strand.drafts.put(handle, draft);
+    handle.countDrafts(1);
+  }
+
   public void dropDrafts(Strand strand) {
     if (!strand.drafts.isEmpty()) {
       for (int i = 0; i < strand.drafts.size(); i++) {

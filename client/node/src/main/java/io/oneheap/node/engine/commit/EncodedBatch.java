@@ -25,7 +25,9 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.message.Role;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -54,7 +56,7 @@ public final class EncodedBatch {
   List<Share> shares = List.of();
 
   /** Those of the strand, of its parents and of its callers. */
-  final List<Long> writeLocks;
+  List<Long> writeLocks;
 
   private final Memberships memberships;
   private final List<Base> bases;
@@ -131,6 +133,18 @@ public final class EncodedBatch {
     return false;
   }
 
+  /**
+   * Makes a batch on one stripe a speculation's, with its changes to objects that have no draft.
+   */
+  public void addSpeculation(ReadSet reads, Output changes) {
+    Share share = shares.get(0);
+    share.reads = reads;
+    share.changes.writeBytes(changes.toInput());
+    bytes += changes.size();
+    writeLocks = new ArrayList<>(writeLocks);
+    writeLocks.add(reads.lock());
+  }
+
   /** Returns the set of stripes that take part. */
   long stripes() {
     return stripes;
@@ -163,7 +177,9 @@ public final class EncodedBatch {
           new Premises(
               strand.dependencies.frontier(),
               own,
-              own.isEmpty() && share.editsOnlyBuckets() ? List.of() : writeLocks,
+              own.isEmpty() && share.editsOnlyBuckets() && share.reads == null
+                  ? List.of()
+                  : writeLocks,
               unseen.isEmpty() ? List.of() : on(share, List.copyOf(unseen), Unseen::id));
       scratch.clear();
       share.bytes = share.changes.size() + share.premises.write(scratch).size();

@@ -27,7 +27,11 @@ final class SentBatch extends Sent {
 
   @Override
   void send(ToStripe stripe) {
-    stripe.batch(number, confirmed, share.premises, share.changes.toInput());
+    if (share.reads == null) {
+      stripe.batch(number, confirmed, share.premises, share.changes.toInput());
+    } else {
+      stripe.speculation(number, confirmed, share.reads, share.premises, share.changes.toInput());
+    }
   }
 
   /** Sends the batch under a new number, since this one was refused. */
@@ -49,7 +53,10 @@ final class SentBatch extends Sent {
 
   @Override
   void onRefused(Refusal reason) {
-    if (batch.isRun || (reason != Refusal.ABORTED && reason != Refusal.DEPENDS_ON_REFUSED)) {
+    if (share.reads != null) {
+      fail(Failures.refused(reason)); // Its thread runs the section again.
+
+    } else if (batch.isRun || (reason != Refusal.ABORTED && reason != Refusal.DEPENDS_ON_REFUSED)) {
       fail(results.explain(batch, share, reason)); // A run's refusal has declined its calls.
     } else if (batch.dependencies.failure() != null) {
       fail(Failures.refused(Refusal.DEPENDS_ON_REFUSED));

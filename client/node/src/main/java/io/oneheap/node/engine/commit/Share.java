@@ -4,7 +4,9 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.ReadSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one stripe is sent of a batch. It has no changes if only a lock brings the stripe in. */
 final class Share {
@@ -16,6 +18,10 @@ final class Share {
   List<Handle> created = List.of();
   Output changes = new Output(USUAL_BYTES);
   Premises premises = Premises.NONE;
+
+  /** Set for a speculation. */
+  @Nullable ReadSet reads;
+
   int bytes;
 
   // For a part: the locks held on this stripe, and the other nodes that must be live there.

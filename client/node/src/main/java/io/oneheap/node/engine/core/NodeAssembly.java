@@ -23,6 +23,7 @@ import io.oneheap.node.engine.delegation.NewObjects;
 import io.oneheap.node.engine.delegation.Offers;
 import io.oneheap.node.engine.delegation.RunBatches;
 import io.oneheap.node.engine.delegation.SetAsideCalls;
+import io.oneheap.node.engine.delegation.Speculations;
 import io.oneheap.node.engine.garbage.GcReporter;
 import io.oneheap.node.engine.garbage.Revalidation;
 import io.oneheap.node.engine.link.Lease;
@@ -83,6 +84,7 @@ final class NodeAssembly {
   final CallExecutors executors;
   final Calls calls;
   final Offers offers;
+  final Speculations speculations;
   final InnerLocks innerLocks;
   private final TaskOrder taskOrder;
   final DraftWaits draftWaits;
@@ -146,6 +148,8 @@ final class NodeAssembly {
             draftWaits,
             clock);
     offers = newOffers(needs);
+    speculations =
+        new Speculations(memberships, checks, stalls, cache, copies, batches, drafting, sections);
   }
 
   private Offers newOffers(CallNeeds needs) {
@@ -218,6 +222,7 @@ final class NodeAssembly {
         calls.sent(),
         executors.served(),
         offers.shipped(),
+        speculations.saved(),
         hotLocks.samples());
   }
 

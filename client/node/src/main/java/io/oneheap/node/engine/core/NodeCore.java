@@ -8,6 +8,7 @@ import io.oneheap.node.engine.conflicts.Conflicts;
 import io.oneheap.node.engine.conflicts.Names;
 import io.oneheap.node.engine.delegation.Outcome;
 import io.oneheap.node.engine.delegation.Run;
+import io.oneheap.node.engine.delegation.Speculations;
 import io.oneheap.node.engine.garbage.Revalidation;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.locks.HotLocks;
@@ -54,6 +55,7 @@ public final class NodeCore {
 
   public final Lanes lanes;
   public final QuietReads quietReads;
+  public final Speculations speculations;
   public final FinalReads finalReads;
   public final Revalidation revalidation;
 
@@ -69,6 +71,7 @@ public final class NodeCore {
     sections = node.sections;
     lanes = new Lanes(memberships, node.cache, node.locks, sections, node.batches);
     quietReads = new QuietReads(node);
+    speculations = node.speculations;
     finalReads = new FinalReads(node);
     revalidation = node.revalidation;
     memberships.deliverTo(membership -> new StripeReceiver(node, membership));

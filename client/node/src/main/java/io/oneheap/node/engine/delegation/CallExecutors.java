@@ -139,6 +139,7 @@ public final class CallExecutors {
     }
     if (shipment != null) {
       brought.note(shipment, nowNanos);
+      lock.speculationRecord(); // Once it is recalled, this node must not keep taking it back.
     }
     List<Long> held = shipment == null ? Parcels.readLocks(parcel, cache) : shipment.writeLocks();
     @Nullable Object[] arguments = Parcels.read(parcel, cache);

@@ -65,6 +65,8 @@ public final class InnerLocks {
     ShippedBody body = requireNonNull(strand.shipped);
     if (body.reenter(lock, mode)) {
       return true;
+    } else if (strand.speculation != null) {
+      throw trapped(strand, "takes another lock");
     } else if (clock.getAsLong() - body.startNanos > BODY_NANOS) {
       throw trapped(strand, "takes too long");
     } else if (strand.holds.count() > 2 * RUN_LOCKS) {
@@ -106,7 +108,10 @@ public final class InnerLocks {
       throw trapped(strand, "releases a lock that it did not take");
     }
     Hold hold = strand.holds.on(lock);
-    if (hold != null && hold.mode == Mode.READ && !body.isInside(lock)) {
+    if (hold != null
+        && hold.mode == Mode.READ
+        && !body.isInside(lock)
+        && strand.speculation == null) {
       exit(strand, hold);
     }
     return true;

@@ -12,7 +12,6 @@ import io.oneheap.node.engine.tasks.TaskOrder;
 import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.section.Hold;
 import io.oneheap.node.section.SectionChecks;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Answers;
@@ -24,7 +23,6 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Shipment;
-import io.oneheap.protocol.Shipment.HeldLock;
 import io.oneheap.protocol.Want;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -176,7 +174,7 @@ public final class Offers {
         new Shipment(
             origin,
             creations == null ? 0 : creations.number,
-            locksOf(strand),
+            strand.holds.forShipment(),
             footprints.needs(parcel[0], lock, known),
             bases,
             unseen,
@@ -222,14 +220,6 @@ public final class Offers {
           }
         });
     return bases;
-  }
-
-  private static List<HeldLock> locksOf(Strand strand) {
-    List<HeldLock> locks = new ArrayList<>(strand.holds.count());
-    for (Hold hold : strand.holds.all()) {
-      locks.add(new HeldLock(hold.lock.handle.id(), hold.mode, hold.depth));
-    }
-    return locks;
   }
 
   /** Leaves the strand as if it had run the section itself. */

@@ -31,7 +31,7 @@ public final class Affinity {
   }
 
   /** Whether keeping the grant has lately gained nothing. */
-  static boolean isPassing(LockFields lock) {
+  public static boolean isPassing(LockFields lock) {
     return lock.affinity == PASSING;
   }
 }

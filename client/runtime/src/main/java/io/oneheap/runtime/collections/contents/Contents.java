@@ -87,12 +87,14 @@ public final class Contents {
 
   /** Has a change made once this thread next looks at the collection. Null withdraws it. */
   public void putOff(@Nullable Runnable change) {
+    Undoing.stopAnySpeculation();
     putOff = change == null ? null : new PutOff(Thread.currentThread(), change);
   }
 
   private void catchUp() {
     PutOff due = putOff;
     if (due != null && due.thread == Thread.currentThread()) {
+      Undoing.stopAnySpeculation();
       putOff = null;
       due.change.run();
     }
@@ -100,6 +102,10 @@ public final class Contents {
 
   public Edits edits() {
     catchUp();
+    ExecutorThread.Guarded section = ExecutorThread.speculating();
+    if (section != null && section.hasChanged(handle)) {
+      Undoing.stopAnySpeculation(); // Its changes are not yet noted here.
+    }
     return edits;
   }
 
@@ -220,9 +226,12 @@ public final class Contents {
   }
 
   void changed(boolean resized) {
-    Undoing.before(this, this::restorer);
-    changes++;
-    edits = resized ? Edits.resized(changes) : edits.replaced(changes);
+    // A speculation has no lock, so it must not write here. Its changes are noted once it is saved.
+    if (node().strand().speculation == null) {
+      Undoing.before(this, this::restorer);
+      changes++;
+      edits = resized ? Edits.resized(changes) : edits.replaced(changes);
+    }
     ExecutorThread.Guarded section = ExecutorThread.guarded();
     if (section != null) {
       section.changed(handle, resized);

@@ -1,0 +1,51 @@
+package io.oneheap.node.api;
+
+import io.oneheap.node.engine.core.NodeCore;
+import io.oneheap.node.engine.delegation.Outcome;
+import io.oneheap.node.engine.delegation.Speculations;
+import io.oneheap.node.host.CoreRunner;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Speculation;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
+import org.jspecify.annotations.Nullable;
+
+/** The blocking calls by which a thread has a section done without taking its lock. */
+public final class ShippingCalls {
+  private final CoreRunner runner;
+  private final Speculations speculations;
+
+  ShippingCalls(CoreRunner runner) {
+    this.runner = runner;
+    this.speculations = runner.core().speculations;
+  }
+
+  /** See {@link NodeCore#call}. */
+  public @Nullable Object[] delegate(Strand strand, Handle lock, @Nullable Object[] arguments) {
+    strand.noteRequest(Mode.WRITE);
+    return runner.blockForAnswer(() -> runner.core().call(strand, lock, arguments), strand);
+  }
+
+  /** See {@link NodeCore#offer}. */
+  public Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
+    strand.noteRequest(Mode.WRITE);
+    return runner.blockForAnswer(() -> runner.core().offer(strand, lock, parcel), strand);
+  }
+
+  /** See {@link Speculations#arePromising}. */
+  public boolean shouldSpeculate(Strand strand, Handle lock) {
+    return speculations.arePromising(strand, lock);
+  }
+
+  /** Until its {@link Speculation#end}, the strand's reads and writes go to the result. */
+  public Speculation speculate(Strand strand, Handle lock) {
+    strand.noteRequest(Mode.WRITE);
+    return new Speculation(
+        strand, lock, (run, object) -> runner.call(() -> speculations.load(strand, run, object)));
+  }
+
+  /** See {@link Speculations#finish}. */
+  public Speculations.Verdict finish(Strand strand, Speculation run, String section) {
+    return runner.blockForAnswer(() -> speculations.finish(strand, run, section), strand);
+  }
+}

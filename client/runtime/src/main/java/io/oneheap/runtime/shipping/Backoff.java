@@ -1,0 +1,37 @@
+package io.oneheap.runtime.shipping;
+
+/**
+ * Skips more and more of the attempts that keep failing. Threads race for its counts, which at
+ * worst costs or spares a few attempts.
+ */
+final class Backoff {
+  /** What always fails is still attempted once in this many calls. */
+  private static final int MAX_SKIPS = 1024;
+
+  private int penalty;
+  private int skips;
+
+  Backoff(int firstSkips) {
+    skips = firstSkips;
+  }
+
+  boolean skips() {
+    int left = skips;
+    if (left > 0) {
+      skips = left - 1;
+    }
+    return left > 0;
+  }
+
+  /** Each failure in a row doubles the calls to skip, from the third on. */
+  void failed() {
+    penalty = Math.min(4 * MAX_SKIPS, 2 * penalty + 1);
+    skips = penalty / 4;
+  }
+
+  void succeeded() {
+    if (penalty > 0) {
+      penalty /= 2;
+    }
+  }
+}

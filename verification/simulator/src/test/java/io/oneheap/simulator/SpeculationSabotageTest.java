@@ -1,0 +1,63 @@
+package io.oneheap.simulator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.simulator.trace.Promise;
+import org.junit.jupiter.api.Test;
+
+/** Switches off one safeguard of speculation at a time, as {@link SabotageTest} does. */
+class SpeculationSabotageTest {
+  @Test
+  void withoutTheCheckOfItsReadsASeatIsSoldTwice() {
+    assertStoryBreaks(
+        "aSeatThatHasChangedIsRefusedAndTakenAgainWithTheCallersDrafts",
+        Promise.ONE_WRITER,
+        new Sabotage.Cut("store.batch.ReadCheck", "holds", "visit", Sabotage.NOTHING));
+  }
+
+  @Test
+  void withoutItsAdditionsASaleIsLost() {
+    assertStoryBreaks(
+        "aPausedNodeHoldsUpNoSeat",
+        Promise.NO_LOST_UPDATE,
+        new Sabotage.Cut("store.batch.ReadCheck", "changesNow", "isEmpty", true));
+  }
+
+  @Test
+  void unlessAGrantBlocksItALockIsNotExclusive() {
+    assertStoryBreaks(
+        "nothingIsSavedWhileAnotherNodeIsInsideTheLock",
+        Promise.ONE_WRITER,
+        new Sabotage.Cut("stripe.session.NodeMessages", "speculation", "lendToBatch", true));
+  }
+
+  @Test
+  void unlessItKeepsTheLockTheNextHolderMissesIt() {
+    assertStoryBreaks(
+        "theLockPassesOnOnlyOnceTheSpeculationIsSaved",
+        Promise.ONE_WRITER,
+        new Sabotage.Cut("stripe.session.NodeMessages", "speculation", "lendToBatch", true));
+  }
+
+  @Test
+  void ifItCountsAsItsNodesOwnChangeAnUpdateIsLost() {
+    assertStoryBreaks(
+        "aWriteUnderTheWrongLockDoesNotReplaceItsOwnNodesAddition",
+        Promise.NO_LOST_UPDATE,
+        new Sabotage.Cut("stripe.commit.SavedState", "speculation", "disown", Sabotage.NOTHING));
+  }
+
+  @Test
+  void unlessItsOwnNodesCopiesAreOutdatedItsThreadMissesIt() {
+    assertStoryBreaks(
+        "aPausedNodeHoldsUpNoSeat",
+        Promise.NEVER_NEW_THEN_OLD,
+        new Sabotage.Cut(
+            "stripe.session.ActiveView", "speculationSaved", "outdateWritten", Sabotage.NOTHING));
+  }
+
+  private static void assertStoryBreaks(String story, Promise promise, Sabotage.Cut cut) {
+    assertThatThrownBy(() -> new Sabotage(cut).play(SpeculationScenariosTest.class, story))
+        .hasMessageContaining(promise.name());
+  }
+}

@@ -1,0 +1,187 @@
+package io.oneheap.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.workload.Train;
+import io.oneheap.simulator.workload.Train.Booking;
+import io.oneheap.simulator.workload.Traveller;
+import io.oneheap.simulator.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Sections that run without their lock, and that the stripe then checks. */
+class SpeculationScenariosTest extends Story {
+  private static final long CART = Train.CARTS.get(0);
+  private static final long OTHER_CART = Train.CARTS.get(1);
+
+  @Test
+  void aSeatOnAnOutdatedCopyTakesOneMessageAndNoGrant() {
+    openTrain(false);
+    book(b, OTHER_CART, 1);
+    List<Long> before = traffic();
+
+    book(a, CART, 2);
+    assertThat(traffic())
+        .containsExactly(before.get(0) + 1, before.get(1), before.get(2), before.get(3));
+  }
+
+  private List<Long> traffic() {
+    return List.of(
+        sim.trace.count("speculation"),
+        sim.trace.count("batch"),
+        sim.trace.count("grant"),
+        sim.trace.count("fetch"));
+  }
+
+  @Test
+  void aSeatThatHasChangedIsRefusedAndTakenAgainWithTheCallersDrafts() {
+    openTrain(false);
+    book(b, OTHER_CART, 1);
+    long refused = sim.trace.count("refused");
+    long speculated = a.core.statistics().sectionsSpeculated();
+
+    book(a, CART, 1);
+    assertThat(sim.trace.count("refused")).isEqualTo(refused + 1);
+    assertThat(a.core.statistics().sectionsSpeculated()).isEqualTo(speculated + 1);
+  }
+
+  @Test
+  void aPausedNodeHoldsUpNoSeat() {
+    openTrain(false);
+    book(b, OTHER_CART, 1);
+    Faults.Fault stall = holdMessagesTo(b);
+    Traveller traveller = startBooking(a, CART, 2);
+    aWhile();
+    assertThat(traveller.isIdle()).isTrue();
+    stall.heal();
+  }
+
+  @Test
+  void aNodeThatIsAloneIsGrantedTheLock() {
+    openTrain(false);
+    for (int i = 0; i < 12; i++) {
+      book(a, CART, 2);
+      aWhile();
+    }
+    assertThat(a.handle(Train.LOCK).isIdleHere()).isTrue();
+  }
+
+  @Test
+  void nothingIsSavedWhileAnotherNodeIsInsideTheLock() {
+    openTrain(false);
+    for (Mode mode : List.of(Mode.WRITE, Mode.READ)) {
+      Traveller counter = sim.train.traveller(b);
+      counter.lingers = true;
+      counter.count(mode);
+      aWhile();
+      Traveller traveller = startBooking(a, CART, 2);
+      sim.world.runFor(200 * World.MILLISECOND);
+      counter.lingers = false;
+      boolean hasWaited = !traveller.isIdle();
+      finish(counter, traveller);
+      assertThat(hasWaited).isTrue();
+    }
+  }
+
+  @Test
+  void theLockPassesOnOnlyOnceTheSpeculationIsSaved() {
+    openTrain(false);
+    Runnable resumeSaves = holdSaves();
+    Traveller traveller = startBooking(a, CART, 2);
+    aWhile();
+    Traveller counter = sim.train.traveller(b);
+    counter.lingers = true;
+    counter.count(Mode.WRITE);
+    aWhile();
+    resumeSaves.run();
+    aWhile();
+    counter.lingers = false;
+    finish(traveller, counter);
+  }
+
+  @Test
+  void aSpeculationThatAFailoverHasLostIsSavedOnce() {
+    openTrain(false);
+    cutActiveFromMirrors();
+    Traveller traveller = startBooking(a, CART, 2);
+    aWhile();
+    failOver();
+    finish(traveller);
+  }
+
+  @Test
+  void aSpeculationWhoseResultIsLostIsSavedOnce() {
+    openTrain(false);
+    Faults.Fault stall = holdMessagesTo(a);
+    Traveller traveller = startBooking(a, CART, 2);
+    aWhile();
+    a.lastWire().lose();
+    stall.heal();
+    finish(traveller);
+  }
+
+  @Test
+  void aThreadThatGivesUpKeepsItsLockClosedUntilTheResult() {
+    begin(Setup.PLAIN.withTimeLimit(200 * World.MILLISECOND));
+    openTrain(false);
+    Runnable resumeSaves = holdSaves();
+    Traveller traveller = startBooking(a, CART, 2);
+    sim.await("the thread to give up", traveller::isIdle);
+    assertThat(traveller.failures).singleElement().isInstanceOf(OutcomeUnknownException.class);
+    resumeSaves.run();
+    sim.await("the leases", () -> a.hasLease() && b.hasLease());
+    book(a, CART, 3);
+  }
+
+  @Test
+  void aWriteUnderTheWrongLockDoesNotReplaceItsOwnNodesAddition() {
+    openTrain(true);
+    Traveller tipper = sim.train.traveller(a);
+    tipper.tip(OTHER_CART);
+    finish(tipper);
+    Runnable resumeSaves = holdSaves();
+    Traveller traveller = startBooking(a, CART, 2);
+    aWhile();
+    tipper.tip(OTHER_CART);
+    aWhile();
+    resumeSaves.run();
+    finish(traveller);
+    sim.await("the tip", tipper::isIdle);
+    Traveller counter = sim.train.traveller(b);
+    counter.count(Mode.WRITE);
+    finish(counter);
+    assertThat(tipper.failures).singleElement().isInstanceOf(BatchRefusedException.class);
+  }
+
+  /** Leaves the lock on no node, and each node with a cart and with copies of the train. */
+  private void openTrain(boolean withTips) {
+    sim.train.open(withTips);
+    book(b, OTHER_CART, 0);
+    book(a, CART, 0);
+    aWhile();
+  }
+
+  private Traveller startBooking(SimulatedNode node, long cart, int seat) {
+    Traveller traveller = sim.train.traveller(node);
+    Booking booking = sim.train.newBooking(cart, seat);
+    traveller.book(booking);
+    return traveller;
+  }
+
+  private void book(SimulatedNode node, long cart, int seat) {
+    finish(startBooking(node, cart, seat));
+  }
+
+  private void finish(Traveller... travellers) {
+    for (Traveller traveller : travellers) {
+      sim.await("a traveller", traveller::isIdle);
+      assertThat(traveller.failures).isEmpty();
+    }
+  }
+}
