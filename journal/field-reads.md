@@ -17,8 +17,8 @@ All 32 cores were busy with other work, so gaps under a third mean little.
 | The last object, the method's quiet class, and loading a list's elements ahead | 9.6 | 3.8 | 8.3 | 3.9 |
 | The same, at a load average of 127 | 14.1 | 4.2 | 16.9 | 5.0 |
 
-The fourth row also has the locks that need no mutex, which took about 1 µs off each cell. The changes within a row were not timed apart.
-A visitor's look-up, fetch and read fell from 514 µs to about 100, mostly because strings are no longer interned. Reading and shells were about a third of the rest.
+The fourth row also has the locks that need no mutex, which took about 0.5 µs off each cell. The changes within a row were not timed apart.
+A visitor's look-up, fetch and read fell from 514 µs to about 100, mostly because strings are no longer interned. Reading and shells were then 16% of that node's profile.
 
 ## The roofline
 
@@ -38,7 +38,7 @@ So the floor is about 5 µs.
 
 | Option | Verdict |
 |---|---|
-| Real fields, owned by one reader at a time | About 12 instructions a read, where ours has about 75, so perhaps 4 µs less. But it needs a lock, a compare-and-set and a release for each object, and does nothing for collections or for several readers. Weighed on paper |
+| Real fields, owned by one reader at a time | About 12 instructions a read, where ours has about 75 by a count from the source, so perhaps 4 µs less. But it needs a lock, a compare-and-set and a release for each object, and does nothing for collections or for several readers. Weighed on paper |
 | A token in a variable of each method | It helps only methods that read twice. Programs mostly read through getters. On paper |
 | **Two arrays for each object, and a getter out of line** | Chosen. Versions that differ in numbers share the array of other values, so a change in place compares one pointer. A home session has 120 boxes fewer |
 | Keeping a visitor's decoded strings | Dropped for fields: 240 compare-and-sets, and 19 KB that survived a pause. They are kept once an object has been read twice over |
@@ -48,7 +48,7 @@ So the floor is about 5 µs.
 ## Wrong guesses
 
 - That boxes and the chain of type tests were the cost. Removing them changed nothing in the warm loop, where the hooks and the interpreter hid the gain.
-- That instructions are free beside misses. The warm loop ran about 150 instructions for each field, and was bound by them.
+- That instructions are free beside misses. The warm loop has no misses, and took 20 ns for each field.
 
 ## What is left
 
