@@ -16,8 +16,11 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.store.ObjectStore.Outcome;
 import io.oneheap.store.batch.Room;
+import io.oneheap.store.batch.SlotOffsets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
@@ -71,6 +74,21 @@ class ObjectStoreTest {
     apply(new TestBatch().on(A).set(0, new Ref(5)));
     store.readIf(A, 100, any -> true, references::add);
     assertThat(references).containsExactly(5L);
+  }
+
+  @Test
+  void swappingNeighboursOfTwoSizesInALongBodyMisplacesNoLaterSet() {
+    Object[] slots = new Object[8 * SlotOffsets.STRIDE];
+    Arrays.setAll(slots, slot -> slot % 2 == 0 ? "a" : "a longer one");
+    apply(new TestBatch().on(A).create(1, values(slots)));
+
+    for (int slot = SlotOffsets.STRIDE; slot < slots.length; slot += SlotOffsets.STRIDE) {
+      Collections.swap(Arrays.asList(slots), slot - 1, slot);
+      apply(new TestBatch().on(A).set(slot - 1, slots[slot - 1]).set(slot, slots[slot]));
+      slots[slot] = "b";
+      apply(new TestBatch().on(A).set(slot, slots[slot]));
+      assertThat(bytes(store.read(A).body())).as("slot %d", slot).isEqualTo(bytes(values(slots)));
+    }
   }
 
   @Test

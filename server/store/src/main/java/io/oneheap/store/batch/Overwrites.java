@@ -77,7 +77,9 @@ public final class Overwrites {
       int first = sets.slot(set);
       int start = fresh.size();
       int count = 0;
-      for (; set < end && sets.slot(set) == first + count; set++, count++) {
+      // A range stops where an offset may be remembered, or a slot could move within it unnoticed.
+      int most = SlotOffsets.STRIDE - first % SlotOffsets.STRIDE;
+      for (; set < end && count < most && sets.slot(set) == first + count; set++, count++) {
         addValue(sets.value(set, changes), slots.width());
       }
       int offset = slots.offsetOf(first);
