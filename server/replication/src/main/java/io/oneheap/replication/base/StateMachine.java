@@ -44,6 +44,11 @@ public interface StateMachine {
     /** Returns the next chunk, which should fit a block if it can, or null after the last. */
     byte @Nullable [] nextChunk();
 
+    /** Returns how much memory it holds for the old versions that it has yet to give. */
+    default long keptBytes() {
+      return 0;
+    }
+
     /** Called once, also when the snapshot is abandoned. */
     void close();
   }

@@ -51,7 +51,9 @@ public final class Checkpoint {
       closeSource();
       return false;
     }
-    double dueBytes = pace.dueBytes(timing.nowNanos(), applied, draft.addedBytes(), isAwaited);
+    long keptBytes = source == null ? 0 : source.keptBytes();
+    double dueBytes =
+        pace.dueBytes(timing.nowNanos(), applied, draft.addedBytes(), keptBytes, isAwaited);
     long roomBytes = draft.forcedBytes() + (long) BLOCKS_IN_FLIGHT * settings.blockBytes();
     while (source != null && draft.addedBytes() <= Math.min(dueBytes, (double) roomBytes)) {
       byte[] chunk = source.nextChunk();

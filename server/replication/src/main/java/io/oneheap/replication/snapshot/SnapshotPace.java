@@ -10,6 +10,11 @@ final class SnapshotPace {
   private static final int MAX_SLOWDOWN = 5;
   private static final long PERIOD_NANOS = 20_000_000;
 
+  /**
+   * A short change makes a snapshot keep a whole object, so the log's rate does not bound these.
+   */
+  private static final long MAX_KEPT_BYTES = 128 << 20;
+
   /** What is not used within this time is lost, or a stalled disk would be followed by a burst. */
   private static final double KEPT_SECONDS = 0.01;
 
@@ -28,8 +33,14 @@ final class SnapshotPace {
     periodStartPosition = logPosition;
   }
 
-  /** {@code isAwaited} says that somebody waits for the snapshot, as for a backup. */
-  double dueBytes(long nowNanos, long logPosition, long madeBytes, boolean isAwaited) {
+  /**
+   * Returns the bytes that are due.
+   *
+   * @param keptBytes the old versions that the snapshot holds in memory
+   * @param isAwaited whether somebody waits for the snapshot, as for a backup
+   */
+  double dueBytes(
+      long nowNanos, long logPosition, long madeBytes, long keptBytes, boolean isAwaited) {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       double logRate = (logPosition - periodStartPosition) * 1e9 / (nowNanos - periodStartNanos);
       double needed = Math.max(BYTES_PER_LOG_BYTE * logRate, fullBytesPerSecond / MAX_SLOWDOWN);
@@ -37,7 +48,8 @@ final class SnapshotPace {
       periodStartNanos = nowNanos;
       periodStartPosition = logPosition;
     }
-    double rate = isAwaited ? fullBytesPerSecond : Math.min(bytesPerSecond, fullBytesPerSecond);
+    boolean isUrgent = isAwaited || keptBytes > MAX_KEPT_BYTES;
+    double rate = isUrgent ? fullBytesPerSecond : Math.min(bytesPerSecond, fullBytesPerSecond);
     dueBytes =
         Math.min(dueBytes + rate * (nowNanos - lastNanos) / 1e9, madeBytes + rate * KEPT_SECONDS);
     lastNanos = nowNanos;

@@ -18,14 +18,24 @@ class SnapshotPaceTest {
     long made = 0;
     for (long millis = 1; millis <= 10_000; millis++) {
       long position = logMibPerSecond * MIB * millis / 1000;
-      made = (long) pace.dueBytes(millis * MILLI, position, made, isAwaited);
+      made = (long) pace.dueBytes(millis * MILLI, position, made, 0, isAwaited);
     }
 
     assertThat(made / 10 / MIB).isBetween(mibPerSecond - 1, mibPerSecond);
   }
 
   @Test
+  void oldVersionsDoNotPileUpWhileAFullPaceWouldDrainThem() {
+    long made = 0;
+    for (long millis = 1; millis <= 30_000; millis++) {
+      long kept = Math.max(0, 150 * MIB * millis / 1000 - made);
+      made = (long) pace.dueBytes(millis * MILLI, 5 * MIB * millis / 1000, made, kept, false);
+      assertThat(kept).isLessThan(130 * MIB);
+    }
+  }
+
+  @Test
   void aStallIsNotMadeUpFor() {
-    assertThat(pace.dueBytes(1000 * MILLI, 0, 0, false)).isLessThanOrEqualTo(2.0 * MIB);
+    assertThat(pace.dueBytes(1000 * MILLI, 0, 0, 0, false)).isLessThanOrEqualTo(2.0 * MIB);
   }
 }

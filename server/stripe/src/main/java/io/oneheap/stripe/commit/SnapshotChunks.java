@@ -104,6 +104,11 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   }
 
   @Override
+  public long keptBytes() {
+    return store.snapshotBacklogBytes();
+  }
+
+  @Override
   public void close() {
     store.abandonSnapshot();
   }

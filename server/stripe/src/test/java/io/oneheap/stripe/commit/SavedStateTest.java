@@ -69,6 +69,7 @@ class SavedStateTest {
         new Records.Batch(7, 2, 1, Premises.NONE, 11, false, edits().set(id(1), 1).build());
     apply(state, out -> Records.batch(out, second));
     apply(state, out -> Records.expiry(out, 7));
+    assertThat(snapshot.keptBytes()).isPositive();
 
     SavedState copy = restored(snapshot);
     assertThat(copy.lastStamp()).isEqualTo(10);
