@@ -414,12 +414,13 @@ public final class Cache {
     /** Evicts each handle whose state {@code letGo} frees. Returns whether the pass has ended. */
     public boolean advance(int limit, Predicate<Handle> letGo) {
       for (int step = 0; step < limit; step++) {
-        if (leftInMain < 0 && leftOnProbation-- > 0 && !probation.isEmpty()) {
+        if (leftInMain < 0 && leftOnProbation > 0 && !probation.isEmpty()) {
           Handle handle = probation.remove();
-          breakUp(handle);
-          if (!evicts(handle, letGo)) {
-            probation.add(handle);
+          for (Handle member : Bundles.unbundle(handle)) {
+            visitOnProbation(member, letGo);
+            step++;
           }
+          visitOnProbation(handle, letGo);
         } else if (leftInMain < 0) {
           leftInMain = main.queue.size();
         } else if (leftInMain == 0 || main.queue.isEmpty()) {
@@ -433,6 +434,13 @@ public final class Cache {
         }
       }
       return false;
+    }
+
+    private void visitOnProbation(Handle handle, Predicate<Handle> letGo) {
+      leftOnProbation--;
+      if (!evicts(handle, letGo)) {
+        probation.add(handle);
+      }
     }
 
     private boolean evicts(Handle handle, Predicate<Handle> letGo) {

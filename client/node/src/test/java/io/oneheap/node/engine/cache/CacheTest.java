@@ -225,6 +225,20 @@ class CacheTest {
   }
 
   @Test
+  void aPassMeetsEachMemberOfEachBundleOnce() {
+    fill(cache, 1_000);
+    LongStream.rangeClosed(1, 4).forEach(root -> bring(cache, root));
+    List<Handle> cached = new ArrayList<>();
+    cache.forEach(cached::add);
+    assertThat(cached).filteredOn(each -> each.members != null).hasSizeGreaterThan(1);
+
+    List<Handle> met = new ArrayList<>();
+    assertThat(cache.pass().advance(Integer.MAX_VALUE, handle -> !met.add(handle))).isTrue();
+
+    assertThat(met).containsExactlyInAnyOrderElementsOf(cached);
+  }
+
+  @Test
   void aBundleThatKeepsComingBackStaysWhole() {
     fill(cache, 1_000);
     List<Handle> bundle = List.of();
