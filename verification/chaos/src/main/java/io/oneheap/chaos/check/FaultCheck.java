@@ -79,7 +79,10 @@ record FaultCheck(History history, Verdicts verdicts) {
 
   /** A timed poll says "nothing" at its limit once its stripe is silent, and has read nothing. */
   private static boolean ranOut(Call call) {
-    return call.kind() == Kind.TAKE && call.seen().get(0).writer() == Call.NOBODY;
+    return call.kind() == Kind.TAKE
+        && call.seen().get(0).writer() == Call.NOBODY
+        && call.span().untilMicros() - call.span().fromMicros()
+            >= TimeUnit.MICROSECONDS.convert(Kind.QUEUE_LIMIT);
   }
 
   /** Returns whether a call that used these stripes certainly needed one that was blacked out. */

@@ -40,6 +40,9 @@ public enum Kind {
   /** How long the cache keeps an entry. */
   public static final Duration CACHE_LIFE = Duration.ofSeconds(1);
 
+  /** How long a call waits for the queue. */
+  public static final Duration QUEUE_LIMIT = Duration.ofMillis(50);
+
   /** A wait looks again after this long. No fault lasts half as long. */
   public static final Duration WAIT_LIMIT = Duration.ofSeconds(60);
 

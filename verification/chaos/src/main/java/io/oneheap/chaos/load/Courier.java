@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Courier {
   private static final List<Integer> QUEUE = List.of(0);
   private static final int KEPT_PARCELS = 100;
-  private static final int WAIT_MILLIS = 50;
+  private static final long WAIT_MILLIS = Kind.QUEUE_LIMIT.toMillis();
 
   /** A short run never keeps enough parcels, so the oldest is opened at least this often. */
   private static final long OPENING_NANOS = TimeUnit.SECONDS.toNanos(3);

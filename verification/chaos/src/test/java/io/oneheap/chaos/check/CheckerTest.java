@@ -463,11 +463,19 @@ class CheckerTest {
   }
 
   @Test
+  void aTimedPollThatGivesUpEarlyWithNoStripeHasBeenServed() {
+    story.blackOut(1);
+    story.pass(Duration.ofSeconds(3));
+    story.takeNothing(1, Kind.QUEUE_LIMIT.dividedBy(2));
+    assertBroken(Promise.REFUSING);
+  }
+
+  @Test
   void aTimedPollMayRunOutWithNoStripe_butNotTake() {
     Step offer = story.offer(2);
     story.blackOut(1);
     story.pass(Duration.ofSeconds(3));
-    story.takeNothing(1);
+    story.takeNothing(1, Kind.QUEUE_LIMIT);
     assertBroken();
     story.take(1, offer);
     assertBroken(Promise.REFUSING);

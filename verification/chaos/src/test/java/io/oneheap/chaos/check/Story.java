@@ -140,8 +140,11 @@ final class Story {
     return new Step(node, Kind.TAKE, List.of(0), List.of(offer.in(0)));
   }
 
-  Step takeNothing(int node) {
-    return new Step(node, Kind.TAKE, List.of(0), List.of(empty(0))).ending(Outcome.RETURNED);
+  Step takeNothing(int node, Duration waited) {
+    Step step = new Step(node, Kind.TAKE, List.of(0), List.of(empty(0))).ending(Outcome.RETURNED);
+    pass(waited);
+    step.span = new Span(step.span.fromMicros(), nowMicros);
+    return step;
   }
 
   Step open(int node, Sighting seen) {
