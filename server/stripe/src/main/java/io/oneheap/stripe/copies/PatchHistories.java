@@ -4,6 +4,7 @@ import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.store.ObjectStore;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public final class PatchHistories {
   private static final int MAX_HISTORY_BYTES = 256 << 10;
 
   private final ObjectStore store;
-  private final Shelf small = new Shelf(1 << 20);
+  private final Latest small;
   private final Shelf large;
 
   /** Which of the present batch's changed objects to record, by their places in its outcome. */
@@ -35,6 +36,7 @@ public final class PatchHistories {
   /** {@code spareBytes} is the Java heap that the active has for tracking copies. */
   PatchHistories(ObjectStore store, long spareBytes) {
     this.large = new Shelf(Math.min(32 << 20, spareBytes / 2));
+    this.small = new Latest(spareBytes / 8 / LARGE_BYTES);
     this.store = store;
   }
 
@@ -57,7 +59,7 @@ public final class PatchHistories {
 
   /** Returns what takes a copy of one version to the current one, if that is known. */
   PatchHistory.@Nullable Patch between(long id, long version, long current) {
-    PatchHistory history = large.byId.getOrDefault(id, small.byId.get(id));
+    PatchHistory history = large.byId.getOrDefault(id, small.get(id));
     return history == null || history.stamp() != current || version >= current
         ? null
         : history.since(version);
@@ -73,7 +75,45 @@ public final class PatchHistories {
         history = new PatchHistory(previousStamp);
       }
       history.add(store.stamp(id), steps, maxBytes);
-      (bodyBytes < LARGE_BYTES ? small : large).put(id, history);
+      if (bodyBytes >= LARGE_BYTES) {
+        large.put(id, history);
+      } else if (history.weightBytes() <= LARGE_BYTES) {
+        small.put(id, history);
+      }
+    }
+  }
+
+  /** Each history has one place, and takes it from any other. So adding one reads no other. */
+  private static final class Latest {
+    private static final int MAX_PLACES = 4096;
+
+    private final long[] ids;
+    private final @Nullable PatchHistory[] histories;
+
+    Latest(long room) {
+      ids = new long[(int) Long.highestOneBit(Math.max(1, Math.min(room, MAX_PLACES)))];
+      histories = new PatchHistory[ids.length];
+    }
+
+    @Nullable PatchHistory get(long id) {
+      return ids[placeOf(id)] == id ? histories[placeOf(id)] : null;
+    }
+
+    @Nullable PatchHistory take(long id) {
+      PatchHistory history = get(id);
+      if (history != null) {
+        ids[placeOf(id)] = 0;
+      }
+      return history;
+    }
+
+    void put(long id, PatchHistory history) {
+      ids[placeOf(id)] = id;
+      histories[placeOf(id)] = history;
+    }
+
+    private int placeOf(long id) {
+      return (int) HashCommon.mix(id) & (ids.length - 1);
     }
   }
 
