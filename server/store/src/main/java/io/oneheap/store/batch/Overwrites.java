@@ -38,6 +38,8 @@ public final class Overwrites {
   private final Output fresh = new Output();
 
   private boolean refers;
+
+  @SuppressWarnings("UnnecessaryLambda") // A method reference would be made anew at each use.
   private final LongConsumer noteReference = id -> refers = true;
 
   public Overwrites(Cells cells, SlotOffsets slotOffsets) {
