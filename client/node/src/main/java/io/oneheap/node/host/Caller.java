@@ -20,9 +20,10 @@ final class Caller extends Parker {
   /** They have ended the call. */
   static final int DONE = 2;
 
-  private static final ThreadLocal<Caller> CURRENT = ThreadLocal.withInitial(Caller::new);
+  private static final ThreadLocal<Caller> CURRENT =
+      ThreadLocal.withInitial(() -> new Caller(ThreadIds.current()));
 
-  final long threadId = ThreadIds.current();
+  final long threadId;
 
   /** Whoever sets this hands the other fields over. */
   volatile int state;
@@ -38,7 +39,9 @@ final class Caller extends Parker {
   /** The call that was queued before this one. */
   @Nullable Caller earlier;
 
-  private Caller() {}
+  Caller(long threadId) {
+    this.threadId = threadId;
+  }
 
   static Caller current() {
     return CURRENT.get();

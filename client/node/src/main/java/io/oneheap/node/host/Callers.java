@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The threads whose calls on the core are waiting. Whoever holds the mutex makes a <i>served</i>
  * call's attempts, so its thread never waits for the mutex, and wakes only once the call is over.
  *
+ * <p>Memory may run out at any step. So a sleeper leaves one of the places that {@link #wakeAll}
+ * looks in only once it is in another, or is sure to be woken.
+ *
  * <p>Methods need the mutex unless they say otherwise.
  */
 final class Callers {
@@ -27,6 +30,9 @@ final class Callers {
 
   /** The last of the calls that found the mutex taken, and have had no attempt. */
   private final AtomicReference<@Nullable Caller> queued = new AtomicReference<>();
+
+  /** The rest of those, while they are being moved to {@link #waiting}. */
+  private @Nullable Caller taken;
 
   /** By the thread's id. */
   private final Long2ObjectOpenHashMap<Caller> waiting = new Long2ObjectOpenHashMap<>(MANY_THREADS);
@@ -113,13 +119,13 @@ final class Callers {
   }
 
   private void takeQueued() {
-    for (Caller caller = queued.getAndSet(null); caller != null; ) {
-      Caller earlier = caller.earlier;
+    taken = taken != null ? taken : queued.getAndSet(null);
+    for (Caller caller = taken; caller != null; caller = taken) {
+      waiting.put(caller.threadId, caller);
+      taken = caller.earlier;
       caller.earlier = null;
       caller.isDue = true;
       due.addFirst(caller);
-      waiting.put(caller.threadId, caller);
-      caller = earlier;
     }
   }
 
@@ -132,7 +138,6 @@ final class Callers {
       caller.failure = e;
     }
     if (caller.result != null || caller.failure != null) {
-      waiting.remove(caller.threadId);
       if (caller.isDue) { // Its thread may begin another call at once.
         caller.isDue = false;
         due.remove(caller);
@@ -141,6 +146,7 @@ final class Callers {
       caller.attempt = null;
       caller.state = Caller.DONE;
       toWake.add(caller);
+      waiting.remove(caller.threadId);
     } else if (strand.waiter.isBehindLocalThread()) {
       handBack(caller);
       if (strand.waiter.standsBy) {
@@ -168,10 +174,14 @@ final class Callers {
 
   /** A broken core may have lost track of its sleepers. Each looks for a breakdown as it wakes. */
   void wakeAll() {
-    for (Caller caller = queued.get(); caller != null; caller = caller.earlier) {
+    wakeFrom(queued.get());
+    wakeFrom(taken);
+    waiting.values().forEach(Caller::wake);
+  }
+
+  private static void wakeFrom(@Nullable Caller last) {
+    for (Caller caller = last; caller != null; caller = caller.earlier) {
       caller.wake();
     }
-    due.forEach(Caller::wake);
-    waiting.values().forEach(Caller::wake);
   }
 }
