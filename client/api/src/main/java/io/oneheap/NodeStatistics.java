@@ -6,6 +6,8 @@ import java.util.Map;
  * A node's counters since it connected.
  *
  * @param acquisitions write locks that threads took, re-entry aside
+ * @param laneAcquisitions those of them that a thread took by itself, with no call on the node's
+ *     engine, because the lock was here and idle
  * @param grants write locks that a stripe lent to this node, each a hand-off
  * @param batches batches published
  * @param faults reads that had to ask a stripe
@@ -26,6 +28,7 @@ import java.util.Map;
  */
 public record NodeStatistics(
     long acquisitions,
+    long laneAcquisitions,
     long grants,
     long batches,
     long faults,

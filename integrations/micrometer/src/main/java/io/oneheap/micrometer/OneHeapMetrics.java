@@ -19,6 +19,8 @@ public final class OneHeapMetrics implements MeterBinder {
   private static final List<Count> EVENTS =
       List.of(
           new Count("lock.acquisitions", "Write locks taken", NodeStatistics::acquisitions),
+          new Count(
+              "lock.lanes", "Write locks taken with no mutex", NodeStatistics::laneAcquisitions),
           new Count("lock.grants", "Write locks that came from a server", NodeStatistics::grants),
           new Count("batches", "Batches published", NodeStatistics::batches),
           new Count("cache.faults", "Reads that had to ask a server", NodeStatistics::faults),

@@ -208,8 +208,10 @@ final class NodeAssembly {
   }
 
   NodeStatistics statistics() {
+    long acquisitions = occupants.writeAcquisitions();
     return new NodeStatistics(
-        occupants.writeAcquisitions(),
+        acquisitions,
+        acquisitions - locks.writeEntries(),
         grants.writeGrants(),
         batches.published(),
         copies.faults(),

@@ -25,6 +25,7 @@ public final class Locks {
   private final Occupants occupants;
   private final Dependents dependents;
   private final ChangeClock changes;
+  private long writeEntries;
 
   public Locks(
       Memberships memberships,
@@ -38,6 +39,11 @@ public final class Locks {
     this.occupants = occupants;
     this.dependents = dependents;
     this.changes = changes;
+  }
+
+  /** Counts the write locks that were taken here, and so through no lane. */
+  public long writeEntries() {
+    return writeEntries;
   }
 
   /** Takes the lock, or queues the strand. The caller has checked the lease. */
@@ -55,6 +61,7 @@ public final class Locks {
         Affinity.reused(handle);
       }
       lock.enter(strand.waiter, mode);
+      writeEntries += mode == Mode.WRITE ? 1 : 0;
       strand.waiter.endProbe();
       Dependencies behind = lock.dependencies();
       hold(strand, lock, mode, behind);
