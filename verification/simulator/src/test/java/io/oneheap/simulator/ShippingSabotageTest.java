@@ -48,6 +48,14 @@ class ShippingSabotageTest {
         new Sabotage.Cut("node.engine.conflicts.ObjectCheck", "isAllowed", "cover", false));
   }
 
+  @Test
+  void unlessItsCopiesStayAWaitingCallFetchesThem() {
+    assertStoryBreaks(
+        "callsThatWaitInALongQueueKeepTheCopiesThatCameWithThem",
+        "but was",
+        new Sabotage.Cut("node.engine.delegation.CallExecutors", "tick", "longestWait", 0L));
+  }
+
   private static void assertBreaks(Promise promise, Sabotage.Cut cut) throws Exception {
     assertThat(new Sabotage(cut).firstBreach(promise, SEEDS)).contains(promise.name());
   }

@@ -49,10 +49,13 @@ public final class Dependents {
   public List<Strand> of(Batch batch) {
     List<Strand> all = orderedAfter(batch);
     List<Strand> shown = List.of();
-for (int i = 0; i < all.size(); i++) {
-Strand strand = all.get(i);
-if (!strand.isBehindLock() || strand.shownBatches().contains(batch)) { shown = Lists.plus(shown, strand); } }
-return shown;
+    for (int i = 0; i < all.size(); i++) {
+      Strand strand = all.get(i);
+      if (!strand.isBehindLock() || strand.shownBatches().contains(batch)) {
+        shown = Lists.plus(shown, strand);
+      }
+    }
+    return shown;
   }
 
   /** Returns a batch's heirs, with the tasks that depend on it or whose parents do. */

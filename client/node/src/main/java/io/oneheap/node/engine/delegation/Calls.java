@@ -43,6 +43,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Calls {
   private static final long CONFIRM_NANOS = 250_000_000;
+
+  /** With more than this under way, answers come so often that a call can leave on the next. */
+  private static final int BUSY_CALLS = 8;
 
   /** A call that has left. It keeps its objects from being collected until it is answered. */
   static final class Call {
@@ -311,7 +315,12 @@ public final class Calls {
     open.put(++lastNumber, call);
     byStrand.put(strand, call);
     called |= call.owner.bit();
-    call.owner.link.send(stripe -> message.write(stripe, lastNumber, scratch.toInput()));
+    Consumer<ToStripe> sending = stripe -> message.write(stripe, lastNumber, scratch.toInput());
+    if (open.size() > BUSY_CALLS) {
+      call.owner.link.sendSoon(sending);
+    } else {
+      call.owner.link.send(sending);
+    }
     return call;
   }
 
