@@ -12,7 +12,7 @@ Unless a figure says *quiet*, the three servers shared three cores of a loaded m
 | Quiet, closed loop, three runs | Requests/s, thousands | The active's thread, µs | A save: mean, p99 in ms |
 |---|---|---|---|
 | Before | 41, 96, 128 | 13.9, 9.5, 7.4 | |
-| After the first six changes below, and the flat table of followers | 108, 180, 169 | 8.5, 5.0, 5.5 | 6.1, 3.7, 3.9; 12, 8, 9 |
+| Part of the way through the changes below | 108, 180, 169 | 8.5, 5.0, 5.5 | 6.1, 3.7, 3.9; 12, 8, 9 |
 
 At 100,000 a second the thread was still 93% busy, since a lighter load makes shorter passes. A save then took 7.5, 3.0 and 3.6 ms, against an aim of 1.5. Those phases began just after loading, on cold servers.
 
@@ -35,6 +35,9 @@ A pass of 50 requests needs ten reads, one write and two wake-ups: 45 µs. That 
 | Small histories in a table with one place for each, not a linked map | 2.5% to under 1.5% |
 
 **The wrong guess** was that an apply is all cache misses. With everything in the cache it took 1,000 ns, and cold only 400 more. That showed only in a microbenchmark, which should have come first.
+
+**Merging slots into ranges brought a bug that damaged objects.** Two neighbours could swap sizes with no change to their range's, and so move a slot whose offset a long body had remembered.
+The random twin test did not meet that. A range now ends at each such slot: `ObjectStoreTest.swappingNeighboursOfTwoSizes…`.
 
 ## Stalls
 
@@ -69,6 +72,8 @@ The second row was used first, until the microbenchmark showed its cost. Without
 - **Applying a batch on arrival.** It moves work, and removes only the second decoding and look-up: about 0.15 µs a batch, or 2% of a saturated thread. It would take the apply of one force's batches, about 0.1 ms,
   out of a save. For that, every copy, grant, scan and backup would have to be held back, and a deposed active would have to undo or reload its store. This is an estimate from the profile; it was not built.
 - **Reading sockets on another thread.** When the thread is full, a read brings many messages, and reads, polls and Netty together are 10% of it. A lighter load would pay three more wake-ups for each save.
+- **A writer that stays awake** while the thread is saturated, so that it neither writes nor wakes anyone. Those are 6% of it in a closed loop, and 24% under a light load.
+  It was built, and left out, since it needs a spare core and none was free to time it on.
 - **A bookmark** in spare bits of the id table, at the first slot that an object's writes touch. It was built. Finding slots and fetching bodies fell from 5.7% to 2.2%, but a mirror with it took 2.57 µs against 2.67,
   and only because the changed fields came last. A stale bookmark would damage an object.
 
