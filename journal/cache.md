@@ -20,7 +20,7 @@ What was left to choose was how to free room. Only the last option was built; th
 | A task for each entry | The same, with an object more |
 | **One node walks the map** | A put stays one write on one stripe. A walk happens twice in a life, or after a tenth of the limit is added, so it is 2 to 10 reads for each write |
 
-The price is that the limit is soft, and that a sweep of a large cache takes seconds. A sample of 4,096 entries finds the age at which to cut, so no walk sorts anything.
+The price is that the limit is soft, and that a sweep of a large cache takes seconds: 6 s for 500,000 entries on 4 shared cores. So does `size`, which must leave out the expired. A sample of 4,096 entries finds the age at which to cut, so no walk sorts anything.
 
 When writers outrun the sweep, the choices were to refuse new keys or to slow the writers. Refusing makes a `get` miss straight after its own `put`, so they are slowed.
 

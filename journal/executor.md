@@ -50,6 +50,21 @@ The JDK's pools could not serve as workers: the agent makes whatever is submitte
 With each node's own date, one node that is an hour ahead expires every hold at once. The active's date reaches a node late by an unknown time, so using only that makes tasks early by the difference between two nodes.
 A node therefore keeps its own date while that is within what the lag could explain. The clock of web sessions also survives wrong servers, but needs a keeper and a save each second.
 
+## What was measured
+
+[executor.md](../docs/executor.md#times) has the table for one stripe, which is from before the change below. Three million waiting tasks slowed nothing. The rate of 15,000 was missed:
+five JVMs on 4 shared cores scheduled and ran about 4,200 a second. Nothing has been profiled, or run on more cores.
+
+On four stripes, tasks with a delay of 5 s did far worse than those with none. The likely cause: each second needs new pages, and every thread that found none made its own, so a slow agenda got more visits, for nearly empty pages.
+Threads now wait for one new page. These are single runs of 14 JVMs on 4 cores, with the machine's load above 100, beside 500,000 waiting tasks and offered 15,000 a second:
+
+| | No delay: scheduled, p99 late | 5 s: scheduled, p99 late |
+|---|---|---|
+| A page for each thread | 1,912, 0.2 s | 936, 2.7 s |
+| One page at a time | 1,024, 0.3 s | 848, 0.6 s |
+
+The gap between the columns closed. The second run was also slower in the column that makes few pages, and no control has told whether that was the machine.
+
 ## Left out
 
 - Lambdas as tasks. The heap knows a lambda by its code, so any edit would strand the tasks that wait.

@@ -16,7 +16,9 @@ import io.oneheap.runtime.stored.Job;
 import io.oneheap.runtime.stored.Page;
 import io.oneheap.runtime.stored.Ticket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,9 @@ final class Filing {
 
   /** The pages that may have room, by the time from which they take runs. */
   private final TreeMap<Long, List<OpenPage>> open = new TreeMap<>();
+
+  /** The pages that are being made, by that time. */
+  private final Map<Long, Apart<OpenPage>> making = new HashMap<>();
 
   private long expiries;
   private long turns;
@@ -82,7 +87,7 @@ final class Filing {
       }
       int partition = Ids.partition(job.handle().id());
       try {
-        remember(Apart.call(() -> newPage(latest, partition)));
+        nextPage(latest, partition).await();
       } catch (HeapException e) {
         throw io.oneheap.node.section.Failures.in(strand.section, e); // It may have saved a part.
       }
@@ -114,8 +119,27 @@ final class Filing {
     return pages.remove(best);
   }
 
-  private synchronized void remember(OpenPage page) {
-    open.computeIfAbsent(page.fromNanos, time -> new ArrayList<>()).add(page);
+  /**
+   * Threads that lack a page wait for the same one. If each made its own, a slow agenda would get
+   * still more to do, for pages that stay nearly empty.
+   */
+  private synchronized Apart<OpenPage> nextPage(long fromNanos, int partition) {
+    return making.computeIfAbsent(fromNanos, time -> Apart.start(() -> make(time, partition)));
+  }
+
+  private OpenPage make(long fromNanos, int partition) {
+    OpenPage page = null;
+    try {
+      page = newPage(fromNanos, partition);
+      return page;
+    } finally {
+      synchronized (this) {
+        making.remove(fromNanos);
+        if (page != null) {
+          open.computeIfAbsent(fromNanos, time -> new ArrayList<>()).add(page);
+        }
+      }
+    }
   }
 
   private synchronized void forget(OpenPage page) {

@@ -20,11 +20,14 @@ public final class Apart<T> implements Runnable {
     this.work = work;
   }
 
-  /** Returns or throws what the work does. Like a lock, it waits through an interrupt. */
   public static <T> T call(Supplier<T> work) {
+    return start(work).await();
+  }
+
+  public static <T> Apart<T> start(Supplier<T> work) {
     Apart<T> apart = new Apart<>(work);
     new NodeThread(apart, "oneheap-apart").start();
-    return apart.await();
+    return apart;
   }
 
   @Override
@@ -42,7 +45,8 @@ public final class Apart<T> implements Runnable {
     notifyAll();
   }
 
-  private synchronized T await() {
+  /** Returns or throws what the work does. Like a lock, it waits through an interrupt. */
+  public synchronized T await() {
     boolean isInterrupted = false;
     while (result == null && failure == null) {
       try {
