@@ -14,6 +14,8 @@ import io.oneheap.simulator.workload.Traveller;
 import io.oneheap.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sections that run without their lock, and that the stripe then checks. */
 class SpeculationScenariosTest extends Story {
@@ -87,6 +89,33 @@ class SpeculationScenariosTest extends Story {
       finish(counter, traveller);
       assertThat(hasWaited).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSpeculationThatWillBeBlockedDoesNotFailTheLocksHolderOnItsNode(boolean holderHasWritten) {
+    openTrain(false);
+    Traveller holder = sim.train.traveller(a);
+    holder.lingers = true;
+    holder.writesFirst = holderHasWritten;
+    holder.book(sim.train.newBooking(0, 1));
+    aWhile();
+    Traveller rival = sim.train.traveller(b);
+    rival.count(Mode.WRITE);
+    aWhile();
+
+    Runnable resumeSaves = holdSaves();
+    long speculations = sim.trace.count("speculation");
+    Traveller speculator = sim.train.traveller(a);
+    speculator.readsFirst = true;
+    speculator.book(sim.train.newBooking(CART, 2));
+    aWhile();
+    assertThat(sim.trace.count("speculation")).isEqualTo(speculations + (holderHasWritten ? 0 : 1));
+    holder.lingers = false;
+    aWhile();
+    resumeSaves.run();
+
+    finish(holder, rival, speculator);
   }
 
   @Test

@@ -48,6 +48,9 @@ public final class Batch {
   /** Whether it saves the calls that its node has served. */
   public boolean isRun;
 
+  /** Whether it is of a section that ran without its lock, and may have had no right to write. */
+  public boolean isSpeculation;
+
   /** Whether its stripe has refused it as one to send again. */
   public boolean isTurnedAway;
 

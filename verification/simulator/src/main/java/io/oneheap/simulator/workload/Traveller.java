@@ -39,8 +39,14 @@ public final class Traveller extends Worker {
 
   public final List<HeapException> failures = new ArrayList<>();
 
-  /** While a script has set this, the thread stays inside the lock that it takes to count. */
+  /** While a script has set this, the thread stays inside the lock, and never speculates. */
   public boolean lingers;
+
+  /** Whether a booking lingers after its writes, and not before them. */
+  public boolean writesFirst;
+
+  /** A script sets this to read the train ahead of the lock, so that a run drafts its changes. */
+  public boolean readsFirst;
 
   private final Train train;
   private @Nullable Booking open;
@@ -144,13 +150,7 @@ public final class Traveller extends Worker {
           steps.add(() -> calls.acquire(strand, node.handle(LOCK), mode));
           readAll(first);
           sleep(5 * World.MILLISECOND);
-          steps.add(
-              () -> {
-                if (lingers) {
-                  world.after(World.MILLISECOND, steps::wake);
-                }
-                return !lingers;
-              });
+          linger();
           readAll(second);
           release(LOCK);
           run(
@@ -161,6 +161,16 @@ public final class Traveller extends Worker {
                     "seats changed under the lock of %s",
                     node);
               });
+        });
+  }
+
+  private void linger() {
+    steps.add(
+        () -> {
+          if (lingers) {
+            world.after(World.MILLISECOND, steps::wake);
+          }
+          return !lingers;
         });
   }
 
@@ -188,9 +198,11 @@ public final class Traveller extends Worker {
       set(booking.cart, NOTE, booking.number, false);
       if (roams && world.oneIn(8)) {
         read(strand, world.oneIn(2) ? LOCK : SEATS, readBeforeTheLock -> {});
+      } else if (readsFirst) {
+        read(strand, LOCK, readBeforeTheLock -> {});
       }
     }
-    attempt(booking, roams && world.oneIn(12) ? 0 : MAX_RUNS);
+    attempt(booking, lingers || (roams && world.oneIn(12)) ? 0 : MAX_RUNS);
     if (booking.cart != 0) {
       release(booking.cart);
     }
@@ -237,7 +249,13 @@ public final class Traveller extends Worker {
                 });
           } else {
             steps.add(() -> calls.acquire(strand, lock, Mode.WRITE));
+            if (lingers && !writesFirst) {
+              linger();
+            }
             sell(sale, seen);
+            if (lingers && writesFirst) {
+              linger();
+            }
             release(LOCK);
             run(saved);
           }

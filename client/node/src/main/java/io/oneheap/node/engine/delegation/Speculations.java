@@ -210,7 +210,7 @@ public final class Speculations {
     ReadSet reads = readSetOf(run);
     boolean fits =
         reads != null && changes.writeWithin(Answers.PARCEL_BYTES, () -> write(strand, run));
-    EncodedBatch encoded = fits ? batches.encode(strand, null) : null;
+    EncodedBatch encoded = fits && writesAlone(run) ? batches.encode(strand, null) : null;
     if (reads == null || encoded == null) {
       return false;
     }
@@ -223,10 +223,21 @@ public final class Speculations {
     if (batches.publish(encoded) != null) {
       return false;
     }
-    run.batch = strand.dependencies.newestUnsettled();
+    run.batch = requireNonNull(strand.dependencies.newestUnsettled());
+    run.batch.isSpeculation = true;
     strand.dependencies = before;
     if (strand.holds.count() > 0) {
       strand.holds.sendingPart(memberships.nowMicros(), strand.writes().steps() + 1);
+    }
+    return true;
+  }
+
+  /** Another thread's draft would be checked against the run's, which may never take effect. */
+  private static boolean writesAlone(Speculation run) {
+    for (SpeculatedObject object : run.objects) {
+      if (object.isWhole && object.isWritten() && object.handle.drafts() > 1) {
+        return false;
+      }
     }
     return true;
   }

@@ -181,6 +181,17 @@ public final class ObjectAccess {
     }
   }
 
+  /** Until its result, nobody knows whether a write would lose a speculation's update. */
+  private boolean waitsForSpeculation(Strand strand, Handle handle) {
+    Batch newest = handle.hasOverlays ? copies.overlays(handle).newest() : null;
+    if (newest == null || !newest.isSpeculation || newest.isSettled()) {
+      return false;
+    }
+    checks.throwIfFailed(strand);
+    newest.wakeWhenSettled(strand.waiter);
+    return !checks.finish(strand, false);
+  }
+
   private @Nullable Edit draft(
       Strand strand, Handle handle, int slot, long slotsNeeded, boolean inserts) {
     if (!strand.holdsWriteLock() || strand.worksForSnapshot()) {
@@ -192,6 +203,9 @@ public final class ObjectAccess {
     }
     if (slotsNeeded > Limits.OBJECT_SLOTS) {
       throw checks.fail(strand, Failures.refused(Refusal.OBJECT_TOO_LARGE));
+    }
+    if (waitsForSpeculation(strand, handle)) {
+      return null;
     }
     if (strand.readView().isInMoment()) {
       moments.beforeWrite(strand);
