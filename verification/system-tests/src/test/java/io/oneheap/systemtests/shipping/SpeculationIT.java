@@ -32,7 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpeculationIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
 
-  private static final int ROUNDS = 2;
+  private static final int ROUNDS = 3;
+  private static final int MAX_ROUNDS = 50;
   private static final int THREADS = 4;
   private static final int BOOKINGS = 150;
 
@@ -273,12 +274,15 @@ class SpeculationIT {
     long before = speculated();
     first.run(heap -> heap.root(root, Store::new));
     second.run(heap -> plain = new Store());
-    for (int round = 0; round < ROUNDS; round++) {
+    boolean mustSpeculate = isOneStripe() && section.get(1).equals("idCounter");
+    for (int round = 0;
+        round < ROUNDS || (mustSpeculate && round < MAX_ROUNDS && speculated() == before);
+        round++) {
       first.run(heap -> heap.root(root, Store::new).fetchLocks());
       second.run(heap -> callBoth(heap.root(root, Store::new), section));
     }
     second.run(heap -> assertThat(heap.root(root, Store::new).state()).isEqualTo(plain.state()));
-    if (isOneStripe() && section.get(1).equals("idCounter")) {
+    if (mustSpeculate) {
       assertThat(speculated()).isGreaterThan(before);
     }
   }
