@@ -108,7 +108,7 @@ final class Callers {
         caller.isDue = false;
         if (caller.state != Caller.SERVED) {
           toWake.add(caller);
-        } else if (round == MAX_ROUNDS || breakdown.hasHappened()) {
+        } else if (round == MAX_ROUNDS || breakdown.hasHappened() || wouldJumpQueue(caller)) {
           handBack(caller);
           toWake.add(caller);
         } else {
@@ -116,6 +116,11 @@ final class Callers {
         }
       }
     }
+  }
+
+  /** A served attempt is so quick that it would always pass a thread that has to wake first. */
+  private static boolean wouldJumpQueue(Caller caller) {
+    return Objects.requireNonNull(caller.strand).waiter.isQueuedBehindAnother();
   }
 
   private void takeQueued() {

@@ -57,6 +57,11 @@ public final class Waiter {
     return lock != null && lock.granted().covers(queuedFor);
   }
 
+  public boolean isQueuedBehindAnother() {
+    Lock lock = queuedFor == Mode.NONE || awaited == null ? null : awaited.lock;
+    return lock != null && lock.next() != this;
+  }
+
   public void endProbe() {
     probes = false;
     probeNumber = 0;

@@ -3,9 +3,15 @@ package io.oneheap.node.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.node.engine.core.NodeSettings;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.Waiter;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.transport.Security;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,9 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +62,40 @@ class CallersTest {
       assertThat(rings).allSatisfy(ring -> assertThat(ring.turn).isEqualTo(Ring.TURNS));
     } finally {
       threads.shutdownNow();
+      runner.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(60)
+  void onlyTheFirstInALocksQueueIsServed(boolean isFirst) throws Exception {
+    CoreRunner runner = newRunner();
+    Handle handle = new Handle(1, Creation.SAVED);
+    Lock lock = new Lock(handle, 0, new Long2ObjectOpenHashMap<>());
+    handle.lock = lock;
+    if (!isFirst) {
+      lock.enqueue(new Waiter(() -> {}), Mode.WRITE);
+    }
+    CompletableFuture<Strand> queued = new CompletableFuture<>();
+    FutureTask<Thread> attempter =
+        new FutureTask<>(
+            () -> {
+              Strand strand = runner.newStrand();
+              strand.waiter.awaited = handle;
+              return runner.blockForAnswer(
+                  () -> {
+                    lock.enqueue(strand.waiter, Mode.WRITE);
+                    return queued.complete(strand) ? null : Thread.currentThread();
+                  },
+                  strand);
+            });
+    Thread sleeper = new Thread(attempter);
+    try {
+      sleeper.start();
+      runner.run(queued.get()::wake);
+      assertThat(attempter.get()).isSameAs(isFirst ? Thread.currentThread() : sleeper);
+    } finally {
       runner.close();
     }
   }
