@@ -74,6 +74,7 @@ public final class CallersStress {
     }
   }
 
+  /** Each thread queues a call, and serves both if it gets the mutex. */
   @JCStressTest
   @Outcome(
       id = {"1, 2", "2, 1"},
