@@ -32,6 +32,9 @@ It now takes the time of its first task, and later tasks up to an eighth of thei
 A claim is a date in the agenda, not a lock that its node holds. A held lock would free the pages exactly with the lease, but it keeps a section open for good, and the node then
 remembers every change for that section's sake. A date costs one small batch a second from each busy node. Nothing but speed rests on it.
 
+At first a node that was behind gave back only the pages that it had filled itself, so that busy nodes would not pass claimed ones to and fro. But a node whose 64 threads were all stuck could
+claim a page again, and then kept it for as long. `anotherNodeHelpsOneThatIsBehind` ran into its time limit once, on three stripes, and this is the cause that reading the code gave. A node that has started no run for a second, with runs late, now gives back every page and claims none.
+
 ## Which lock a run holds
 
 The first plan ran a task under its job's monitor, and had `cancel` take the same. That deadlocks in the commonest use: a payment holds the train and cancels the expiry, while the expiry holds

@@ -120,6 +120,7 @@ final class Dispatcher {
   private boolean step(boolean isLast) {
     long now = HeapClock.nanos();
     boolean isBehind = workers.isBehind(now);
+    boolean isStuck = workers.isStuck(now);
     boolean isUrgent = isUnsure || (isLast && !sheets.isEmpty());
     int claimedRuns = 0;
     Set<Sheet> unwanted = new HashSet<>();
@@ -132,7 +133,8 @@ final class Dispatcher {
       } else if (now - sheet.madeNanos > KEEP_NANOS || workers.isStopping()) {
         sheet.stopFilling();
       }
-      boolean isForOthers = sheet.isOwn && isBehind && now - sheet.madeNanos > RENEWAL_NANOS;
+      boolean isForOthers =
+          (sheet.isOwn ? isBehind : isStuck) && now - sheet.madeNanos > RENEWAL_NANOS;
       boolean isIdle =
           workers.isStopping() ? sheet.runCount() == 0 : sheet.hasNothingBefore(now + KEEP_NANOS);
       if (isForOthers || isIdle || isLast || sheet.isGivenUp()) {

@@ -26,6 +26,8 @@ final class Workers {
   private static final long IDLE_NANOS = SECONDS.toNanos(60);
   private static final long BEHIND_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final long STUCK_NANOS = SECONDS.toNanos(1);
+
   /** A wait is in steps of at most this, since the date can jump. */
   private static final long STEP_NANOS = SECONDS.toNanos(1);
 
@@ -44,6 +46,7 @@ final class Workers {
   private final Map<Thread, Attempt> running = new HashMap<>();
   private int threads;
   private long added;
+  private long lastStartNanos;
 
   /** The one idle thread that waits for the first run's time. */
   private @Nullable Thread timer;
@@ -107,6 +110,7 @@ final class Workers {
         } else if (isDue) {
           Attempt attempt = attempts.apply(first);
           running.put(self, attempt);
+          lastStartNanos = now;
           if (timer == null && !queue.isEmpty()) {
             wakeOne();
           }
@@ -186,11 +190,17 @@ final class Workers {
     return first != null && first.atNanos < now - BEHIND_NANOS;
   }
 
+  /** Tells whether runs are late, and slow tasks have kept every thread for a while. */
+  synchronized boolean isStuck(long now) {
+    return isBehind(now) && now - lastStartNanos > STUCK_NANOS;
+  }
+
   /**
    * Tells whether to claim a page of this time. A node that is behind takes only far older work.
    */
   synchronized boolean hasTimeFor(long pageNanos, long now) {
     return !isStopping()
+        && !isStuck(now)
         && pageNanos <= now + Dispatcher.AHEAD_NANOS
         && (!isBehind(now) || pageNanos < queue.element().atNanos - 2 * Dispatcher.AHEAD_NANOS);
   }

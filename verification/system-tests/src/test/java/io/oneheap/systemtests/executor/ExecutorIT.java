@@ -454,6 +454,30 @@ class ExecutorIT {
   }
 
   @Test
+  void aNodeWhoseThreadsAreAllStuckGivesBackWhatItHasClaimed() {
+    on(
+        first,
+        (executor, board) -> {
+          Gate.close();
+          Heap.connect()
+              .atomically(
+                  List.of(board),
+                  () ->
+                      IntStream.range(0, 200)
+                          .forEach(i -> executor.schedule(new Gated(board, i), 4, SECONDS)));
+          until(() -> Gate.arrived() == 64);
+        });
+    on(second, (executor, board) -> until(() -> board.marks().size() == 200 - 64));
+    on(
+        first,
+        (executor, board) -> {
+          Gate.open();
+          until(() -> board.marks().size() >= 200);
+          assertThat(board.marks()).hasSize(200).doesNotHaveDuplicates();
+        });
+  }
+
+  @Test
   void aBadTaskOrArgumentIsRefusedAtTheCall() {
     on(
         first,
