@@ -22,7 +22,7 @@ final class Ledgers {
     final Timeline saved = new Timeline(), seen = new Timeline();
   }
 
-  private static final Pattern MADE_UNDER_LOAD = Pattern.compile("(booking|cart)\\d+");
+  private static final Pattern MADE_UNDER_LOAD = Pattern.compile("(booking|cart|seat)\\d+");
 
   final Map<String, Ledger> byKey = new HashMap<>();
   private final Record record;
@@ -65,7 +65,7 @@ final class Ledgers {
     }
   }
 
-  /** A booking or a cart that the final heap lacks has an empty ledger. */
+  /** A booking, a cart or a seat that the final heap lacks has an empty ledger. */
   Ledger of(String key) {
     if (!byKey.containsKey(key)) {
       load(new Line(0, new String[] {"ledger", key, "true", "0"}));

@@ -172,6 +172,11 @@ public final class SelfTest {
           new Lie("ordered", "node", "(gate of-booking\\d+ false stamps) \\d\\d+", "$1 0"),
           new Lie("counted", "final", "total tally\\d+ [1-9].*", "lost"),
           new Lie("backup", "restored", "ledger booking\\d+ true 0 \\d.*", "lost"),
+          // Seats: a lost sale, a doubled one, a wrong counter, and a sale beside a holder.
+          new Lie("saved", "final", "(ledger seat\\d+ true 0)( \\d+){2,}$", "$1"),
+          new Lie("once", "final", "(ledger seat\\d+ true 0.*) (\\d+)$", "$1 $2 $2"),
+          new Lie("whole", "final", "(ledger seat\\d+) true", "$1 false"),
+          new Lie("fresh", "node", "(read held \\w+ 0 0) \\d+", "$1 99999999999999"),
           // Web sessions, TLS and disks.
           new Lie("web-saved", "carts", "(ledger cart.*)( \\d+){3}$", "$1"),
           new Lie("web-saved", "carts", "ledger cart.*", "lost"),

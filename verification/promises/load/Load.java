@@ -153,6 +153,7 @@ public final class Load {
     Clears.start();
     BookingRequests.start();
     Purses.start();
+    Seats.start();
   }
 
   /** Tells the run how far the threads have come, and records this process's own pauses. */

@@ -188,6 +188,10 @@ final class Setup {
     world.things.put("born", Journal.now());
     add("bookings", nextStripe(), new ConcurrentHashMap<Integer, Booking>());
     add("purses", nextStripe(), new ConcurrentHashMap<Integer, Purses.Purse>());
+    add("seats", nextStripe(), new ConcurrentHashMap<Integer, SeatMap>());
+    for (int i = 0; i < Seats.LOCKS; i++) {
+      add("seat-lock" + i, nextStripe(), new ReentrantLock());
+    }
   }
 
   private void others() {
