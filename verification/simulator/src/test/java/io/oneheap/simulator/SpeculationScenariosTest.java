@@ -1,13 +1,23 @@
 package io.oneheap.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.ChangeClock;
+import io.oneheap.node.section.ReadList;
+import io.oneheap.node.section.Speculation;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.workload.Train;
 import io.oneheap.simulator.workload.Train.Booking;
 import io.oneheap.simulator.workload.Traveller;
@@ -186,6 +196,39 @@ class SpeculationScenariosTest extends Story {
     counter.count(Mode.WRITE);
     finish(counter);
     assertThat(tipper.failures).singleElement().isInstanceOf(BatchRefusedException.class);
+  }
+
+  /** The stripe may have it by now, and another node may have changed it. */
+  @Test
+  void anObjectWhoseCreationIsOnItsWayIsNotRead() {
+    LockedCell made = a.newObject(null);
+    Runnable resumeSaves = holdSaves();
+    SimulatedThread maker =
+        waits(a.thread().lock(one.lock()).link(one.link(), made).unlock(one.lock()));
+    Strand strand = a.core.newStrand(() -> {});
+    Speculation run =
+        new Speculation(
+            strand,
+            a.handle(two.lock()),
+            (same, object) -> a.core.speculations.load(strand, same, object));
+    Throwable stop = catchThrowable(() -> run.get(a.handle(made.object), 0));
+    run.end();
+    resumeSaves.run();
+    succeeds(maker);
+    assertThat(stop).isInstanceOf(UnshareableException.class);
+    assertThat(run.obstacle).isSameAs(a.handle(made.object));
+  }
+
+  /** A refused batch would leave its objects marked as written, and no longer presumed read. */
+  @Test
+  void aSectionWithTooManyReadsToListDoesNotSpeculate() {
+    Strand strand = a.core.newStrand(() -> {});
+    strand.reads.begin(new ChangeClock());
+    assertThat(strand.maySpeculate()).isTrue();
+    for (long id = 1; id <= 2 * ReadList.MAX_OBJECTS; id++) {
+      strand.reads.addLatest(new Handle(id, Creation.SAVED));
+    }
+    assertThat(strand.maySpeculate()).isFalse();
   }
 
   /** Leaves the lock on no node, and each node with a cart and with copies of the train. */

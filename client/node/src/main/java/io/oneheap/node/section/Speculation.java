@@ -55,6 +55,7 @@ public final class Speculation {
   private final Supplier<HeapException> failure = this::stop;
   private boolean isStopped;
   private int steps;
+  private int slotReads;
 
   /** Begins one. {@code loader} gives an object its version, or returns false. */
   public Speculation(
@@ -110,7 +111,13 @@ public final class Speculation {
 
   /** Returns a slot's value, or its boxed bits. */
   public @Nullable Object get(Handle handle, int slot) {
+    slotReads++;
     return use(handle, false).get(slot);
+  }
+
+  /** Counts the calls of {@link #get}. */
+  public int slotReads() {
+    return slotReads;
   }
 
   public void set(Handle handle, int slot, @Nullable Object value) {

@@ -269,6 +269,7 @@ public final class Strand {
         && !readView.hasSignals
         && !reads.early.locks.any()
         && !reads.early.isOn()
+        && !reads.own.isFull()
         && section.correction == null
         && holds.count() + drafts.size() <= Shipment.MAX_IDS
         && (holds.count() == 0 || holds.all().get(0).mode == Mode.WRITE);

@@ -4,6 +4,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Woven;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
@@ -52,7 +53,9 @@ public final class ArrayMirror {
     if (Identities.find(array) == null) {
       return;
     }
-    if (Array.getLength(array) <= SHORT_LENGTH && !mayHoldArrays(array)) {
+    if (Array.getLength(array) <= SHORT_LENGTH
+        && !mayHoldArrays(array)
+        && ExecutorThread.speculating() == null) { // Showing would end it.
       showElements(array);
     } else if (!callerIsWoven(framesToSkip)) {
       show(array);
@@ -97,6 +100,7 @@ public final class ArrayMirror {
   private static void showElements(@Nullable Object array) {
     Identities.Entry entry = Identities.findArray(array);
     if (array != null && entry != null) {
+      NodeWideState.stopAnySpeculation(); // Another thread may show its version at any time.
       Slots version = read(entry.handleOf(array));
       if (entry.shown != version) {
         showVersion(array, entry, version);
@@ -180,6 +184,7 @@ public final class ArrayMirror {
 
   /** Returns a copy of what it has shown. */
   private static Object showVersion(Object array, Identities.Entry entry, Slots version) {
+    NodeWideState.stopAnySpeculation();
     Object contents =
         Shared.readingParts(() -> Elements.copy(array, version, 0, Array.getLength(array)));
     synchronized (entry) {

@@ -253,7 +253,7 @@ public final class Shared {
   private static Object newShell(Handle handle) {
     Slots version = read(handle);
     Kind kind = Kinds.kindOf(handle.type());
-    Object shell = readingParts(() -> kind.newShell(version));
+    Object shell = NodeWideState.derive(() -> readingParts(() -> kind.newShell(version)));
     KeptInstances.restore(shell, handle);
     int kept = handle.identityHash != 0 ? handle.identityHash : kind.identityHashIn(version);
     int hash = kept != 0 ? kept : identityHashFor(handle.id());
@@ -277,7 +277,7 @@ public final class Shared {
       @Nullable Object[] parts =
           readingParts(() -> composite.parts().stream().map(Shared::decode).toArray());
       ValueKind kind = Kinds.valueKindOf(composite.type());
-      Object made = kind.make(parts);
+      Object made = NodeWideState.derive(() -> kind.make(parts));
       instance =
           composite.instance(
               kind instanceof ValueInstances ? made : HeapValues.read(composite, made));

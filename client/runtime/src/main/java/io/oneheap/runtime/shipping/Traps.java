@@ -5,6 +5,7 @@ import io.oneheap.node.section.Speculation;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.InitializerEffects;
+import io.oneheap.runtime.sharing.NodeWideState;
 import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
@@ -83,8 +84,12 @@ public final class Traps {
     }
   }
 
-  /** Precedes a reading of the time of day, which is then the holder's. */
+  /**
+   * Precedes a reading of the time of day, which is then the holder's. A speculation would be saved
+   * after sections that have read later times.
+   */
   public static void readingClock() {
+    NodeWideState.stopAnySpeculation();
     Body body = Body.current();
     if (body != null) {
       body.trapIfLate();

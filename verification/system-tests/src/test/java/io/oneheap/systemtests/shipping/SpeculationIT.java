@@ -304,7 +304,7 @@ class SpeculationIT {
   }
 
   /** Spares a test the many calls after which the sections that have run so far would speculate. */
-  private static void speculateOn(Object locked) throws ReflectiveOperationException {
+  static void speculateOn(Object locked) throws ReflectiveOperationException {
     Object handle =
         Class.forName("io.oneheap.runtime.sharing.Shared")
             .getMethod("handleOf", Object.class)
@@ -314,7 +314,12 @@ class SpeculationIT {
         (ClassValue<?>)
             fieldOf(Class.forName("io.oneheap.runtime.shipping.Site"), "BY_TWIN").get(null);
     for (Class<?> owner :
-        List.of(Sections.class, LocalSections.class, Store.class, SpeculationIT.class)) {
+        List.of(
+            Sections.class,
+            LocalSections.class,
+            Store.class,
+            SpeculationIT.class,
+            UncheckedSpeculationIT.class)) {
       for (Object site : ((Map<?, ?>) sites.get(owner)).values()) {
         Object backoff = fieldOf(site.getClass(), "speculations").get(site);
         fieldOf(backoff.getClass(), "skips").set(backoff, 0);
@@ -334,7 +339,7 @@ class SpeculationIT {
         .sum();
   }
 
-  private static boolean isOneStripe() {
+  static boolean isOneStripe() {
     return Integer.getInteger("stripes", 1) == 1;
   }
 }

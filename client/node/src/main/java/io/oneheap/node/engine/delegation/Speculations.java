@@ -135,8 +135,9 @@ public final class Speculations {
             || strand.reads.shippedReads.of(handle.id()) != null);
   }
 
+  /** Once a creation has left, other nodes may change the object before this one hears of it. */
   private static boolean isLatest(Handle handle) {
-    return handle.hasGoodCopy() && !handle.hasOverlays;
+    return handle.hasGoodCopy() && !handle.hasOverlays && handle.carrier == null;
   }
 
   /**
@@ -169,8 +170,8 @@ public final class Speculations {
       run.hasAskedForCopy = true;
       copies.fetchFor(strand, handle);
     }
-    Batch unsaved =
-        run.hasAskedForCopy || !handle.hasOverlays ? null : copies.overlays(handle).newest();
+    Batch newest = handle.hasOverlays ? copies.overlays(handle).newest() : handle.carrier;
+    Batch unsaved = run.hasAskedForCopy ? null : newest;
     if (unsaved != null) {
       unsaved.wakeWhenSettled(strand.waiter);
     }
@@ -207,6 +208,11 @@ public final class Speculations {
   /** Returns false if the batch cannot leave now. Its writes to drafts must then be undone. */
   private boolean send(Strand strand, Speculation run) {
     strand.drafts.beginUndoable();
+    for (SpeculatedObject object : run.objects) {
+      if (object.isKnown) { // The thread may have made or written it, and never read it.
+        strand.reads.addLatest(object.handle);
+      }
+    }
     ReadSet reads = readSetOf(run);
     boolean fits =
         reads != null && changes.writeWithin(Answers.PARCEL_BYTES, () -> write(strand, run));

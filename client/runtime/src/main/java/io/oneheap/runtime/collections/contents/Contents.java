@@ -12,6 +12,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.NodeWideState;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
@@ -87,14 +88,14 @@ public final class Contents {
 
   /** Has a change made once this thread next looks at the collection. Null withdraws it. */
   public void putOff(@Nullable Runnable change) {
-    Undoing.stopAnySpeculation();
+    NodeWideState.stopAnySpeculation();
     putOff = change == null ? null : new PutOff(Thread.currentThread(), change);
   }
 
   private void catchUp() {
     PutOff due = putOff;
     if (due != null && due.thread == Thread.currentThread()) {
-      Undoing.stopAnySpeculation();
+      NodeWideState.stopAnySpeculation();
       putOff = null;
       due.change.run();
     }
@@ -104,7 +105,7 @@ public final class Contents {
     catchUp();
     ExecutorThread.Guarded section = ExecutorThread.speculating();
     if (section != null && section.hasChanged(handle)) {
-      Undoing.stopAnySpeculation(); // Its changes are not yet noted here.
+      NodeWideState.stopAnySpeculation(); // Its changes are not yet noted here.
     }
     return edits;
   }

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.contents;
 
-import io.oneheap.node.section.Speculation;
+import io.oneheap.runtime.sharing.NodeWideState;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.IdentityHashMap;
 import java.util.function.Supplier;
@@ -38,19 +38,11 @@ public final class Undoing {
 
   /** Notes a change to {@code owner}. Only a body's first has its undoing step made. */
   public static void before(Object owner, Supplier<Runnable> step) {
-    stopAnySpeculation();
+    NodeWideState.stopAnySpeculation();
     IdentityHashMap<Object, Runnable> steps =
         Shared.node().strand().isAtomic() ? STEPS.get() : null;
     if (steps != null && !steps.containsKey(owner)) {
       steps.put(owner, step.get());
-    }
-  }
-
-  /** Precedes a use of such state. A speculation has no lock to guard it, and could not undo it. */
-  public static void stopAnySpeculation() {
-    Speculation speculation = Shared.node().strand().speculation;
-    if (speculation != null) {
-      throw speculation.stop();
     }
   }
 }

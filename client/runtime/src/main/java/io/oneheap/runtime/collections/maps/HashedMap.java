@@ -3,6 +3,7 @@ package io.oneheap.runtime.collections.maps;
 import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.sharing.NodeWideState;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,7 @@ public class HashedMap<K extends @Nullable Object, V extends @Nullable Object>
     }
     KeyIndex fresh = new KeyIndex(size(version));
     for (int entry = headerSlots; entry < version.length(); entry += entrySlots) {
-      fresh.add(Objects.hashCode(keys.get(version, entry)), entry);
+      fresh.add(hashOf(keys.get(version, entry)), entry);
     }
     fresh.covers(version);
     index = fresh;
@@ -109,9 +110,13 @@ public class HashedMap<K extends @Nullable Object, V extends @Nullable Object>
     if (slot >= headerSlots && slot < version.length()) {
       int part = (slot - headerSlots) % entrySlots;
       if (part == 0 || part == MARK) {
-        known.add(Objects.hashCode(keys.get(version, slot - part)), slot - part);
+        known.add(hashOf(keys.get(version, slot - part)), slot - part);
       }
     }
+  }
+
+  private static int hashOf(@Nullable Object key) {
+    return NodeWideState.derive(() -> Objects.hashCode(key));
   }
 
   @Override
