@@ -32,8 +32,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpeculationIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
 
+  /** The first may get the lock with the root, and the second makes the section known. */
   private static final int ROUNDS = 3;
-  private static final int MAX_ROUNDS = 50;
+
   private static final int THREADS = 4;
   private static final int BOOKINGS = 150;
 
@@ -274,15 +275,13 @@ class SpeculationIT {
     long before = speculated();
     first.run(heap -> heap.root(root, Store::new));
     second.run(heap -> plain = new Store());
-    boolean mustSpeculate = isOneStripe() && section.get(1).equals("idCounter");
-    for (int round = 0;
-        round < ROUNDS || (mustSpeculate && round < MAX_ROUNDS && speculated() == before);
-        round++) {
+    for (int round = 0; round < ROUNDS; round++) {
       first.run(heap -> heap.root(root, Store::new).fetchLocks());
       second.run(heap -> callBoth(heap.root(root, Store::new), section));
     }
     second.run(heap -> assertThat(heap.root(root, Store::new).state()).isEqualTo(plain.state()));
-    if (mustSpeculate) {
+    // It gets no more rounds than the others, so it shows that theirs are enough to speculate.
+    if (isOneStripe() && section.get(1).equals("idCounter")) {
       assertThat(speculated()).isGreaterThan(before);
     }
   }
