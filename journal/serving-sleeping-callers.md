@@ -17,7 +17,7 @@ The floor for a change is one sleep (7 µs on busy cores, 27 onto an idle one) a
 | Not served | Why |
 |---|---|
 | A wait behind another local thread | The lock would be taken for a sleeping thread, and lie idle until that woke |
-| A thread that is not first in its lock's queue | It always beat a first one that had to wake. On starved cores a turn then ended before that one ran, 64 times in a row, and `ChaosIT` found threads that had waited for two minutes |
+| A thread that is not first in its lock's queue | It always beat a first one that had to wake, and on starved cores a turn can end before that one runs, 64 times in a row. That is the likely cause, by reading, of two `ChaosIT` runs in which threads waited two minutes for a hot lock |
 | A timed call | An interrupt must reach its next attempt |
 | A shipped body | It is unwound by traps, on its worker |
 | A virtual thread before JDK 24 | It may have to give up its carrier |
