@@ -45,6 +45,9 @@ public final class Speculation {
   /** Its batch, once that has left. */
   public @Nullable Batch batch;
 
+  /** From when others could know of its thread's outer blocks, if that batch is saved. */
+  public long sentAtMicros;
+
   // The drafts that the batch has taken, which the strand gets back after a refusal.
   public final List<Handle> drafted = new ArrayList<>(2);
   public final List<Edit> drafts = new ArrayList<>(2);

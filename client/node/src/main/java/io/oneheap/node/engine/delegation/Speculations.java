@@ -232,9 +232,7 @@ public final class Speculations {
     run.batch = requireNonNull(strand.dependencies.newestUnsettled());
     run.batch.isSpeculation = true;
     strand.dependencies = before;
-    if (strand.holds.count() > 0) {
-      strand.holds.sendingPart(memberships.nowMicros(), strand.writes().steps() + 1);
-    }
+    run.sentAtMicros = strand.holds.count() > 0 ? memberships.nowMicros() : 0;
     return true;
   }
 
@@ -334,6 +332,7 @@ public final class Speculations {
     if (strand.holds.count() > 0) {
       noteReads(strand, run, batch.stamp);
       strand.writes().addCall();
+      strand.holds.sendingPart(run.sentAtMicros, strand.writes().steps());
       strand.noteSaved();
       TaskOrder.saved(strand);
       PartlySaved.shipped(memberships, strand, run.lock, section);
