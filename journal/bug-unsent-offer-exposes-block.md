@@ -7,4 +7,4 @@
 - **Fix:** a call counts once its receipt says that it saved something. It is still dated from when it left.
 - **Test:** `ExposedBlocksIT.norIsOneWhoseOfferOfAnInnerSectionSavedNothing`.
 
-**Again, as `refused-speculation-exposes-block`.** Speculation had copied the old line, so a refused run exposed its outer block. The same check found it, and it has the same fix.
+**Again, as `refused-speculation-exposes-block`.** Speculation had copied the old line, so a refused run exposed its outer block. The same check found it, and it has the same fix. Its test is `SpeculationScenariosTest.aRefusedSpeculationDoesNotExposeTheOuterBlock`.

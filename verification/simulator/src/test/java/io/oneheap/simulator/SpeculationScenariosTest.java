@@ -12,6 +12,7 @@ import io.oneheap.node.section.ChangeClock;
 import io.oneheap.node.section.ReadList;
 import io.oneheap.node.section.Speculation;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -61,6 +62,32 @@ class SpeculationScenariosTest extends Story {
     book(a, CART, 1);
     assertThat(sim.trace.count("refused")).isEqualTo(refused + 1);
     assertThat(a.core.statistics().sectionsSpeculated()).isEqualTo(speculated + 1);
+  }
+
+  /** It has saved no part of its caller's block, so others still cannot know of that block. */
+  @Test
+  void aRefusedSpeculationDoesNotExposeTheOuterBlock() {
+    openTrain(false);
+    Traveller rival = sim.train.traveller(b);
+    rival.lingers = true;
+    rival.count(Mode.WRITE);
+    sim.await("the rival's lock", () -> rival.strand.holds(b.handle(Train.LOCK)));
+    long refused = sim.trace.count("refused");
+
+    Traveller traveller = startBooking(a, CART, 2);
+    sim.await("a refusal", () -> sim.trace.count("refused") > refused);
+    traveller.lingers = true;
+    traveller.writesFirst = true;
+    Strand strand = traveller.strand;
+    long acquires = sim.trace.count("acquire");
+    sim.await("the section to ask for its lock", () -> sim.trace.count("acquire") > acquires);
+    rival.lingers = false;
+    sim.await("the lock", () -> strand.holds(a.handle(Train.LOCK)));
+    sim.await("the note and the section's three writes", () -> strand.writes().steps() >= 4);
+    long exposedAt = strand.holds.all().get(0).exposedAt(strand.writes());
+    traveller.lingers = false;
+    finish(rival, traveller);
+    assertThat(exposedAt).isEqualTo(Exposures.NEVER);
   }
 
   @Test
