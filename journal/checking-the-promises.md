@@ -103,3 +103,31 @@ Each run had four cores of a busy machine, and filled them: a bystander's write 
 A rendering that begins meanwhile then shows half of its batch. A program with one such block splits a rendering each time, and not with shipping off.
 
 The control's two splits are not explained. Both were on the node with the smallest cache, and an exposed block entered 113 and 254 ms after each began. The rendering may have reached its round trip that late. The judge was not loosened.
+
+## Lanes and speculation
+
+The load's hot sections all write one ledger, so they conflict. `Seats` adds sections that can speculate. A holder's look is recorded as of the end of its stay, so a sale beside it breaks `fresh`.
+The judge caught four doctored lines: a lost sale, a doubled one, a map that disagrees with its counter, and a sale beside a holder.
+
+| Seats, with only bystanders beside them | Speculated |
+|---|---|
+| Two maps of 24 seats, each seat an object, and a holder every 0.5 s | 126 of 1,577 sales |
+| Maps of 128 seats in flat arrays, new every 10 s, and a holder every 2.5 s | 4,496 of 5,959 |
+
+Both runs below were at 890cdc1d and the usual pace, side by side for 706 s, on five and seven cores of a busy machine. No saved change was lost or doubled, and no lock had two holders.
+
+| Stripes | Seed | Faults | Calls | Through lanes | Speculated | Shipped | Broken |
+|---|---|---|---|---|---|---|---|
+| 1 | 209696789 | 41 | 536,828 | 246,320 of 850,163 locks | 5,585 | 48,595 | `moment` 29, `moment-existed` 26 |
+| 4 | 468216807 | 31 | 442,956 | 234,236 of 643,075 locks | 0, by design | 27,464 | `moment` 7, `moment-existed` 6, `fair` 2, `final-fields` 1 |
+
+Both played kills, wipes and rollbacks of actives, failovers in a row, damaged disks, outages of a stripe, lost packets, killed and frozen nodes, switchovers and backups. Four stripes also had cuts between stripes, an eviction and a rolling restart.
+Not tried: the rest of each deck, TLS, JDK 25 and virtual threads. One stripe had no eviction, and four never reached `never-stale-in-outage`.
+
+| Finding | What is known |
+|---|---|
+| A refused speculation exposed its outer block | Found by reading. A program with one such block split a rendering in 2 of 2 runs, and not with shipping off. 141309a1 fixes it, after these runs began |
+| 31 split renderings on one stripe | All of the `shown` cells, beside nested blocks. That fits the bug above, but the record does not say which calls speculated |
+| 7 split renderings on four stripes | **Not explained**, and not that bug, since nothing speculated. All were of the `shown` cells, took 3.9 to 8.4 s, and began in or just after a fault. In six, an exposed block entered 52 to 478 ms after the start. In one, none did for 6.6 s |
+| `fair` | **Not explained.** The overtaken waiters had asked 1.02 and 1.11 s earlier. The judge takes a place to be saved after 1 s |
+| `final-fields` | A read began 0.4 s before its node was cut off, and returned the right value after 2.46 s. It has the shape of `final-field-waits-for-lease` |
