@@ -1,0 +1,43 @@
+# Rebuilding a request's path
+
+## The problem and the floor
+
+`booking` held 25,000 requests a second within a p99 of 10 ms, and Hazelcast 100,000. Twice that on 12 cores allows 40 µs of node CPU in a closed loop,
+3.5 µs on the active's thread, and young pauses of 9 ms. A hand-written skeleton took 26, 2.1 and 5 to 9.
+
+## What was built, and what was not
+
+| Part | Entry |
+|---|---|
+| No interning on reads | [strings-without-interning.md](strings-without-interning.md) |
+| One sleep for a call | [serving-sleeping-callers.md](serving-sleeping-callers.md) |
+| Locks, drafts and batches with no mutex | [lanes.md](lanes.md) |
+| Unboxed copies | [field-reads.md](field-reads.md) |
+| A visitor as one entry of the cache | [bundles-in-the-cache.md](bundles-in-the-cache.md) |
+| The active's thread | [server-hot-path.md](server-hot-path.md) |
+| The seat step without its lock | [speculation.md](speculation.md) |
+
+Saved homes and covers were not built. On one stripe they spare only checks, which were 5% of a node. They should pay on several stripes, where they end the waits for
+a floor. So messages, handles and drops are still one for each object.
+
+## At full size
+
+Closed loops of 6 to 10 s, three runs each. Rows with one letter took turns on one machine. A star marks a run on a busy host.
+
+| | Commit | Adds | Thousands a second | Node CPU, µs | Pause, ms |
+|---|---|---|---|---|---|
+| A | aa8d567c | | 25* / 49 / 50 | 465* / 215 / 218 | 142* / 140 / 101 |
+| A | ce957686 | No interning | 32* / 88 / 70 | 280* / 101 / 136 | 59* / 39 / 50 |
+| B | d1d34cd2 | The cache's entries; compiled `synchronized` methods | 89 / 103 / 87 | 108 / 92 / 108 | 42 / 34 / 43 |
+| B | 6db39d7c | Unboxed reads, lanes, the end of the seats' slow mode | 129 / 118 / 131 | 76 / 78 / 68 | 32 / 29 / 27 |
+| C | | Speculation, and later work on the active | 109* / 121* / 107* | 84* / 78* / 82* | 38* / 37* / 37* |
+| C | | A writer that spins while the active is saturated | 114* / 120* / 129* | 85* / 84* / 78* | 55* / 59* / 86* |
+
+Only interning and the host were timed alone at this size. The other entries have smaller runs.
+
+- **The bottleneck moved to the active.** At 6db39d7c the nodes were a fifth idle, and a change's median was 4 ms. At 100,000 a second p99 was 34 to 65 ms.
+- **Speculation** took a seat's median from 1.6 to 1.8 times a change's to 1.15 to 1.35. It added no throughput, since the active is the limit.
+- **The spinning writer** gained about 7%, within the noise, for 4 µs more of server CPU. It is not in the product.
+- **`hot` fell**, from 52,000 to 39,000 a second in the one pair of runs on a quiet host. The cause is not traced. Suspects are speculation's first tries, and calls that wait to leave together.
+
+[benchmarks.md](../docs/benchmarks.md#the-present-code) has the open loop.
