@@ -30,9 +30,6 @@ final class CoreLoop implements Executor, AutoCloseable {
    */
   private static final long TIMED_POLL_NANOS = 50_000_000;
 
-  private static final boolean HAS_SPARE_PROCESSOR =
-      Runtime.getRuntime().availableProcessors() >= 4;
-
   private static final byte[] PEER_GREETING = Greeting.SERVER.prefix();
   private static final byte[] NODE_GREETING = Greeting.NODE.prefix();
   private static final Logger LOG = LoggerFactory.getLogger(CoreLoop.class);
@@ -127,9 +124,7 @@ final class CoreLoop implements Executor, AutoCloseable {
     passing = false;
     long nowNanos = System.nanoTime();
     if (mayTick && nowNanos - tickAtNanos >= 0) {
-      boolean isSaturated = saturation.test(nowNanos);
-      driven.setSaturated(isSaturated);
-      network.spareOwner(isSaturated && HAS_SPARE_PROCESSOR);
+      driven.setSaturated(saturation.test(nowNanos));
       driven.tick();
       heartbeat.ticked();
       tickAtNanos = nowNanos + ServerCore.TICK_NANOS;
