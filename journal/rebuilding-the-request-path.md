@@ -37,7 +37,7 @@ Only interning and the host were timed alone at this size. The other entries hav
 
 - **The bottleneck moved to the active.** At 6db39d7c the nodes were a fifth idle, and a change's median was 4 ms. At 100,000 a second p99 was 34 to 65 ms.
 - **Speculation** took a seat's median from 1.6 to 1.8 times a change's to 1.15 to 1.35. It added no throughput, since the active is the limit.
-- **The spinning writer** gained about 7%, within the noise, for 4 µs more of server CPU. It is not in the product.
+- **The spinning writer** gained about 7%, within the noise, for 4 µs more of server CPU. It is commit 803fc799, which the next one removes.
 - **`hot` fell**, from 52,000 to 39,000 a second in the one pair of runs on a quiet host. The cause is not traced. Suspects are speculation's first tries, and calls that wait to leave together.
 
 [benchmarks.md](../docs/benchmarks.md#the-present-code) has the open loop.
