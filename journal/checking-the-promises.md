@@ -131,3 +131,6 @@ Not tried: the rest of each deck, TLS, JDK 25 and virtual threads. One stripe ha
 | 7 split renderings on four stripes | **Not explained**, and not that bug, since nothing speculated. All were of the `shown` cells, took 3.9 to 8.4 s, and began in or just after a fault. In six, an exposed block entered 52 to 478 ms after the start. In one, none did for 6.6 s |
 | `fair` | **Not explained.** The overtaken waiters had asked 1.02 and 1.11 s earlier. The judge takes a place to be saved after 1 s |
 | `final-fields` | A read began 0.4 s before its node was cut off, and returned the right value after 2.46 s. It has the shape of `final-field-waits-for-lease` |
+
+At 6c037a6d, with that fix, the program printed one moment in 2 of 2 runs. But the whole load without the web nodes, on one stripe and with no fault, still split 1 of 498 renderings, in 90,688 calls.
+It took 4.0 s, and was of the `shown` cells. So a second cause remains, in the product or in the judge's bound on when a rendering begins. The judge was not loosened.
