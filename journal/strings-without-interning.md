@@ -47,7 +47,7 @@ The change for times came later, and was not measured: `booking` has none.
 Gson round trips with the hooks on, as the tenth percentile of a round's processor time: 27.3, 27.9 and 28.0 ms before libraries' comparisons were woven, and 28.1, 28.2 and 29.5 ms now. That is about 3%.
 With no agent it is 18.1 and 18.3 ms, so the agent's other hooks cost far more. The same trial with the Eclipse compiler gave 133 ms before, 121 and 172 ms now, and 168 ms with no agent, which shows only noise. An application's start was not timed.
 
-Three things keep the cost down. A library's `==` is woven only if both sides have types of the JDK. The hook does nothing until the node has joined.
+Three things keep the cost down. A library's `==` was woven only if both sides have types of the JDK, which [gave wrong answers](bug-library-type-tells-copies-apart.md). The hook does nothing until the node has joined.
 And every copy but a string has been hashed, so one look at an object's header rules out nearly all others.
 
 ## Not chosen

@@ -14,9 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnNode;
@@ -38,17 +38,29 @@ public final class ComparisonWeaver {
 
   private ComparisonWeaver() {}
 
-  /** Returns a library's comparisons, apart from those whose types no copied value has. */
-  public static List<JumpInsnNode> ofValuesIn(MethodNode method, StackTypes stacks) {
-    List<JumpInsnNode> jumps = allIn(method);
-    jumps.removeIf(
-        jump -> !mayBeValue(stacks.classAt(jump, 0)) || !mayBeValue(stacks.classAt(jump, 1)));
-    return jumps;
+  /** A jump, and the method of {@link Comparisons} that is to decide it. */
+  public record Comparison(JumpInsnNode jump, String hook) {}
+
+  /** Returns a library's comparisons, apart from those whose types no copy has. */
+  public static List<Comparison> inLibrary(MethodNode method, StackTypes stacks) {
+    List<Comparison> found = new ArrayList<>();
+    for (JumpInsnNode jump : allIn(method)) {
+      String one = typeAt(jump, 0, stacks);
+      String other = typeAt(jump, 1, stacks);
+      if (mayBeCopy(one) && mayBeCopy(other)) {
+        boolean areJdks = one.startsWith("java/") && other.startsWith("java/");
+        found.add(new Comparison(jump, areJdks ? "isSame" : "isSameOfLibraryType"));
+      }
+    }
+    return found;
   }
 
-  /** Takes an internal name, or null if the type is not known. */
-  static boolean mayBeValue(@Nullable String type) {
-    return type == null || (type.startsWith("java/") && !NEVER_COPIED.contains(type));
+  private static String typeAt(JumpInsnNode jump, int words, StackTypes stacks) {
+    return Objects.requireNonNullElse(stacks.classAt(jump, words), "java/lang/Object");
+  }
+
+  private static boolean mayBeCopy(String type) {
+    return !type.startsWith("[") && !NEVER_COPIED.contains(type);
   }
 
   private static List<JumpInsnNode> allIn(MethodNode method) {
@@ -61,17 +73,22 @@ public final class ComparisonWeaver {
     return jumps;
   }
 
-  public static void weave(MethodNode method, List<JumpInsnNode> jumps) {
-    for (JumpInsnNode jump : jumps) {
-      method.instructions.insertBefore(
-          jump,
-          Code.hook(Comparisons.class, "isSame", Type.BOOLEAN_TYPE, Code.OBJECT, Code.OBJECT));
-      jump.setOpcode(jump.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ);
+  public static void weave(MethodNode method, List<Comparison> comparisons) {
+    for (Comparison each : comparisons) {
+      ask(each.hook, method, each.jump);
     }
   }
 
+  private static void ask(String hook, MethodNode method, JumpInsnNode jump) {
+    method.instructions.insertBefore(
+        jump, Code.hook(Comparisons.class, hook, Type.BOOLEAN_TYPE, Code.OBJECT, Code.OBJECT));
+    jump.setOpcode(jump.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ);
+  }
+
   static void weave(MethodNode method) {
-    weave(method, allIn(method));
+    for (JumpInsnNode jump : allIn(method)) {
+      ask("isSame", method, jump);
+    }
     // For each box under construction, whether a reference to it outlasts its constructor.
     Deque<Boolean> stayOnStack = new ArrayDeque<>();
     for (AbstractInsnNode instruction : method.instructions.toArray()) {

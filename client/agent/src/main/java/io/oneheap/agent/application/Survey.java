@@ -247,7 +247,7 @@ public final class Survey {
       } else if (opcode == INVOKEDYNAMIC) {
         found |= lambdas | ofResult(text(nameAndType(u2(at + 1)) + 2));
       } else if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
-        found |= !isStatic && comparesThis(recent) ? 0 : COMPARES;
+        found |= COMPARES;
       } else if (opcode == MONITORENTER) {
         found |= !isStatic && locksOwnInstance(recent) ? LOCKS_ITSELF : HOOKED;
       }
@@ -273,12 +273,6 @@ public final class Survey {
   /** A goto before would show that {@code this} is one arm of a ?:. */
   private static boolean isCalledOnThis(long recent) {
     return (recent >> 8 & 0xFF) == ALOAD_0 && (recent >> 16 & 0xFF) != GOTO;
-  }
-
-  /** Matches the {@code this == other} with which most {@code equals} methods begin. */
-  private static boolean comparesThis(long recent) {
-    return isCalledOnThis(recent)
-        || ((recent >> 8 & 0xFF) == ALOAD_0 + 1 && isCalledOnThis(recent >> 8));
   }
 
   private boolean hasInstanceField() {

@@ -35,7 +35,6 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -150,8 +149,8 @@ public final class LibraryWeaver {
     int need = chosen.getOrDefault(method, Survey.HOOKED | Survey.ARRAYS); // Or it is a new lambda.
     boolean needsTypes = (need & (Survey.ARRAYS | Survey.COMPARES)) != 0 && node.version >= V1_7;
     StackTypes stacks = needsTypes ? new StackTypes(node.name, method) : new StackTypes();
-    List<JumpInsnNode> comparisons =
-        (need & Survey.COMPARES) != 0 ? ComparisonWeaver.ofValuesIn(method, stacks) : List.of();
+    List<ComparisonWeaver.Comparison> comparisons =
+        (need & Survey.COMPARES) != 0 ? ComparisonWeaver.inLibrary(method, stacks) : List.of();
     if ((need & Survey.ARRAYS) != 0) {
       weaveArrays(method, stacks, where);
     }

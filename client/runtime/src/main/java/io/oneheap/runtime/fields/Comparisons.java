@@ -5,6 +5,7 @@ import io.oneheap.runtime.sharing.ConstantTwins;
 import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeapStrings;
+import io.oneheap.runtime.sharing.LibraryTypes;
 import io.oneheap.runtime.sharing.StandIns;
 import io.oneheap.runtime.sharing.StaticConstants;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ public final class Comparisons {
 
   public static boolean isSame(@Nullable Object one, @Nullable Object other) {
     return one == other || (one != null && other != null && isJoined && areOne(one, other));
+  }
+
+  /** Does {@link #isSame} where one side has a library's own type, as no string or box has. */
+  public static boolean isSameOfLibraryType(@Nullable Object one, @Nullable Object other) {
+    return one == other || (isJoined && LibraryTypes.haveCopies() && isSame(one, other));
   }
 
   /** Does {@link #isSame} in an identity table, which may never meet a key with another hash. */
@@ -34,6 +40,7 @@ public final class Comparisons {
     // Loads what a comparison needs, since a class loader may make one.
     areCopies(new Object(), new Object());
     areOne(new Object(), new Object());
+    LibraryTypes.haveCopies();
     isJoined = true;
   }
 

@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  * {@code ==} takes them for one. Not for programs.
  */
 public final class ConstantTwins {
-  /** Those of each class's constants. */
-  private static final ClassValue<Set<Integer>> HASHES =
+  /** A class can have twins once it has both a constant and a shared instance. */
+  private static final class Instances {
+    final Set<Integer> hashesOfConstants = ConcurrentHashMap.newKeySet();
+    volatile boolean isAnyShared;
+  }
+
+  private static final ClassValue<Instances> INSTANCES =
       new ClassValue<>() {
         @Override
-        protected Set<Integer> computeValue(Class<?> type) {
-          return ConcurrentHashMap.newKeySet();
+        protected Instances computeValue(Class<?> type) {
+          return new Instances();
         }
       };
 
@@ -34,9 +39,26 @@ public final class ConstantTwins {
     if (constant instanceof Shareable) {
       int hash = Shared.identityHashFor(StableHash.ofText(ConstantName.textOf(declarer, field)));
       if (HashHeaders.offer(constant, hash)) {
-        HASHES.get(constant.getClass()).add(hash);
+        hashesOf(constant.getClass()).add(hash);
+        warnLibraries(constant.getClass());
       }
     }
+  }
+
+  /** Precedes a class's first shared instance on this node. */
+  public static void noteShared(Class<?> type) {
+    INSTANCES.get(type).isAnyShared = true;
+    warnLibraries(type);
+  }
+
+  private static void warnLibraries(Class<?> type) {
+    if (INSTANCES.get(type).isAnyShared && !hashesOf(type).isEmpty()) {
+      LibraryTypes.noteCopyOf(type);
+    }
+  }
+
+  private static Set<Integer> hashesOf(Class<?> type) {
+    return INSTANCES.get(type).hashesOfConstants;
   }
 
   static void noteReadOnly(Object constant) {
@@ -46,7 +68,7 @@ public final class ConstantTwins {
   /** Tells whether an object has the hash of a constant. */
   public static boolean include(@Nullable Object object) {
     return object instanceof Shareable
-        && HASHES.get(object.getClass()).contains(System.identityHashCode(object));
+        && hashesOf(object.getClass()).contains(System.identityHashCode(object));
   }
 
   /** Tells whether two objects are one constant, as two JVMs made it. */
@@ -55,7 +77,7 @@ public final class ConstantTwins {
         && other != null
         && one.getClass() == other.getClass()
         && JoinedHeap.exists()
-        && !HASHES.get(one.getClass()).isEmpty()
+        && !hashesOf(one.getClass()).isEmpty()
         && (Shared.handleOf(one) != null || Shared.handleOf(other) != null)
         && System.identityHashCode(one) == System.identityHashCode(other)
         && include(one)

@@ -79,7 +79,7 @@ public final class ConstantValues implements ValueKind, Catalog {
       give(name, value);
       OWN.offer(name, value);
       if (FIRST.get(name) != null) {
-        COPIED.add(value.getClass());
+        noteCopied(value.getClass());
       }
     }
   }
@@ -179,13 +179,20 @@ public final class ConstantValues implements ValueKind, Catalog {
     }
     if (own != null) {
       HashHeaders.offer(copy, System.identityHashCode(own));
-      COPIED.add(own.getClass());
+      noteCopied(own.getClass());
     }
     give(name, copy);
     FIRST.offer(name, own != null ? own : copy);
-    COPIED.add(copy.getClass());
+    noteCopied(copy.getClass());
     haveCopies = true;
     return copy;
+  }
+
+  private static void noteCopied(Class<?> type) {
+    if (!COPIED.contains(type)) {
+      LibraryTypes.noteCopyOf(type);
+      COPIED.add(type);
+    }
   }
 
   private static Object copyOfBox(Object box) {

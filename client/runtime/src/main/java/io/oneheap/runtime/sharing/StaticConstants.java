@@ -281,6 +281,7 @@ public final class StaticConstants implements ValueKind, Catalog {
     if (own != null && standsFor(own, copy)) {
       return own;
     }
+    LibraryTypes.noteCopyOf(copy.getClass());
     COPIES.putIfAbsent(copy, name);
     Object first = FIRST_COPIES.offer(List.of(name, Shared.node().expiries()), copy);
     return first != copy && standsFor(first, copy) ? first : copy;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
+import io.oneheap.unwoven.Grade;
 import io.oneheap.unwoven.IdentityQuestions;
 import io.oneheap.unwoven.Rates;
 import java.math.BigDecimal;
@@ -133,6 +134,34 @@ class StaticValuesIT extends TwoNodes {
                 assertThat(IdentityQuestions.thatTellApart(copy, own)).isEmpty();
               }
             });
+  }
+
+  record Band(int level) implements Grade {
+    static final Band LISTED = new Band(1);
+  }
+
+  private static void assertLibraryKnows(Grade stored, Grade constant, Grade equal) {
+    assertThat(List.of(Grade.areOne(stored, constant), stored.is(constant), constant.is(stored)))
+        .containsOnly(true);
+    assertThat(List.of(Grade.areOne(stored, equal), equal.is(constant))).containsOnly(false);
+  }
+
+  /** Earlier releases stored constants in this way. A new node has met no other copy. */
+  @Test
+  void aListedConstantIsOneUnderALibrarysOwnType() {
+    share(() -> new Box(Band.LISTED))
+        .on(CLUSTER.node(), box -> assertLibraryKnows(box.get(), Band.LISTED, new Band(1)));
+  }
+
+  @Test
+  void soIsAValueThatIsReadBeforeItsClassHasRun() {
+    for (var node : List.of(alice, bob)) {
+      node.run(heap -> heap.registerValue(Grade.Named.class, Grade.Named::name, Grade.Named::new));
+    }
+    share(() -> new Box(Grade.Standard.FIRST))
+        .on(
+            bob,
+            box -> assertLibraryKnows(box.get(), Grade.Standard.FIRST, new Grade.Named("first")));
   }
 
   static class Opening {
