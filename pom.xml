@@ -41,6 +41,7 @@
     <module>verification/cases</module>
     <module>verification/promises</module>
     <module>benchmarks/bench</module>
+    <module>benchmarks/web</module>
     <module>examples/larkspur</module>
     <module>examples/web-shop</module>
   </modules>

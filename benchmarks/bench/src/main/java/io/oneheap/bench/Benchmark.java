@@ -7,6 +7,7 @@ import io.oneheap.bench.node.Phase;
 import io.oneheap.bench.rig.Machine;
 import io.oneheap.bench.rig.Node;
 import io.oneheap.bench.rig.Rig;
+import io.oneheap.bench.servers.Peer;
 import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.Findings;
 import io.oneheap.bench.workload.Ledgers;
@@ -53,6 +54,11 @@ public final class Benchmark {
       int warmUpSeconds = warmUp(rig, nodes);
       List<Figures> phases = measure(rig, nodes);
 
+      Peer peer = settings.subject().peer();
+      if (peer != null && !peer.keepsData()) {
+        rig.stop(nodes);
+        return Result.of(settings, warmUpSeconds, phases, null);
+      }
       progress.accept("Auditing from new nodes, which know only what the servers saved");
       rig.stop(nodes);
       return Result.of(settings, warmUpSeconds, phases, audit(rig, nodes));

@@ -116,7 +116,9 @@ public final class Report {
   }
 
   void printAudit() {
-    if (result.passed()) {
+    if (result.audit().equals(Result.NO_AUDIT)) {
+      print("Audit: none. The data ended with its nodes.");
+    } else if (result.passed()) {
       print("Audit: ok. Every acknowledged change is in the heap, exactly once.");
     } else {
       print("Audit: FAILED. The first problems:");

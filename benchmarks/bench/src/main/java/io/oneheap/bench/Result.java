@@ -21,20 +21,24 @@ public record Result(
     Figures headline,
     List<Figures> phases,
     List<Comparison> comparisons) {
+  static final String NO_AUDIT = "none";
   private static final double P99_LIMIT_MILLIS = 10;
 
   /** One phase's requests a second and p99, each divided by that of another. */
   public record Comparison(String phase, String against, double rate, double p99) {}
 
-  static Result of(Settings settings, int warmUpSeconds, List<Figures> phases, Findings findings) {
-    List<String> problems = findings.conclude();
+  /** {@code findings} is null if there was nothing to audit. */
+  static Result of(
+      Settings settings, int warmUpSeconds, List<Figures> phases, @Nullable Findings findings) {
+    List<String> problems = findings == null ? List.of() : findings.conclude();
+    String verdict = problems.isEmpty() ? "ok" : "failed";
     Plan plan = settings.plan();
     return new Result(
         settings.workload().toString(),
         settings.subject().peerName(),
-        problems.isEmpty() ? "ok" : "failed",
+        findings == null ? NO_AUDIT : verdict,
         problems,
-        findings.seatsInCarts(),
+        findings == null ? 0 : findings.seatsInCarts(),
         settings.scale(),
         warmUpSeconds,
         named(phases, plan.headline()).orElseGet(() -> best(phases)),

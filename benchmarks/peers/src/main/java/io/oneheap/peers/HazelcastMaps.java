@@ -12,6 +12,10 @@ record HazelcastMaps(
     IMap<Integer, byte[]> sessions, IMap<Integer, byte[]> details, IMap<Integer, byte[]> seatMaps) {
 
   static HazelcastMaps connect(List<Address> members, boolean fewThreads) {
+    return of(client(members, fewThreads));
+  }
+
+  static HazelcastInstance client(List<Address> members, boolean fewThreads) {
     ClientConfig config = new ClientConfig().setProperty("hazelcast.phone.home.enabled", "false");
     if (fewThreads) {
       config
@@ -24,7 +28,11 @@ record HazelcastMaps(
         .setAddresses(members.stream().map(Address::toString).toList())
         .getAutoDetectionConfig()
         .setEnabled(false);
-    HazelcastInstance client = HazelcastClient.newHazelcastClient(config);
+    config.getSerializationConfig().addSerializerConfig(HazelcastMember.webSessions());
+    return HazelcastClient.newHazelcastClient(config);
+  }
+
+  static HazelcastMaps of(HazelcastInstance client) {
     return new HazelcastMaps(
         client.getMap("sessions"), client.getMap("details"), client.getMap("seatMaps"));
   }

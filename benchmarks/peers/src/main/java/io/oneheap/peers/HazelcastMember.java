@@ -4,6 +4,7 @@ import com.hazelcast.config.Config;
 import com.hazelcast.config.InMemoryFormat;
 import com.hazelcast.config.MapConfig;
 import com.hazelcast.config.NetworkConfig;
+import com.hazelcast.config.SerializerConfig;
 import com.hazelcast.core.Hazelcast;
 import com.hazelcast.core.HazelcastInstance;
 import io.oneheap.bench.servers.Servers;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.springframework.session.MapSession;
+import org.springframework.session.hazelcast.HazelcastSessionSerializer;
 
 /**
  * One of three Hazelcast servers, with one synchronous backup, no discovery and no phoning home.
@@ -112,7 +115,15 @@ public final class HazelcastMember {
             .setInMemoryFormat(forLocks ? InMemoryFormat.BINARY : InMemoryFormat.OBJECT));
     config
         .getSerializationConfig()
+        .addSerializerConfig(webSessions())
         .addDataSerializableFactory(HazelcastProcessors.FACTORY, HazelcastProcessors::create);
     return Hazelcast.newHazelcastInstance(config);
+  }
+
+  /** Spring Session's fast serializer, which members and clients must both have. */
+  static SerializerConfig webSessions() {
+    return new SerializerConfig()
+        .setImplementation(new HazelcastSessionSerializer())
+        .setTypeClass(MapSession.class);
   }
 }

@@ -6,9 +6,7 @@ import com.hazelcast.nio.ObjectDataInput;
 import com.hazelcast.nio.ObjectDataOutput;
 import com.hazelcast.nio.serialization.IdentifiedDataSerializable;
 import io.oneheap.peers.SeatBytes.Change;
-import io.oneheap.protocol.net.Address;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +20,8 @@ final class HazelcastProcessors extends ServerSideStore {
 
   private final HazelcastMaps maps;
 
-  HazelcastProcessors(List<Address> members, boolean fewThreads) {
-    this.maps = HazelcastMaps.connect(members, fewThreads);
+  HazelcastProcessors(HazelcastMaps maps) {
+    this.maps = maps;
   }
 
   static IdentifiedDataSerializable create(int classId) {

@@ -27,15 +27,22 @@ public final class Peers implements Peer.Catalog {
 
   @Override
   public List<Peer> peers() {
-    return Stream.of(Style.values())
-        .flatMap(style -> Stream.<Peer>of(new SetUp(style, false), new SetUp(style, true)))
-        .toList();
+    Stream<Peer> stores =
+        Stream.of(Style.values())
+            .flatMap(style -> Stream.<Peer>of(new SetUp(style, false), new SetUp(style, true)));
+    return Stream.concat(stores, WebPeer.ALL.stream()).toList();
   }
 
   private record SetUp(Style style, boolean nearCache) implements Peer {
     @Override
     public String name() {
       return style.label + (nearCache ? "-cached" : "");
+    }
+
+    @Override
+    public boolean runs(WorkloadKind workload) {
+      return List.of(WorkloadKind.BOOKING, WorkloadKind.ROAMING, WorkloadKind.HOT)
+          .contains(workload);
     }
 
     @Override
@@ -57,7 +64,8 @@ public final class Peers implements Peer.Catalog {
           switch (style) {
             case HAZELCAST_LOCKS -> new HazelcastLocks(servers, nearCache);
             case HAZELCAST_PROCESSORS ->
-                new HazelcastProcessors(servers, /* fewThreads= */ nearCache);
+                new HazelcastProcessors(
+                    HazelcastMaps.connect(servers, /* fewThreads= */ nearCache));
             case VALKEY_LOCKS -> new ValkeyLocks(servers);
             case VALKEY_SCRIPTS -> new ValkeyScripts(servers);
           };

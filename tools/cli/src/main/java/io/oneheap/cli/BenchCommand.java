@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -143,12 +144,14 @@ final class BenchCommand extends Subcommand {
 
   @Override
   boolean run() {
-    Result result = new Benchmark(settings(), this::remark).run();
+    Settings settings = settings();
+    Result result = new Benchmark(settings, this::remark).run();
     new Report(result, json ? this::remark : this::print).printAll();
     if (json) {
       printJson(result.toJson());
     }
-    return result.passed();
+    Peer other = settings.subject().peer();
+    return result.passed() || (other != null && other.losesUpdates());
   }
 
   private Settings settings() {
@@ -172,7 +175,12 @@ final class BenchCommand extends Subcommand {
   private Subject subject() {
     require(
         peer == null || servers == null, "--peer starts its own servers, so leave out --servers");
-    require(peer == null || workload.needsOnlyADesk(), "--peer runs booking, roaming and hot");
+    require(peer == null || workload.needsOnlyADesk(), "--peer runs web, booking, roaming and hot");
+    Peer other = peer == null ? null : parse("--peer", peer, Peer::named);
+    if (other != null) {
+      List<WorkloadKind> known = Stream.of(WorkloadKind.values()).filter(other::runs).toList();
+      require(known.contains(workload), "--peer " + peer + " runs only " + known);
+    }
     require(
         listen == null || servers != null, "--listen needs --servers that the workers can reach");
     require(
@@ -182,7 +190,7 @@ final class BenchCommand extends Subcommand {
         peer == null || stripes == null || stripes == 1,
         "--stripes is for OneHeap, not for --peer");
     return new Subject(
-        peer == null ? null : parse("--peer", peer, Peer::named),
+        other,
         servers == null ? List.of() : parse("--servers", servers, Topology::parse).all(),
         stripes,
         tls,

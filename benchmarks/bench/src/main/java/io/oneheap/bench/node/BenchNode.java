@@ -54,8 +54,9 @@ public final class BenchNode {
       this.meter = new Meter(() -> Usage.ofProcess().plus(Usage.ofHeap(heap.statistics())));
     } else {
       long cacheBytes = Runtime.getRuntime().maxMemory() / 4; // As OneHeap's default.
-      Desk desk =
-          Peer.named(assignment.peer()).connect(Address.parseAll(assignment.servers()), cacheBytes);
+      List<Address> servers =
+          assignment.servers().isEmpty() ? List.of() : Address.parseAll(assignment.servers());
+      Desk desk = Peer.named(assignment.peer()).connect(servers, cacheBytes);
       this.workload = assignment.workload().open(desk, assignment.scale());
       this.meter = new Meter(Usage::ofProcess);
     }

@@ -11,8 +11,12 @@ public final class ClientThreads {
 
   private ClientThreads() {}
 
+  public static boolean areVirtual() {
+    return Boolean.getBoolean(PROPERTY);
+  }
+
   static ThreadFactory factory() {
-    if (!Boolean.getBoolean(PROPERTY)) {
+    if (!areVirtual()) {
       return Thread::new;
     }
     try {

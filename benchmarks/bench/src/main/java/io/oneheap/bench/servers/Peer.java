@@ -30,6 +30,18 @@ public interface Peer {
 
   String name();
 
+  boolean runs(WorkloadKind workload);
+
+  /** Returns false if the data ends with its nodes, which leaves nothing to audit. */
+  default boolean keepsData() {
+    return true;
+  }
+
+  /** Returns whether it drops some changes by design. Its audit then reports, but fails no run. */
+  default boolean losesUpdates() {
+    return false;
+  }
+
   /** Starts its servers on the loopback address and on the CPUs of {@code jvm}. */
   Servers start(WorkloadKind workload, Workspace workspace, Jvm jvm);
 

@@ -9,8 +9,8 @@ import java.util.SplittableRandom;
  * revision. The session of item {@code i} has the id {@code i + 1}.
  */
 final class Booking implements Workload {
-  static final int TRAINS = 2000;
-  static final Zipf BY_POPULARITY = new Zipf(TRAINS, 0.99);
+
+  static final Zipf BY_POPULARITY = new Zipf(Desk.TRAINS, 0.99);
 
   private final Desk desk;
   private final Scale scale;
@@ -22,9 +22,9 @@ final class Booking implements Workload {
     this.awayShare = awayShare;
   }
 
-  /** One request in ten is for a session whose home is another node. */
+  /** One request in ten is for a session whose home is another node, if that can be served. */
   static Booking atHome(Desk desk, Scale scale) {
-    return new Booking(desk, scale, 0.1);
+    return new Booking(desk, scale, desk.isShared() ? 0.1 : 0);
   }
 
   /** Every node serves every session equally often. */
@@ -34,7 +34,7 @@ final class Booking implements Workload {
 
   @Override
   public int items() {
-    return scale.sessions() + TRAINS;
+    return scale.sessions() + Desk.TRAINS;
   }
 
   @Override

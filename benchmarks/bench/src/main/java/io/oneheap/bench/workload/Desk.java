@@ -13,6 +13,9 @@ import java.util.function.IntConsumer;
  * NoSuchElementException} for what does not exist. Thread-safe.
  */
 public interface Desk {
+  /** How many trains the booking job has. */
+  int TRAINS = 2000;
+
   /** A seat map as the audit reads it. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared or kept.
   record Seats(long revision, int freeCount, int[] holders) {}
@@ -33,6 +36,11 @@ public interface Desk {
   IntConsumer blocker(int train);
 
   Seats seats(int train);
+
+  /** Returns false if each node has only what it has created itself. */
+  default boolean isShared() {
+    return true;
+  }
 
   /** Frees the seats that a crash left in no cart, if that can happen, and returns how many. */
   default int freeStrandedSeats(int train) {

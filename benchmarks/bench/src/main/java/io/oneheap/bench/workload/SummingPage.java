@@ -7,10 +7,10 @@ import com.larkspur.Seat;
  * Uses every field that it is shown, as cheaply as it can. The sum is kept in a field of an object
  * that outlives the request, so the compiler can drop none of the reads.
  */
-final class SummingPage implements Page {
+public final class SummingPage implements Page {
   private long sum;
 
-  long sum() {
+  public long sum() {
     return sum;
   }
 

@@ -14,7 +14,8 @@ public enum WorkloadKind {
   HOT(8, 25),
   FANOUT(8, 32),
   /** With one thread, whatever a node receives during a read is for that read. */
-  SPILL(2, 1);
+  SPILL(2, 1),
+  WEB(8, 32);
 
   private final int defaultNodes;
   private final int defaultThreads;
@@ -46,8 +47,11 @@ public enum WorkloadKind {
   }
 
   public Workload open(Heap heap, Scale scale) {
-    BookingService service =
-        new BookingService(heap, scale.plain() ? SeatStep.PLAIN : SeatStep.DELEGATED);
+    SeatStep seatStep = scale.plain() ? SeatStep.PLAIN : SeatStep.DELEGATED;
+    if (this == WEB) {
+      return open(WebSite.load().start(heap, seatStep), scale);
+    }
+    BookingService service = new BookingService(heap, seatStep);
     Desk desk = new HeapDesk(service);
     return switch (this) {
       case DAY -> new Day(service, desk, scale);
@@ -59,12 +63,12 @@ public enum WorkloadKind {
 
   /** Returns whether other products can run it too. */
   public boolean needsOnlyADesk() {
-    return this == BOOKING || this == ROAMING || this == HOT;
+    return this == BOOKING || this == ROAMING || this == HOT || this == WEB;
   }
 
   public Workload open(Desk desk, Scale scale) {
     return switch (this) {
-      case BOOKING -> Booking.atHome(desk, scale);
+      case BOOKING, WEB -> Booking.atHome(desk, scale);
       case ROAMING -> Booking.roaming(desk, scale);
       case HOT -> new Hot(desk);
       default -> throw new IllegalArgumentException(this + " runs only on OneHeap");

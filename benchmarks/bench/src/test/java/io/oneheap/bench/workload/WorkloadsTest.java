@@ -46,7 +46,7 @@ class WorkloadsTest {
             RequestClass.AWAY_SEAT, 4_000)
         .forEach((kind, n) -> assertThat(counts.get(kind)).isCloseTo(n, withinPercentage(8)));
     long seatChanges =
-        IntStream.range(0, Booking.TRAINS).mapToLong(t -> service.seatMap(t).revision()).sum();
+        IntStream.range(0, Desk.TRAINS).mapToLong(t -> service.seatMap(t).revision()).sum();
     assertThat(seatChanges)
         .isEqualTo(counts.get(RequestClass.SEAT) + counts.get(RequestClass.AWAY_SEAT));
     assertThat(service.seatMap(0).revision()).isCloseTo(4_700, withinPercentage(8));

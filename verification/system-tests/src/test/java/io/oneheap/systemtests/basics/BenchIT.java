@@ -38,6 +38,15 @@ class BenchIT {
   }
 
   @Test
+  void webServesBookingsOverHttpAndPassesItsAudit() {
+    JsonObject result = bench("web --seconds 3 --warm-up 0 --node-option=-XX:TieredStopAtLevel=1");
+
+    assertThat(result.get("errors").getAsLong()).isZero();
+    assertThat(result.get("seatsInCarts").getAsInt()).isPositive();
+    assertThat(result.getAsJsonObject("classes").keySet()).contains("read", "change", "awayChange");
+  }
+
+  @Test
   void hotMovesOneLockBetweenNodesAndPassesItsAudit() {
     JsonObject result = bench("hot --delegated --seconds 2 --warm-up 0");
 
