@@ -129,7 +129,7 @@ Not tried: the rest of each deck, TLS, JDK 25 and virtual threads. One stripe ha
 | A refused speculation exposed its outer block | Found by reading. A program with one such block split a rendering in 2 of 2 runs, and not with shipping off. 141309a1 fixes it, after these runs began |
 | 31 split renderings on one stripe | All of the `shown` cells, beside nested blocks. That fits the bug above, but the record does not say which calls speculated |
 | 7 split renderings on four stripes | **Not explained**, and not that bug, since nothing speculated. All were of the `shown` cells, took 3.9 to 8.4 s, and began in or just after a fault. In six, an exposed block entered 52 to 478 ms after the start. In one, none did for 6.6 s |
-| `fair` | **Not explained.** The overtaken waiters had asked 1.02 and 1.11 s earlier. The judge takes a place to be saved after 1 s |
+| `fair` | [Since fixed](bug-fair-waiter-overtaken.md). The overtaken waiters had asked 1.02 and 1.11 s earlier. The judge takes a place to be saved after 1 s |
 | `final-fields` | A read began 0.4 s before its node was cut off, and returned the right value after 2.46 s. It has the shape of `final-field-waits-for-lease` |
 
 At 6c037a6d, with that fix, the program printed one moment in 2 of 2 runs. But the whole load without the web nodes, on one stripe and with no fault, still split 1 of 498 renderings, in 90,688 calls.

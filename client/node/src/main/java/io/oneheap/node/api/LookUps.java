@@ -9,6 +9,7 @@ import io.oneheap.node.engine.locks.KeptGrants;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Parents;
 import io.oneheap.node.section.Seal;
@@ -191,6 +192,18 @@ public final class LookUps {
   /** See {@link FinalReads#isServing}. */
   public boolean isServing(Strand strand, Handle handle) {
     return core.finalReads.isServing(strand, handle);
+  }
+
+  /** Tells whether the node has a grant that no thread here and no other node is waiting for. */
+  public boolean hasUncontestedGrant(Handle handle, Mode mode) {
+    return runner.call(
+        () -> {
+          Lock lock = handle.lock;
+          return lock != null
+              && lock.granted().covers(mode)
+              && !lock.isRecalled()
+              && lock.next() == null;
+        });
   }
 
   public boolean hasLockOnAbsentStripe(Strand strand) {

@@ -50,6 +50,24 @@ public final class TimedCalls {
         : run(strand, Patience.untilStalled(strand, outer), work);
   }
 
+  /** Repeats work that an interrupt ends, and then sets the thread's flag again. */
+  public static <T> @Nullable T despiteInterrupts(Work<T, InterruptedException> work) {
+    boolean interrupted = false;
+    try {
+      while (true) {
+        try {
+          return work.run();
+        } catch (InterruptedException e) {
+          interrupted = true;
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
   /** Does {@link Thread#interrupted}, and tells the thread's timed call, if it is in one. */
   static boolean takeInterrupt() {
     boolean interrupted = Thread.interrupted();

@@ -230,7 +230,8 @@ final class LockCore implements Assembly, Holdable {
   private <E extends Exception> boolean acquire(
       Mode mode, PlainAttempt<E> plainly, @Nullable TimeLimit limit, HeapLock.Attempt<E> attempt)
       throws E {
-    if (inUse() == null) {
+    boolean wasPlain = inUse() == null;
+    if (wasPlain) {
       Traps.trap("takes an unshared lock"); // It might store the lock, and leave it held.
       HeapLock handedOver = shared;
       if (handedOver != null && plainHolds() > 0) {
@@ -245,16 +246,23 @@ final class LockCore implements Assembly, Holdable {
         SignalHooks.read(this);
         return true;
       }
-      plain.unlock();
-    }
-    if (isFair()) {
+    } else if (isFair()) {
       Traps.trap("takes a fair lock");
     }
     HeapLock lock = requireNonNull(shared);
-    boolean taken =
-        limit == null
-            ? lock.acquire(mode, attempt)
-            : limit.<E>tryLock(lock.handle(), () -> lock.acquire(mode, attempt));
+    // The plain lock's waiters come over one by one, so that a fair lock keeps their order.
+    Runnable arrived = wasPlain ? () -> dropPlain(mode) : () -> {};
+    boolean taken;
+    try {
+      taken =
+          limit == null
+              ? lock.acquire(mode, attempt, arrived)
+              : limit.<E>tryLock(lock.handle(), () -> lock.acquire(mode, attempt, arrived));
+    } finally {
+      if (wasPlain) {
+        dropPlain(mode);
+      }
+    }
     try {
       if (taken) {
         ExplicitHolds.add(lock, mode);
@@ -263,6 +271,12 @@ final class LockCore implements Assembly, Holdable {
       throw Shared.node().breakDown(e); // The program will not unlock.
     }
     return taken;
+  }
+
+  private void dropPlain(Mode mode) {
+    if (plainHolds(mode) > 0) {
+      plain(mode).unlock();
+    }
   }
 
   void unlock(Mode mode) {

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.coordination;
 
+import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.monitors.Waiters;
@@ -34,13 +35,13 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
     return permits.changeIf(() -> permits.value() >= count, () -> permits.add(-count));
   }
 
-  private boolean await(int count, long limitNanos) throws InterruptedException {
+  private boolean await(int count, TimeLimit limit) throws InterruptedException {
     Runnable end = TaskHooks.awaiting(this);
     try {
       return noted(
           isFair()
-              ? line.awaitInTurn(() -> take(count), limitNanos)
-              : line.await(() -> take(count), limitNanos));
+              ? line.awaitInTurn(() -> take(count), limit)
+              : line.await(() -> take(count), limit));
     } finally {
       end.run();
     }
@@ -68,7 +69,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   @Override
   public void acquire(int count) throws InterruptedException {
     requireNotNegative(count);
-    await(count, Waiters.FOREVER);
+    await(count, TimeLimit.of(Waiters.FOREVER));
   }
 
   @Override
@@ -78,21 +79,8 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
 
   @Override
   public void acquireUninterruptibly(int count) {
-    boolean interrupted = false;
-    try {
-      while (true) {
-        try {
-          acquire(count);
-          return;
-        } catch (InterruptedException e) {
-          interrupted = true;
-        }
-      }
-    } finally {
-      if (interrupted) {
-        Thread.currentThread().interrupt();
-      }
-    }
+    requireNotNegative(count);
+    TimedCalls.despiteInterrupts(() -> await(count, TimeLimit.NONE));
   }
 
   @Override
@@ -113,7 +101,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   @Override
   public boolean tryAcquire(int count, long time, TimeUnit unit) throws InterruptedException {
     requireNotNegative(count);
-    return await(count, unit.toNanos(time));
+    return await(count, TimeLimit.of(unit.toNanos(time)));
   }
 
   @Override

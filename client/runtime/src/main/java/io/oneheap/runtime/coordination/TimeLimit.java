@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 record TimeLimit(long startNanos, long limitNanos, boolean interruptible) {
   private static final TimeLimit UNTIL_INTERRUPTED = new TimeLimit(0, Waiters.FOREVER, true);
 
+  static final TimeLimit NONE = new TimeLimit(0, Waiters.FOREVER, false);
+
   /** Starts an interruptible wait, which may be {@link Waiters#FOREVER}. */
   static TimeLimit of(long limitNanos) {
     return limitNanos == Waiters.FOREVER
@@ -28,6 +30,11 @@ record TimeLimit(long startNanos, long limitNanos, boolean interruptible) {
     return limitNanos == Waiters.FOREVER
         ? limitNanos
         : limitNanos - (System.nanoTime() - startNanos);
+  }
+
+  /** Runs a wait, which an interrupt ends only if it ends the call. */
+  <T> @Nullable T await(TimedCalls.Work<T, InterruptedException> wait) throws InterruptedException {
+    return interruptible ? wait.run() : TimedCalls.despiteInterrupts(wait);
   }
 
   /** Does {@link TimedCalls#run} for work on a shared object. */

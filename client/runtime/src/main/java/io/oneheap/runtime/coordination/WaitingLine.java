@@ -4,6 +4,7 @@ import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.FairLine;
+import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Traps;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * does so once it has stalled.
  */
 final class WaitingLine {
-  /** Ends a wait that began before the gauge was shared. */
-  private static final Object SHARED = new Object();
-
   private final Gauge gauge;
   private final ReentrantLock front;
   private final AtomicInteger waitingApart = new AtomicInteger();
@@ -49,27 +47,34 @@ final class WaitingLine {
   /** Repeats an attempt until it gives a result. Returns null if the time passes first. */
   <T> @Nullable T await(Supplier<@Nullable T> attempt, long limitNanos)
       throws InterruptedException {
+    return await(attempt, TimeLimit.of(limitNanos));
+  }
+
+  /** If the limit is not interruptible, this throws only while the thread has no place to lose. */
+  <T> @Nullable T await(Supplier<@Nullable T> attempt, TimeLimit limit)
+      throws InterruptedException {
     throwIfInterrupted();
-    TimeLimit limit = TimeLimit.of(limitNanos);
     T result = front.isFair() && length() > 0 ? null : gauge.attempt(attempt, limit);
     if (result != null) {
       return result;
     }
     throwIfInterrupted();
-    if (limitNanos <= 0) {
+    if (limit.limitNanos() <= 0) {
       return null;
     } else if (gauge.oneheapHandle() != null) {
       Waiters.requireAbleToWait();
     }
     if (!front.isFair() && mayStall()) {
       return watchApart(attempt, limit);
-    } else if (limitNanos == Waiters.FOREVER) {
+    } else if (!limit.interruptible()) {
+      front.lock();
+    } else if (limit.limitNanos() == Waiters.FOREVER) {
       front.lockInterruptibly();
     } else if (!front.tryLock(limit.leftNanos(), TimeUnit.NANOSECONDS)) {
       return null;
     }
     try {
-      result = watch(attempt, limit, true);
+      result = limit.await(() -> watch(attempt, limit, true));
     } finally {
       front.unlock();
     }
@@ -77,49 +82,66 @@ final class WaitingLine {
   }
 
   /** Does {@link #await} in one order with the threads of all nodes, once the gauge is shared. */
-  @Nullable Object awaitInTurn(Supplier<@Nullable Object> attempt, long limitNanos)
+  @Nullable Object awaitInTurn(Supplier<@Nullable Object> attempt, TimeLimit limit)
       throws InterruptedException {
-    TimeLimit limit = TimeLimit.of(limitNanos);
-    if (gauge.oneheapHandle() == null) {
-      Object local =
-          this.<Object>await(
-              () -> gauge.oneheapHandle() == null ? attempt.get() : SHARED, limitNanos);
-      if (local != SHARED) {
-        return local;
+    throwIfInterrupted();
+    // Threads that wait as the gauge is shared take their numbers one by one, at the front.
+    Supplier<@Nullable Object> step =
+        () -> gauge.oneheapHandle() == null ? attempt.get() : arrive(limit);
+    Object result = gauge.oneheapHandle() == null ? await(step, limit) : arrive(limit);
+    if (result instanceof FairLine.Place place) {
+      try (place) {
+        result =
+            limit.run(Shared.node().strand(), gauge.settle(), () -> awaitAt(place, attempt, limit));
       }
     }
-    throwIfInterrupted();
-    Traps.trap("waits its turn at a fair semaphore");
-    Handle shared = gauge.settle();
-    Object result =
-        limit.run(
-            Shared.node().strand(), shared, () -> awaitIn(new FairLine(shared), attempt, limit));
     if (result == null) {
       throwIfInterrupted();
     }
     return result;
   }
 
-  private @Nullable Object awaitIn(
-      FairLine line, Supplier<@Nullable Object> attempt, TimeLimit limit)
+  /** Returns null if the call gives up. If an interrupt ended it, the thread's flag is set. */
+  private FairLine.@Nullable Place arrive(TimeLimit limit) {
+    Traps.trap("waits its turn at a fair semaphore");
+    Handle shared = gauge.settle();
+    try {
+      return limit.run(
+          Shared.node().strand(),
+          shared,
+          () -> new FairLine(shared).arrive(Mode.WRITE, within(limit)));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return null;
+    }
+  }
+
+  private @Nullable Object awaitAt(
+      FairLine.Place place, Supplier<@Nullable Object> attempt, TimeLimit limit)
       throws InterruptedException {
-    Object result =
-        !line.mustQueue() || line.isEmptyFor(Mode.WRITE) ? gauge.attempt(attempt, limit) : null;
+    FairLine line = place.line();
+    boolean mayTry = !line.mustQueue() || (line.isEmptyFor(Mode.WRITE) && !hasStalled());
+    Object result = mayTry ? gauge.attempt(attempt, limit) : null;
     if (result != null || isOver(limit)) {
       return result;
     }
     Waiters.requireAbleToWait();
-    try (FairLine.Place place = line.newPlace(Mode.WRITE)) {
-      if (place.awaitTurn(
-          (node, strand, ahead, mode) -> node.acquire(strand, ahead, mode, limit.leftNanos()))) {
-        result = watch(attempt, limit, true);
-      }
+    if (place.awaitTurn(within(limit))) {
+      result = limit.await(() -> watch(attempt, limit, true));
     }
+    place.close();
     return result != null || isOver(limit) ? result : watchApart(attempt, limit);
   }
 
+  private static HeapLock.Attempt<InterruptedException> within(TimeLimit limit) {
+    return (node, strand, lock, mode) ->
+        Boolean.TRUE.equals(limit.await(() -> node.acquire(strand, lock, mode, limit.leftNanos())));
+  }
+
   private static boolean isOver(TimeLimit limit) throws InterruptedException {
-    throwIfInterrupted();
+    if (limit.interruptible()) {
+      throwIfInterrupted();
+    }
     return limit.leftNanos() <= 0;
   }
 

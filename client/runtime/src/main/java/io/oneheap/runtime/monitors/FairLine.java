@@ -6,19 +6,16 @@ import static io.oneheap.protocol.BucketLayout.OWNER;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
-import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
-import io.oneheap.node.section.Patience;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,25 +26,24 @@ import org.jspecify.annotations.Nullable;
  * <p>Each holds a lock of its own as its <i>place</i>, lists that in a bucket, and waits for the
  * places before it. A place comes free when its thread is served, gives up or dies with its node.
  * Whoever finds one free takes it off the list.
+ *
+ * <p>Listing a place needs locks that a slow node may have, so threads list theirs in any order.
+ * The line's order is that of the <i>numbers</i> with which the stripe granted the places. The
+ * {@link Lobby} keeps a thread from being served before one with a lower number is listed.
  */
 public final class FairLine {
-  private record Entry(long place, boolean isReader) {}
-
-  /**
-   * Work on a strand apart from the thread's own, so that it publishes nothing of the program's.
-   */
-  private interface Step<T, E extends Exception> {
-    T run(Strand strand) throws E;
-  }
+  private record Entry(long place, long number, boolean isReader) {}
 
   private final Node node = Shared.node();
   private final Handle owner;
+  private final Handle lobbyLock;
   private final Handle bucket;
 
   /** The owner is the object whose lock a thread takes once it is served. */
   public FairLine(Handle owner) {
     this.owner = owner;
-    bucket = node.handle(Ids.waits(Ids.named(owner.id())));
+    lobbyLock = node.handle(Ids.named(owner.id()));
+    bucket = node.handle(Ids.waits(lobbyLock.id()));
   }
 
   /** Returns false if the thread has the owner's lock in effect, or can take none. */
@@ -65,15 +61,41 @@ public final class FairLine {
     return all != null && lastInTheWay(all, mode) == null;
   }
 
-  public Place newPlace(Mode mode) {
-    return new Place(mode);
+  /** Tells, with no message to another node, that nobody waits and the owner's grant is here. */
+  boolean isQuietFor(Mode mode) {
+    return node.lookUps.hasUncontestedGrant(owner, mode)
+        && node.lookUps.hasUncontestedGrant(bucket, Mode.READ)
+        && List.of().equals(read());
+  }
+
+  /** Takes a number, or returns null if the call gives up. */
+  public <E extends Exception> @Nullable Place arrive(Mode mode, HeapLock.Attempt<E> attempt)
+      throws E {
+    Place place = new Place(mode);
+    boolean hasArrived = false;
+    try {
+      boolean hasNumber = Apart.run(place.holder, place::take) != null;
+      if (hasNumber
+          && mustQueue()) { // Otherwise those in the lobby may be waiting for this thread.
+        place.lobby.enter(attempt);
+      }
+      hasArrived = hasNumber;
+      return hasArrived ? place : null;
+    } finally {
+      if (!hasArrived) {
+        place.close();
+      }
+    }
   }
 
   /** One thread's place. Close it once the thread is served, or has given up. */
   public final class Place implements AutoCloseable {
     private final Mode mode;
     private final Strand holder = node.newStrand();
+    private final Lobby lobby = new Lobby(lobbyLock);
     private final Handle lock;
+    private long number;
+    private boolean isListed;
 
     private Place(Mode mode) {
       this.mode = mode;
@@ -81,14 +103,19 @@ public final class FairLine {
       lock = node.handle(Ids.named(Ids.of(random, Ids.partition(owner.id()))));
     }
 
+    public FairLine line() {
+      return FairLine.this;
+    }
+
     /**
      * Joins the line, and returns true at its head, or false if the attempt or the call gives up.
      */
     public <E extends Exception> boolean awaitTurn(HeapLock.Attempt<E> attempt) throws E {
-      List<Entry> all = apart(holder, this::take) == null ? null : locked(Mode.WRITE, this::append);
-      Set<Entry> before = all == null ? Set.of() : Set.copyOf(all);
-      for (; all != null; all = read()) {
-        Entry ahead = lastInTheWay(all.stream().filter(before::contains).toList(), mode);
+      if (!list() || !lobby.awaitOthers(attempt)) {
+        return false;
+      }
+      for (List<Entry> all = read(); all != null; all = read()) {
+        Entry ahead = lastAhead(all);
         if (ahead == null) {
           return true;
         } else if (!pass(ahead, attempt)) {
@@ -98,29 +125,52 @@ public final class FairLine {
       return false;
     }
 
+    /**
+     * Tells a thread that has just taken the lock whether it has passed nobody. If it has, it is
+     * listed before it lets go, so that no later thread misses it.
+     */
+    boolean confirmTurn() {
+      // Since the lock is taken, those in the lobby wait only for messages.
+      List<Entry> all = lobby.awaitOthers(HeapLock.PATIENTLY) ? read() : null;
+      if (all != null && lastAhead(all) != null) {
+        list();
+        return false;
+      }
+      return all != null;
+    }
+
+    private @Nullable Entry lastAhead(List<Entry> all) {
+      return lastInTheWay(
+          all.stream()
+              .filter(entry -> entry.number < number)
+              .sorted(Comparator.comparingLong(Entry::number))
+              .toList(),
+          mode);
+    }
+
+    /** No other node knows of this lock, so none can delay its grant. */
     private boolean take(Strand strand) {
       node.acquire(strand, lock, Mode.WRITE);
+      number = strand.holds.require(lock).lock.token;
       return true;
+    }
+
+    private boolean list() {
+      isListed = isListed || locked(Mode.WRITE, this::append) != null;
+      return isListed;
     }
 
     private void append(Strand strand, List<Entry> all) {
       int entry = all.size() * ENTRY_SLOTS;
       node.set(strand, bucket, entry + OWNER, owner);
       node.set(strand, bucket, entry + KEY, lock.id());
-      node.set(strand, bucket, entry + VALUE, mode == Mode.READ);
+      node.set(strand, bucket, entry + VALUE, mode == Mode.READ ? -number : number);
     }
 
-    /** It waits for no outage to end. */
     @Override
     public void close() {
-      if (holder.holds(lock)) {
-        TimedCalls.unlessStalled(
-            holder,
-            () -> {
-              node.releaseSpent(holder, lock);
-              return true;
-            });
-      }
+      lobby.leave();
+      Apart.leave(holder, lock);
     }
   }
 
@@ -158,16 +208,7 @@ public final class FairLine {
 
   /** Returns whether the attempt finds a place free. */
   private <E extends Exception> boolean pass(Entry entry, HeapLock.Attempt<E> attempt) throws E {
-    Handle place = node.handle(entry.place);
-    Step<Boolean, E> step =
-        strand -> {
-          boolean isFree = attempt.take(node, strand, place, Mode.READ);
-          if (isFree) {
-            node.releaseSpent(strand, place);
-          }
-          return isFree;
-        };
-    return Boolean.TRUE.equals(apart(node.newStrand(), step));
+    return Apart.pass(node.handle(entry.place), Mode.READ, attempt);
   }
 
   private @Nullable List<Entry> read() {
@@ -176,7 +217,7 @@ public final class FairLine {
 
   /** Returns the entries from before a change, or null if the program's call gives up. */
   private @Nullable List<Entry> locked(Mode mode, BiConsumer<Strand, List<Entry>> change) {
-    return apart(
+    return Apart.run(
         node.newStrand(),
         strand -> {
           node.acquire(strand, bucket, mode);
@@ -194,20 +235,10 @@ public final class FairLine {
     List<Entry> all = new ArrayList<>();
     for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS) {
       long place = (Long) requireNonNull(version.get(entry + KEY));
-      all.add(new Entry(place, Boolean.TRUE.equals(version.get(entry + VALUE))));
+      // A reader's number is negated. An entry of an older format has none, and its place is free.
+      long number = version.get(entry + VALUE) instanceof Long stored ? stored : 0;
+      all.add(new Entry(place, Math.abs(number), number < 0));
     }
     return all;
-  }
-
-  /** Returns null if an interrupt or an outage ends the program's timed call. */
-  private <T, E extends Exception> @Nullable T apart(Strand strand, Step<T, E> step) throws E {
-    Patience patience = node.strand().stall.patience;
-    try {
-      return patience == null
-          ? step.run(strand)
-          : TimedCalls.<T, E>run(strand, patience.on(strand), () -> step.run(strand));
-    } catch (HeapException e) {
-      throw node.fail(node.strand(), e);
-    }
   }
 }

@@ -37,22 +37,10 @@ public final class HeapLock {
 
   /** Waits in the way that can be interrupted, since only that lets a virtual thread unmount. */
   public static final Attempt<RuntimeException> PATIENTLY =
-      (node, strand, handle, mode) -> {
-        boolean interrupted = false;
-        try {
-          while (true) {
-            try {
-              return node.acquire(strand, handle, mode, Waiters.FOREVER);
-            } catch (InterruptedException e) {
-              interrupted = true;
-            }
-          }
-        } finally {
-          if (interrupted) {
-            Thread.currentThread().interrupt();
-          }
-        }
-      };
+      (node, strand, handle, mode) ->
+          Boolean.TRUE.equals(
+              TimedCalls.despiteInterrupts(
+                  () -> node.acquire(strand, handle, mode, Waiters.FOREVER)));
 
   private final Node node = Shared.node();
   private final Handle handle;
@@ -101,12 +89,20 @@ public final class HeapLock {
   }
 
   public <E extends Exception> boolean acquire(Mode mode, Attempt<E> attempt) throws E {
+    return acquire(mode, attempt, () -> {});
+  }
+
+  /** Runs {@code arrived} before any wait for a turn, once the order of that turn is fixed. */
+  public <E extends Exception> boolean acquire(Mode mode, Attempt<E> attempt, Runnable arrived)
+      throws E {
     Strand strand = node.strand();
     strand.mayOnlyRead = true;
     try {
-      return (line != null && line.mustQueue())
-          ? acquireInTurn(line, strand, mode, attempt)
-          : acquire(strand, mode, attempt);
+      if (line != null && line.mustQueue()) {
+        return acquireInTurn(line, strand, mode, attempt, arrived);
+      }
+      arrived.run();
+      return acquire(strand, mode, attempt);
     } finally {
       strand.tookProgramsLock();
     }
@@ -131,22 +127,57 @@ public final class HeapLock {
 
   /** As in the JDK, only a try with no time passes those that wait. */
   private <E extends Exception> boolean acquireInTurn(
-      FairLine waiting, Strand strand, Mode mode, Attempt<E> attempt) throws E {
+      FairLine waiting, Strand strand, Mode mode, Attempt<E> attempt, Runnable arrived) throws E {
     if (UNLESS_USED.equals(attempt)) {
       boolean isTimed = strand.stall.patience != null && strand.stall.patience.isTimed();
       return (!isTimed || waiting.isEmptyFor(mode)) && acquire(strand, mode, attempt);
-    } else if (waiting.isEmptyFor(mode) && acquire(strand, mode, UNLESS_USED)) {
+    } else if (waiting.isQuietFor(mode) && acquire(strand, mode, UNLESS_USED)) {
       return true;
     }
     Boolean taken;
-    try (FairLine.Place place = waiting.newPlace(mode)) {
-      if (!place.awaitTurn(attempt)) {
+    try (FairLine.Place place = waiting.arrive(mode, attempt)) {
+      arrived.run();
+      if (place == null) {
         return false;
       }
-      taken = TimedCalls.<Boolean, E>unlessStalled(strand, () -> acquire(strand, mode, attempt));
+      taken = waiting.isEmptyFor(mode) ? unlessStalled(strand, mode, UNLESS_USED) : Boolean.FALSE;
+      while (taken != null && !(taken && keepIfInTurn(place, strand, mode))) {
+        taken = place.awaitTurn(attempt) ? unlessStalled(strand, mode, attempt) : Boolean.FALSE;
+        if (Boolean.FALSE.equals(taken)) {
+          return false;
+        }
+      }
     }
     // A thread that an outage of its own locks has stalled gives its place up.
     return taken != null ? taken : acquire(strand, mode, attempt);
+  }
+
+  private <E extends Exception> @Nullable Boolean unlessStalled(
+      Strand strand, Mode mode, Attempt<E> attempt) throws E {
+    return TimedCalls.<Boolean, E>unlessStalled(strand, () -> acquire(strand, mode, attempt));
+  }
+
+  /** Lets go of the lock that the thread has just taken, if another had asked for it first. */
+  private boolean keepIfInTurn(FairLine.Place place, Strand strand, Mode mode) {
+    boolean isInTurn = false;
+    try {
+      isInTurn = place.confirmTurn();
+      return isInTurn;
+    } finally {
+      if (!isInTurn) {
+        releaseUnused(strand, mode);
+      }
+    }
+  }
+
+  private void releaseUnused(Strand strand, Mode mode) {
+    try {
+      if (gate != null && mode == Mode.WRITE) {
+        node.releaseUnchanged(strand, gate);
+      }
+    } finally {
+      node.releaseUnchanged(strand, handle);
+    }
   }
 
   /**

@@ -11,16 +11,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Locks and queues keep the order that they promise. */
 class FairnessAndClocksIT extends TwoNodes {
@@ -58,9 +66,10 @@ class FairnessAndClocksIT extends TwoNodes {
             });
   }
 
-  /** A fair lock, and the places in the order in which they were served. */
+  /** A fair lock and semaphore, and the places in the order in which they were served. */
   static final class Counter {
     final Lock lock = new ReentrantLock(true);
+    final Semaphore permits = new Semaphore(1, true);
     final List<Integer> served = new ArrayList<>();
   }
 
@@ -80,6 +89,131 @@ class FairnessAndClocksIT extends TwoNodes {
           counter -> QUEUED.add(queue(counter.lock, counter.served, own)));
     }
     carol.run(heap -> LEAVE.release());
+    joinQueued();
+    root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2));
+  }
+
+  /** No thread can save its place meanwhile, since Carol has the grant of the line's list. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void threadsThatAskWhileTheLocksNodeIsPausedKeepTheirOrder(boolean isHeld) {
+    Root<Counter> root = share(Counter::new);
+    askBehindPausedNode(
+        root,
+        isHeld ? FairnessAndClocksIT::holdUntilTold : it -> serve(it.lock, new ArrayList<>(), 0),
+        place -> counter -> serve(counter.lock, counter.served, place));
+  }
+
+  @Test
+  void soDoThoseThatAskWhileThePermitsNodeIsPaused() {
+    askBehindPausedNode(
+        share(Counter::new),
+        counter -> {
+          counter.permits.acquire();
+          new Thread(
+                  () -> {
+                    LEAVE.acquireUninterruptibly();
+                    counter.permits.release();
+                  })
+              .start();
+        },
+        place ->
+            counter -> {
+              counter.permits.acquire();
+              serve(counter.lock, counter.served, place);
+              counter.permits.release();
+            });
+  }
+
+  private static void askBehindPausedNode(
+      Root<Counter> root, Use<Counter> first, IntFunction<Use<Counter>> turns) {
+    TestNode carol = CLUSTER.node();
+    for (TestNode node : List.of(alice, bob)) {
+      root.on(node, counter -> assertThat(counter.lock + " " + counter.permits).isNotEmpty());
+    }
+    root.on(carol, first);
+    carol.process().freeze();
+    for (int place = 0; place < 6; place++) {
+      Use<Counter> turn = turns.apply(place);
+      root.on(place % 3 == 2 ? bob : alice, counter -> askInBackground(counter, turn));
+    }
+    carol.process().thaw();
+    carol.run(heap -> LEAVE.release());
+    joinQueued();
+    root.on(alice, counter -> serve(counter.lock, counter.served, 6));
+    root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2, 3, 4, 5, 6));
+  }
+
+  /** Returns once the thread has slept through ten round trips to the stripes. */
+  private static void askInBackground(Counter counter, Use<Counter> turn) {
+    Thread thread =
+        new Thread(
+            new FutureTask<>(
+                () -> {
+                  turn.accept(counter);
+                  return true;
+                }));
+    QUEUED.add(thread);
+    thread.start();
+    for (int trips = 0; trips < 10; ) {
+      Lock unused = Heap.connect().lock(UUID.randomUUID().toString());
+      unused.lock();
+      unused.unlock();
+      trips = thread.getState() == Thread.State.RUNNABLE ? 0 : trips + 1;
+    }
+  }
+
+  @Test
+  void aFairLocksWaitersKeepTheirOrderAsItIsShared() {
+    alice.run(
+        heap -> {
+          ReentrantLock lock = new ReentrantLock(true);
+          List<Integer> served = new ArrayList<>();
+          List<Integer> places = IntStream.range(0, 12).boxed().toList();
+          lock.lock();
+          for (int place : places) {
+            QUEUED.add(queue(() -> serve(lock, served, place), lock::hasQueuedThread));
+          }
+          heap.root("shared with waiters", () -> lock);
+          lock.unlock();
+          for (Thread thread : QUEUED) {
+            thread.join();
+          }
+          assertThat(served).isEqualTo(places);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anInterruptCostsAnUninterruptibleWaiterNoPlace(boolean isShared) {
+    alice.run(
+        heap -> {
+          Semaphore permits = new Semaphore(0, true);
+          if (isShared) {
+            heap.root("interrupted", () -> permits);
+          }
+          Predicate<Thread> waits =
+              thread -> isShared ? isQueued(thread) : thread.getState().name().endsWith("WAITING");
+          BlockingQueue<Boolean> interrupted = new LinkedBlockingQueue<>();
+          Runnable wait =
+              () -> {
+                permits.acquireUninterruptibly();
+                interrupted.add(Thread.interrupted());
+              };
+          Thread first = queue(wait, waits);
+          queue(wait, waits);
+          first.interrupt();
+          while (first.isInterrupted() || !waits.test(first)) {
+            Thread.sleep(5);
+          }
+          for (boolean expected : List.of(true, false)) {
+            permits.release();
+            assertThat(interrupted.take()).isEqualTo(expected);
+          }
+        });
+  }
+
+  private static void joinQueued() {
     for (TestNode node : List.of(alice, bob)) {
       node.run(
           heap -> {
@@ -88,7 +222,6 @@ class FairnessAndClocksIT extends TwoNodes {
             }
           });
     }
-    root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2));
   }
 
   @Test
@@ -164,9 +297,14 @@ class FairnessAndClocksIT extends TwoNodes {
   }
 
   private static Thread queue(Runnable wait) throws InterruptedException {
+    return queue(wait, FairnessAndClocksIT::isQueued);
+  }
+
+  private static Thread queue(Runnable wait, Predicate<Thread> isQueued)
+      throws InterruptedException {
     Thread thread = new Thread(wait);
     thread.start();
-    while (thread.isAlive() && !isQueued(thread)) {
+    while (thread.isAlive() && !isQueued.test(thread)) {
       Thread.sleep(5);
     }
     return thread;
@@ -174,8 +312,8 @@ class FairnessAndClocksIT extends TwoNodes {
 
   /** A thread's state would not tell this from a wait for the node's mutex. */
   private static boolean isQueued(Thread thread) {
-    return Arrays.stream(thread.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals("sleepLong"));
+    String stack = Arrays.toString(thread.getStackTrace());
+    return stack.contains(".sleepLong(") && !stack.contains(".Lobby.");
   }
 
   private static void serve(Lock lock, List<Integer> served, int place) {
