@@ -163,6 +163,9 @@
     <subpackage name="executor">
       <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|monitors|collections|coordination|stored|executor)" regex="true"/>
     </subpackage>
+    <subpackage name="watch">
+      <allow pkg="io\.oneheap\.runtime\.(spi|types|sharing|fields|shipping|coordination|watch)" regex="true"/>
+    </subpackage>
     <subpackage name="boot">
       <allow pkg="io.oneheap.runtime"/>
     </subpackage>

@@ -10,7 +10,7 @@ SYSTEM_TESTS = ROOT / "verification/system-tests"
 SIMULATOR = ROOT / "verification/simulator"
 
 # What a thread sees differs most on several stripes.
-ON_THREE_STRIPES = {"atomicity", "atomics", "cache", "calls", "coordination", "delegation", "executor", "shipping", "tasks"}
+ON_THREE_STRIPES = {"atomicity", "atomics", "cache", "calls", "coordination", "delegation", "executor", "shipping", "tasks", "watch"}
 # These rest on hooks inside the JDK.
 WHOLE_ON_JAVA_25 = {"atomicity", "coordination", "tasks"}
 

@@ -67,6 +67,17 @@ public interface Heap {
   <K, V> ConcurrentMap<K, V> cache(String name, Duration life, long maxEntries);
 
   /**
+   * Calls {@code changed} after each saved change to a shared object, until the result is closed.
+   * The object's arrays, collections and atomics count as parts of it, and so do the objects in
+   * them, except in a concurrent map or queue. Calls may be merged, but one always follows the last
+   * change, and its reads see that change. They run one at a time, on the node's threads, with no
+   * lock held. No writer waits for them.
+   *
+   * @throws IllegalArgumentException if the object is not shared
+   */
+  AutoCloseable watch(Object shared, Runnable changed);
+
+  /**
    * Runs {@code body} with all its reads at one moment: the heap as it is saved when the call
    * starts. It takes no lock and delays no writer; {@code synchronized} inside it does nothing, and
    * a write throws. Under a shared lock it also shows the thread's unpublished writes. If the

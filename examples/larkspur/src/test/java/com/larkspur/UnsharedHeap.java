@@ -48,6 +48,11 @@ public final class UnsharedHeap implements Heap {
   }
 
   @Override
+  public AutoCloseable watch(Object shared, Runnable changed) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long fencingToken(Object shared) {
     throw new UnsupportedOperationException();
   }

@@ -137,6 +137,8 @@ final class ProtocolSamples {
     to.withdraw(ID);
     to.lend(ID, List.of(new Want(7, 8)));
     to.await(ID);
+    to.watch(ID, -1);
+    to.unwatch(ID);
     to.subscribe(ID, Limits.PUSHES);
     to.giveBack(ID, 10, Mode.NONE, 11, 56, Exposures.NONE.plus(0, 4).plus(7, Exposures.UNSAVED));
     to.seen(57);
@@ -198,6 +200,7 @@ final class ProtocolSamples {
     to.lent(ID);
     to.patch(ID, 10, new Input(new byte[] {1, 1, 0}));
     to.invalidate(ID);
+    to.changed(ID, 59);
     to.page(11, 12, new long[] {13, 14}, true);
     to.probe(ID, 15);
     to.busy(ID, 16);

@@ -117,6 +117,11 @@ public final class ObjectStore {
     return elsewhere.test(id);
   }
 
+  /** Reports the map of each entry that a batch adds, changes or removes. Null ends that. */
+  public void listenToEntries(@Nullable LongConsumer listener) {
+    maps.listener = listener;
+  }
+
   public Past past() {
     return past;
   }
@@ -221,6 +226,9 @@ public final class ObjectStore {
       changed.add(id);
       previousStamps.add(previous);
       marking.keep(id);
+      if (maps.listener != null) {
+        maps.report(id, mapsOf(id, cell));
+      }
       snapshot.preserve(cell);
       cell.setLocks(cell.locks().after(id, previous, stamp, locks));
       cell.describe(stamp, cell.type(), snapshot.epoch());

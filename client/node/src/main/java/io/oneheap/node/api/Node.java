@@ -48,6 +48,7 @@ public final class Node implements AutoCloseable {
   public final CommitListeners commitListeners;
   public final LockSets lockSets;
   public final ShippingCalls shipping;
+  public final WatchCalls watches;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
     commitListeners = new CommitListeners(this, runner);
     lockSets = new LockSets(this, runner);
     shipping = new ShippingCalls(runner);
+    watches = new WatchCalls(runner);
     skippedReleases = new SkippedReleases(runner);
     rewrites = new Rewrites(this, runner);
     lanes = new LaneCalls(runner);

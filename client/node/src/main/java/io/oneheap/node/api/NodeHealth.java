@@ -16,6 +16,12 @@ public final class NodeHealth {
     return runner.evenIfBroken(() -> runner.core().hasLease());
   }
 
+  /** Returns whether the node has left the heap for good. */
+  public boolean hasLeft() {
+    return runner.breakdown().hasHappened()
+        || runner.evenIfBroken(runner.core().memberships()::isLeaving);
+  }
+
   public @Nullable String whyRestartIsNeeded() {
     return runner.breakdown().hasHappened()
         ? runner.breakdown().describe()

@@ -78,6 +78,12 @@ public final class CoordinationCatalog implements Catalog {
     return substitute == null ? null : internalName(substitute.get());
   }
 
+  /** Tells whether a kind is a blocking or concurrent queue's. */
+  public static boolean isQueue(Kind kind) {
+    return QueueSubstitute.ALL.stream()
+        .anyMatch(each -> each.plainType.getName().equals(kind.name()));
+  }
+
   private static String internalName(Class<?> type) {
     return type.getName().replace('.', '/');
   }

@@ -10,6 +10,7 @@ public final class ToStripeCodec extends FrameWriter
         CommitCodec.ToStripeWriter,
         LockCodec.ToStripeWriter,
         CopyCodec.ToStripeWriter,
+        WatchCodec.ToStripeWriter,
         DelegationCodec.ToStripeWriter,
         MomentCodec.ToStripeWriter,
         GarbageCodec.ToStripeWriter {
@@ -25,6 +26,7 @@ public final class ToStripeCodec extends FrameWriter
       case Tags.COMMIT -> CommitCodec.readToStripe(tag, in, to);
       case Tags.LOCK -> LockCodec.readToStripe(tag, in, to);
       case Tags.COPY -> CopyCodec.readToStripe(tag, in, to);
+      case Tags.WATCH -> WatchCodec.readToStripe(tag, in, to);
       case Tags.DELEGATION -> DelegationCodec.readToStripe(tag, in, to);
       case Tags.MOMENT -> MomentCodec.readToStripe(tag, in, to);
       case Tags.GARBAGE -> GarbageCodec.readToStripe(tag, in, to);

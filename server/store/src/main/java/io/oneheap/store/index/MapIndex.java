@@ -2,6 +2,7 @@ package io.oneheap.store.index;
 
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.BucketLayout;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Values;
@@ -9,9 +10,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Knows each map's buckets, and how many entries they hold. */
 public final class MapIndex {
+  /** Hears the map of each entry in a bucket that changes. */
+  public @Nullable LongConsumer listener;
+
   /** A tree, since it never pauses to rehash. */
   private final TreeMap<Long, Contents> maps = new TreeMap<>();
 
@@ -37,9 +43,11 @@ public final class MapIndex {
 
   /** Records a change to a bucket, given {@link #mapsOf} its old body and its new one. */
   public void update(long bucket, LongList before, LongList after) {
+    report(bucket, before);
     if (before.equals(after)) {
       return;
     }
+    report(bucket, after);
     for (int i = 0; i < before.size(); i++) {
       Contents contents = contentsOf(before.getLong(i));
       contents.buckets.remove(bucket);
@@ -52,6 +60,13 @@ public final class MapIndex {
       Contents contents = contentsOf(after.getLong(i));
       contents.buckets.add(bucket);
       contents.entries++;
+    }
+  }
+
+  /** Tells the listener of a change to a bucket that has entries of these maps. */
+  public void report(long bucket, LongList owners) {
+    if (listener != null && !Ids.isWaits(bucket)) {
+      owners.forEach(listener);
     }
   }
 

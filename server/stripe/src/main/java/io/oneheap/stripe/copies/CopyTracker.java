@@ -46,6 +46,8 @@ public final class CopyTracker {
 
   private record Refresh(NodeStream stream, Want want) {}
 
+  public final Watchers watchers;
+
   private final ObjectStore store;
   private final PartWaits waits;
   private final Absences absences;
@@ -77,6 +79,7 @@ public final class CopyTracker {
     this.absences = absences;
     this.store = store;
     this.neighbours = new Neighbours(store);
+    this.watchers = new Watchers(store, budgetBytes);
     this.histories = new PatchHistories(store, budgetBytes.getAsLong());
   }
 
@@ -88,6 +91,7 @@ public final class CopyTracker {
     followed -= nodes.remove(stream.number).followed;
     waits.forget(stream);
     absences.forget(stream);
+    watchers.forget(stream);
   }
 
   /** Returns the copies of a stream that is open. */
@@ -327,6 +331,7 @@ public final class CopyTracker {
       histories.consider(i, id, outdated || outdatedByParts.contains(id));
     }
     histories.record(changes, outcome);
+    watchers.changed(outcome.changed());
     for (int i = 0; writer != null && i < outcome.created().size(); i++) {
       follow(writer, outcome.created().getLong(i));
     }

@@ -203,6 +203,7 @@ public final class ActiveView implements StateObserver {
     meters.savedThrough(saved.lastStamp());
     absences.resume();
     copies.sendRefreshes();
+    copies.watchers.answer();
     streams.endPass();
     others.flush();
   }
@@ -216,6 +217,7 @@ public final class ActiveView implements StateObserver {
   public void end() {
     collector.abandon();
     others.close();
+    saved.store().listenToEntries(null);
   }
 
   private void check(Input changes) {

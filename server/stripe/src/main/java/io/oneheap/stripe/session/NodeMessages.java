@@ -279,6 +279,18 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void watch(long id, long stamp) {
+    NodeStream stream = session.stream();
+    active().copies.watchers.watch(stream, id, stamp);
+  }
+
+  @Override
+  public void unwatch(long id) {
+    NodeStream stream = session.stream();
+    active().copies.watchers.unwatch(stream, id);
+  }
+
+  @Override
   public void subscribe(long id, int changes) {
     NodeCopies node = copies();
     active().copies.subscribe(node, id, changes);

@@ -24,6 +24,9 @@ abstract class QuietNode implements ToNode {
   public void busy(long lock, int number) {}
 
   @Override
+  public void changed(long id, long stamp) {}
+
+  @Override
   public void page(long request, long entries, long[] buckets, boolean more) {}
 
   @Override

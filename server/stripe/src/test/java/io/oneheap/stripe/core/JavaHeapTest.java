@@ -57,6 +57,16 @@ class JavaHeapTest {
   }
 
   @Test
+  void watchesPastTheBudgetAreAnsweredAtOnceUntilOthersEnd() {
+    node.say(s -> IntStream.rangeClosed(1, MANY).forEach(n -> s.watch(bucket(n), 0)));
+    assertThat(node.heard()).hasSizeBetween(MANY / 2, MANY - 1).doesNotContain("changed bucket1");
+
+    node.say(s -> s.unwatch(bucket(1)));
+    node.say(s -> s.watch(bucket(MANY), 0));
+    node.hearsNothing();
+  }
+
+  @Test
   void copiesPastTheBudgetAreInvalidatedAndTheRestStayFollowed() {
     for (int i = 1; i <= MANY; i += 1_000) {
       var wants = IntStream.range(i, i + 1_000).mapToObj(n -> new Want(bucket(32 * n), 0)).toList();

@@ -330,6 +330,11 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
+  public void changed(long id, long stamp) {
+    heard.add("changed " + name(id));
+  }
+
+  @Override
   public void invalidate(long id) {
     heard.add("invalidate " + name(id));
   }

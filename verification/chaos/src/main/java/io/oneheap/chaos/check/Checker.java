@@ -19,6 +19,7 @@ public final class Checker {
     new QueueCheck(evidence, verdicts).run();
     new ChoreCheck(history, verdicts).run();
     new CacheCheck(history, verdicts).run();
+    new WatchCheck(history, verdicts).run();
     new SparedCheck(evidence, verdicts).run();
     new FaultCheck(history, verdicts).run();
   }

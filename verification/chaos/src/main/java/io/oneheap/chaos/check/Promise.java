@@ -17,6 +17,7 @@ public enum Promise {
   QUEUED("what is put in a queue comes out once, in order"),
   SCHEDULED("a task takes effect exactly once unless it is cancelled, and never early"),
   CACHED("a cache gives its key's last write until that expires, and never after"),
+  WATCHED("a watch's call follows the last saved change, and sees it"),
   WOKEN("a signal wakes its waiter"),
   INTACT("an object that only a node holds stays whole"),
   FREED("what nothing reaches or holds is freed"),

@@ -35,7 +35,11 @@ public enum Kind {
   /** Puts its id in the cache. */
   CACHE_PUT,
   /** Reads a key of the cache. */
-  CACHE_GET;
+  CACHE_GET,
+  /** Puts its id on a noticeboard, if the board's watcher has asked for a change. */
+  POST,
+  /** Sees the id that was last put on its board, if new, and then the one that its watch shows. */
+  SPOT;
 
   /** How long the cache keeps an entry. */
   public static final Duration CACHE_LIFE = Duration.ofSeconds(1);

@@ -47,6 +47,10 @@ final class Annex {
   /** By seat. They guard nothing. */
   final Object[] unrelatedLocks = Stream.generate(Object::new).limit(LoadMain.SEATS).toArray();
 
+  /** By seat. */
+  final List<Noticeboard.Request> requests =
+      Stream.generate(Noticeboard.Request::new).limit(LoadMain.SEATS).toList();
+
   final Counter counter = new Counter();
 
   private final Account[] accounts = new Account[ATOMIC - EXPLICIT];

@@ -53,6 +53,7 @@ public final class LoadMain {
               Overflower::work),
           new Job<>("clerk", 3, Duration.ZERO, Clerk::new, Clerk::mix),
           new Job<>("waiter", 1, Duration.ZERO, Clerk::new, Clerk::awaitBell),
+          new Job<>("spotter", 1, CASHIER_PAUSE, Spotter::new, Spotter::work),
           new Job<>(
               "courier",
               1,

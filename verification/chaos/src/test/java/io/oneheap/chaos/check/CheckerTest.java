@@ -34,6 +34,7 @@ class CheckerTest {
     story.open(2, offer.in(0));
     story.schedule(1);
     story.cacheGet(2, story.cachePut(1).in(Story.KEY));
+    story.spot(2, 7, 7);
     story.await(3, Duration.ofSeconds(1));
     story.blackOut(1);
     story.write(1, A).ending(Outcome.LEASE_EXPIRED).undone();
@@ -46,6 +47,12 @@ class CheckerTest {
     assertThat(EnumSet.complementOf(EnumSet.of(Promise.RECOVERING, Promise.FREED)))
         .allMatch(promise -> verdicts.cases(promise) > 0);
     assertBroken();
+  }
+
+  @Test
+  void aWatchThatMissesTheLastChange() {
+    story.spot(1, 8, 7);
+    assertBroken(Promise.WATCHED);
   }
 
   @Test

@@ -171,6 +171,11 @@ final class Story {
     return new Step(node, Kind.CACHE_GET, List.of(), List.of(seen));
   }
 
+  Step spot(int node, long posted, long shown) {
+    return new Step(
+        node, Kind.SPOT, List.of(), List.of(new Sighting(0, posted), new Sighting(1, shown)));
+  }
+
   Step await(int node, Duration time) {
     Step step = new Step(node, Kind.WAIT, List.of(), List.of(end(A)));
     pass(time);

@@ -40,6 +40,7 @@ class ChaosIT {
             "queued",
             "scheduled",
             "cached",
+            "watched",
             "clean",
             "recent",
             "entries",
@@ -68,7 +69,8 @@ class ChaosIT {
             .succeeded()
             .out();
 
-    for (String promise : List.of("saved", "whole", "moment", "fresh", "refusing", "spared")) {
+    for (String promise :
+        List.of("saved", "whole", "moment", "fresh", "watched", "refusing", "spared")) {
       assertThat(out).containsPattern("kept +[\\d,]+ cases +" + promise);
     }
     assertThat(out)

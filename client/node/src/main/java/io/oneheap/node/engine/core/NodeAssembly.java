@@ -4,6 +4,7 @@ import io.oneheap.NodeStatistics;
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.cache.Copies;
 import io.oneheap.node.engine.cache.Subscriptions;
+import io.oneheap.node.engine.cache.Watches;
 import io.oneheap.node.engine.commit.Batches;
 import io.oneheap.node.engine.commit.Drafting;
 import io.oneheap.node.engine.commit.Results;
@@ -63,6 +64,7 @@ final class NodeAssembly {
   final SectionChecks checks;
   final Cache cache;
   final Copies copies;
+  final Watches watches;
   final ChangeClock changes = new ChangeClock();
   final RecentChanges recent;
   final Conflicts conflicts;
@@ -104,6 +106,7 @@ final class NodeAssembly {
     cache = new Cache(settings.cacheBytes(), environment.collector());
     Subscriptions subscriptions = new Subscriptions(memberships, clock);
     copies = new Copies(memberships, cache, subscriptions, this::versionFor);
+    watches = new Watches(memberships, checks);
     occupants = new Occupants(clock);
     recent =
         new RecentChanges(cache, settings.cacheBytes(), changes, memberships, occupants.strands());
@@ -245,6 +248,7 @@ final class NodeAssembly {
       locks.probes.tick();
       moments.tick();
       cache.tick();
+      watches.tick();
       gcReporter.tick();
       revalidation.tick();
       calls.tick();

@@ -3,6 +3,7 @@ package io.oneheap.node.engine.core;
 import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.engine.cache.Watches;
 import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.engine.conflicts.Conflicts;
 import io.oneheap.node.engine.conflicts.Names;
@@ -58,6 +59,7 @@ public final class NodeCore {
   public final Speculations speculations;
   public final FinalReads finalReads;
   public final Revalidation revalidation;
+  public final Watches watches;
 
   private final NodeAssembly node;
   private final Memberships memberships;
@@ -74,6 +76,7 @@ public final class NodeCore {
     speculations = node.speculations;
     finalReads = new FinalReads(node);
     revalidation = node.revalidation;
+    watches = node.watches;
     memberships.deliverTo(membership -> new StripeReceiver(node, membership));
   }
 

@@ -77,6 +77,7 @@ final class StripeReceiver implements ToNode {
     unfollowAll();
     through(through);
     window.onWelcome(lastBatch, through);
+    node.watches.onWelcome(membership);
     node.stalls.wakeAll();
   }
 
@@ -227,6 +228,12 @@ final class StripeReceiver implements ToNode {
     node.recent.outdating(node.cache.peek(object));
     node.copies.onInvalidate(object);
     node.changes.advance();
+  }
+
+  @Override
+  public void changed(long object, long stamp) {
+    link.expectActive();
+    node.watches.onChanged(membership, object, stamp);
   }
 
   @Override

@@ -1,0 +1,143 @@
+package io.oneheap.runtime.watch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.node.object.NodeThread;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs jobs on a few threads. A job's runs never overlap, and the requests that come before a run
+ * starts are merged. A slow job gives up its place among the quick ones. Thread-safe.
+ */
+final class Turns {
+  private static final System.Logger LOG = System.getLogger(Turns.class.getName());
+  private static final int QUICK_THREADS = 16;
+  private static final int MOST_THREADS = 1024;
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(20);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Work that runs with its maker's context class loader. */
+  static final class Job {
+    private final Runnable work;
+    private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    private boolean isRequested;
+
+    /** Whether it is queued, is running or awaits a retry. */
+    private boolean isUnderWay;
+
+    private boolean wasSlow;
+    private boolean hasFailed;
+
+    /** When it started, or began to await a retry. */
+    private long sinceNanos;
+
+    Job(Runnable work) {
+      this.work = work;
+    }
+  }
+
+  private final Queue<Job> quick = new ArrayDeque<>();
+  private final Queue<Job> slow = new ArrayDeque<>();
+
+  // Both of these are in order of time.
+  private final Queue<Job> justStarted = new ArrayDeque<>();
+  private final Queue<Job> toRetry = new ArrayDeque<>();
+
+  private int running;
+
+  /** Has a run start after this call. */
+  synchronized void request(Job job) {
+    job.isRequested = true;
+    if (!job.isUnderWay) {
+      enqueue(job);
+      notifyAll();
+    }
+  }
+
+  private void enqueue(Job job) {
+    job.isUnderWay = true;
+    (job.wasSlow ? slow : quick).add(job);
+  }
+
+  /** Never returns. Only this thread uses the pool, so no run is a task of the program's. */
+  void dispatch() {
+    Executor threads = Executors.newCachedThreadPool(work -> new NodeThread(work, "oneheap-watch"));
+    while (true) {
+      Job job = next();
+      threads.execute(() -> run(job));
+    }
+  }
+
+  @SuppressWarnings("EmptyCatch")
+  private synchronized Job next() {
+    while (true) {
+      long now = System.nanoTime();
+      justStarted.removeIf(job -> now - job.sinceNanos >= SLOW_NANOS);
+      while (!toRetry.isEmpty() && now - toRetry.element().sinceNanos >= RETRY_NANOS) {
+        enqueue(toRetry.remove());
+      }
+      if (!quick.isEmpty() && justStarted.size() < QUICK_THREADS && running < MOST_THREADS) {
+        justStarted.add(quick.element());
+        return start(quick.remove(), now);
+      } else if (!slow.isEmpty() && running < MOST_THREADS / 2) {
+        return start(slow.remove(), now);
+      }
+      try {
+        boolean isIdle = quick.isEmpty() && toRetry.isEmpty();
+        NANOSECONDS.timedWait(this, isIdle ? Long.MAX_VALUE : SLOW_NANOS);
+      } catch (InterruptedException e) {
+        // Nothing ends this thread.
+      }
+    }
+  }
+
+  private Job start(Job job, long now) {
+    job.isRequested = false;
+    job.sinceNanos = now;
+    running++;
+    return job;
+  }
+
+  private void run(Job job) {
+    boolean isCutShort = false;
+    try {
+      Thread.currentThread().setContextClassLoader(job.loader);
+      job.work.run();
+      job.hasFailed = false;
+    } catch (HeapUnavailableException | LeaseExpiredException e) {
+      isCutShort = !Shared.node().health().hasLeft();
+    } catch (Throwable e) {
+      if (!job.hasFailed) { // A busy object would fill the log.
+        job.hasFailed = true;
+        LOG.log(System.Logger.Level.WARNING, "A watch's call has failed. The watch goes on.", e);
+      }
+    } finally {
+      Thread.currentThread().setContextClassLoader(null);
+      end(job, isCutShort);
+    }
+  }
+
+  private synchronized void end(Job job, boolean isCutShort) {
+    long now = System.nanoTime();
+    running--;
+    justStarted.remove(job);
+    job.wasSlow = now - job.sinceNanos >= SLOW_NANOS;
+    if (isCutShort) {
+      job.sinceNanos = now;
+      toRetry.add(job);
+    } else if (job.isRequested) {
+      enqueue(job);
+    } else {
+      job.isUnderWay = false;
+    }
+    notifyAll();
+  }
+}

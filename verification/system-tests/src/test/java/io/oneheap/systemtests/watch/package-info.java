@@ -1,0 +1,2 @@
+/** Watches, on real processes. */
+package io.oneheap.systemtests.watch;
