@@ -43,7 +43,7 @@
       <disallow pkg="io.oneheap.store"/>
     </subpackage>
   </subpackage>
-  <!-- disk < base < block < log, snapshot < storage < link, backup < election < role < replication itself -->
+  <!-- disk < base < block < log, snapshot < storage < link, backup < archive, election < role < replication itself -->
   <subpackage name="replication">
     <subpackage name="disk">
       <allow pkg="io\.oneheap\.replication\.(disk)" regex="true"/>
@@ -75,6 +75,10 @@
     </subpackage>
     <subpackage name="backup">
       <allow pkg="io\.oneheap\.replication\.(disk|base|block|log|snapshot|storage|backup)" regex="true"/>
+      <disallow pkg="io.oneheap.replication"/>
+    </subpackage>
+    <subpackage name="archive">
+      <allow pkg="io\.oneheap\.replication\.(disk|block|backup|archive)" regex="true"/>
       <disallow pkg="io.oneheap.replication"/>
     </subpackage>
     <subpackage name="election">

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A snapshot may have to keep an old version of every object, which is more than the JVM allows.
  * So past a limit the buffers are mapped from a file, which has no name and goes with the process.
  */
-final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
+public final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MAX_BUFFER_PAGES = 16;
   private static final long LARGE_BYTES = 128 << 20;
@@ -41,7 +41,7 @@ final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
   /**
    * It takes about {@code limitBytes} of direct memory at most, and the rest from the directory.
    */
-  DirectMemory(long limitBytes, Path directory) throws IOException {
+  public DirectMemory(long limitBytes, Path directory) throws IOException {
     this.limitBytes = limitBytes;
     this.overflow =
         FileChannel.open(

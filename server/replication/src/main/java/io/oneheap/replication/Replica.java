@@ -6,6 +6,7 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.backup.Export;
+import io.oneheap.replication.backup.LogExport;
 import io.oneheap.replication.base.RecentWarnings;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.ReplicaSettings;
@@ -163,6 +164,10 @@ public final class Replica {
   /** Begins to hand out a snapshot at exactly {@code position}. The caller closes it. */
   public Export export(long position) {
     return new Export(roles.storage(), position);
+  }
+
+  public LogExport exportLog() {
+    return new LogExport(roles.storage());
   }
 
   /** Takes an open connection that greeted as a server. Pass its later events to the result. */

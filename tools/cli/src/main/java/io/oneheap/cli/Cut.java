@@ -9,7 +9,6 @@ import io.oneheap.protocol.operator.Request;
 import io.oneheap.replication.backup.Export.Piece;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -34,20 +33,23 @@ final class Cut implements AutoCloseable {
   private record Line(Server server, OperatorLink link) {}
 
   private final RunningHeap heap;
+  private final List<Server> stripes;
   private final List<Line> actives = new ArrayList<>();
   private final List<Line> sources = new ArrayList<>();
   private List<Long> positions = List.of();
   private boolean refusalsMayPass;
 
-  Cut(RunningHeap heap) {
+  /** Takes the active of each stripe that is wanted. */
+  Cut(RunningHeap heap, List<Server> stripes) {
     this.heap = heap;
+    this.stripes = stripes;
   }
 
   /** Begins the snapshots, and returns each one's first piece. It may throw {@link Missed}. */
   List<Piece> make() throws IOException {
-    for (Server active : heap.survey().actives()) {
+    for (Server active : stripes) {
       actives.add(open(active));
-      sources.add(open(sourceFor(active)));
+      sources.add(open(heap.sources(active).get(0)));
     }
     List<Long> marks = askAll(actives, stripe -> Request.mark());
     refusalsMayPass = true;
@@ -85,14 +87,6 @@ final class Cut implements AutoCloseable {
   private Request<Piece> export(int stripe) {
     long id = actives.get(stripe).server().status().heap();
     return Request.export(id, positions.get(stripe)).map(Piece::read);
-  }
-
-  /** A mirror does the work if there is one, so that callers do not wait behind it. */
-  private Server sourceFor(Server active) {
-    return heap.servers(active.status().stripe()).stream()
-        .filter(server -> server.status().isInStep() && !server.status().isActive())
-        .min(Comparator.comparingInt(server -> server.status().warnings().size()))
-        .orElse(active);
   }
 
   private Line open(Server server) {

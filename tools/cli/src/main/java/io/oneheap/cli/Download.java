@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Writes a backup of a running heap to a file, from all its stripes at once. */
@@ -26,26 +28,35 @@ final class Download {
   /** One large force at the end would stall a server that shares this disk. */
   private static final long FORCE_EVERY_BYTES = 4 << 20;
 
-  private final Subcommand command;
+  /** Hears the file's size before any of it is written. */
+  @FunctionalInterface
+  interface Space {
+    void reserve(long bytes) throws IOException;
+  }
+
+  private final Function<String, ProgressBar> bars;
+  private final Space space;
   private final FileChannel out;
   private long unforcedBytes;
   private long progressBytes;
   private long progressAtNanos = System.nanoTime();
 
-  Download(Subcommand command, FileChannel out) {
-    this.command = command;
+  Download(Function<String, ProgressBar> bars, FileChannel out, Space space) {
+    this.bars = bars;
+    this.space = space;
     this.out = out;
   }
 
   /** An {@link IOException} is this disk's. A server's failure is a {@link ClusterException}. */
-  void from(RunningHeap heap) throws IOException {
+  void from(Supplier<Cut> cuts) throws IOException {
     Instant begun = Instant.now();
     while (true) {
-      try (Cut cut = new Cut(heap)) {
+      try (Cut cut = cuts.get()) {
         List<Piece> first = awaitSnapshots(cut, cut.make());
         List<Backup.Part> parts =
             first.stream().map(one -> Objects.requireNonNull(one.part())).toList();
         Backup backup = new Backup(StripeId.heap(cut.source(0).status().heap()), begun, parts);
+        space.reserve(backup.bytes());
         copy(cut, backup, first);
         return;
       } catch (Cut.Missed e) {
@@ -62,7 +73,7 @@ final class Download {
         IntStream.range(0, begun.size())
             .mapToLong(stripe -> cut.source(stripe).status().contents().storeBytes())
             .sum();
-    try (ProgressBar bar = command.progressBar("Snapshot")) {
+    try (ProgressBar bar = bars.apply("Snapshot")) {
       for (List<Piece> pieces = begun; ; ) {
         List<Piece> last = pieces;
         long written =
@@ -89,7 +100,7 @@ final class Download {
       end += backup.stripes().get(stripe).bytes();
       ends[stripe] = end;
     }
-    try (ProgressBar bar = command.progressBar("Copying")) {
+    try (ProgressBar bar = bars.apply("Copying")) {
       for (List<Piece> pieces = first; ; ) {
         for (int stripe = 0; stripe < at.length; stripe++) {
           if (at[stripe] < ends[stripe]) {

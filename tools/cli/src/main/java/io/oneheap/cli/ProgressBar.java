@@ -2,6 +2,7 @@ package io.oneheap.cli;
 
 import io.oneheap.replication.backup.BackupFile;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.Locale;
 import picocli.CommandLine.Help.Ansi;
 
@@ -20,6 +21,10 @@ final class ProgressBar implements BackupFile.Gauge, AutoCloseable {
   ProgressBar(PrintWriter err, String stage) {
     this.err = err;
     this.stage = stage;
+  }
+
+  static ProgressBar hidden(String stage) {
+    return new ProgressBar(new PrintWriter(Writer.nullWriter()), stage);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.oneheap.server.ClusterOptions;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -32,17 +33,42 @@ final class RunningHeap {
 
   private final List<Address> seeds;
   private final Security security;
+  private List<Address> learnt = List.of();
   private List<List<Answer>> stripes = List.of();
 
   /** Asks nobody until {@link #survey}. */
   RunningHeap(ClusterOptions cluster) {
-    this.seeds = cluster.servers();
-    this.security = cluster.security(Party.OPERATOR);
+    this(cluster.servers(), cluster.security(Party.OPERATOR));
+  }
+
+  private RunningHeap(List<Address> seeds, Security security) {
+    this.seeds = seeds;
+    this.security = security;
+  }
+
+  /** Returns one for another thread. */
+  RunningHeap copy() {
+    return new RunningHeap(known(), security);
+  }
+
+  /** Names servers to ask after the seeds, which may all move while a command runs. */
+  void alsoAsk(List<Address> servers) {
+    learnt = servers;
+  }
+
+  private List<Address> known() {
+    return Stream.concat(seeds.stream(), learnt.stream()).distinct().toList();
   }
 
   /** Asks every server again. */
   RunningHeap survey() {
-    stripes = StripeSurvey.from(seeds, security);
+    return survey(StripeSurvey.LIMIT);
+  }
+
+  /** The same, but gives up sooner on a silent server if its patience is short. */
+  RunningHeap survey(Duration patience) {
+    Duration limit = Collections.min(List.of(patience, StripeSurvey.LIMIT));
+    stripes = StripeSurvey.from(known(), security, limit);
     return this;
   }
 
@@ -83,6 +109,16 @@ final class RunningHeap {
               throw new ClusterException(problem);
             });
     return actives;
+  }
+
+  /** Returns the servers to copy from, best first: mirrors if any, so that callers do not wait. */
+  List<Server> sources(Server active) {
+    List<Server> mirrors =
+        servers(active.status().stripe()).stream()
+            .filter(server -> server.status().isInStep() && !server.status().isActive())
+            .sorted(Comparator.comparingInt(server -> server.status().warnings().size()))
+            .toList();
+    return mirrors.isEmpty() ? List.of(active) : mirrors;
   }
 
   /** Returns links to the actives that there are, of which there must be one at least. */
@@ -128,7 +164,11 @@ final class RunningHeap {
   }
 
   OperatorLink open(Server server) throws IOException {
-    return OperatorLink.open(server.address(), security, OperatorLink.ORDER_LIMIT);
+    return open(server, OperatorLink.ORDER_LIMIT);
+  }
+
+  OperatorLink open(Server server, Duration limit) throws IOException {
+    return OperatorLink.open(server.address(), security, limit);
   }
 
   <T> T order(Server server, Errand<T> errand) {

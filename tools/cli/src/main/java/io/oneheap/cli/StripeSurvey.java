@@ -17,21 +17,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks every server of a heap for its status, knowing at first only some of them. */
 final class StripeSurvey {
-  private static final Duration LIMIT = Duration.ofSeconds(2);
+  static final Duration LIMIT = Duration.ofSeconds(2);
 
   /** A server's status, or else why there is none. */
   record Answer(Address address, @Nullable ServerStatus status, @Nullable String error) {}
 
   private final Map<Address, CompletableFuture<Answer>> answers = new HashMap<>();
   private final Security security;
+  private final Duration limit;
 
-  private StripeSurvey(Security security) {
+  private StripeSurvey(Security security, Duration limit) {
+    this.limit = limit;
     this.security = security;
   }
 
   /** Returns each stripe's answers. If no seed answers, the seeds stand for one stripe. */
-  static List<List<Answer>> from(List<Address> seeds, Security security) {
-    StripeSurvey survey = new StripeSurvey(security);
+  static List<List<Answer>> from(List<Address> seeds, Security security, Duration limit) {
+    StripeSurvey survey = new StripeSurvey(security, limit);
     seeds.forEach(survey::begin);
     Optional<ServerStatus> first =
         seeds.stream().map(seed -> survey.await(seed).status()).filter(s -> s != null).findFirst();
@@ -58,7 +60,7 @@ final class StripeSurvey {
 
   private Answer askNow(Address server) {
     try {
-      return new Answer(server, StatusClient.ask(server, security, LIMIT), null);
+      return new Answer(server, StatusClient.ask(server, security, limit), null);
     } catch (IOException e) {
       return new Answer(server, null, e.getClass().getSimpleName() + ": " + e.getMessage());
     }

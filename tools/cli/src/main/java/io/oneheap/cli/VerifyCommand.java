@@ -1,12 +1,16 @@
 package io.oneheap.cli;
 
 import io.oneheap.cluster.ClusterException;
+import io.oneheap.replication.archive.Archive;
+import io.oneheap.replication.archive.Moment;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.stripe.backup.Restriping;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,7 +22,14 @@ final class VerifyCommand extends Subcommand {
   /** What {@code --json} prints. */
   record Summary(String file, String heap, String begun, int stripes, long bytes) {}
 
-  @Parameters(paramLabel = "FILE", description = "What `oneheap backup` wrote.")
+  /** What it prints for an archive. */
+  record ArchiveSummary(
+      String directory, String heap, int stripes, long bytes, List<Times> times) {}
+
+  /** A stretch of time that can be restored. */
+  record Times(String from, String to) {}
+
+  @Parameters(paramLabel = "FILE|DIR", description = "What `oneheap backup` wrote.")
   Path file;
 
   // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
@@ -28,8 +39,38 @@ final class VerifyCommand extends Subcommand {
 
   @Override
   boolean run() {
-    describe(this, file, verify(this, file), json);
+    if (!Files.isDirectory(file)) {
+      describe(this, file, verify(this, file), json);
+    } else if (json) {
+      printJson(verifyArchive());
+    } else {
+      ArchiveSummary archive = verifyArchive();
+      print(
+          String.format(
+              Locale.ROOT,
+              "%s is a sound archive of heap %s, in %,d bytes. It can restore any time:",
+              file,
+              archive.heap(),
+              archive.bytes()));
+      archive.times().forEach(span -> print("  from " + span.from() + " to " + span.to()));
+    }
     return true;
+  }
+
+  private ArchiveSummary verifyArchive() {
+    try (Archive archive = Archive.open(file);
+        ProgressBar bar = progressBar("Verifying")) {
+      List<Times> times =
+          archive.verify(bar).stream()
+              .map(span -> new Times(span.from().toString(), span.to().toString()))
+              .toList();
+      Moment latest = archive.latest();
+      String heap = "%016x".formatted(latest.heap());
+      return new ArchiveSummary(
+          file.toString(), heap, latest.stripes().size(), archive.bytes(), times);
+    } catch (IOException e) {
+      throw unreadable(file, e);
+    }
   }
 
   static Backup verify(Subcommand command, Path file) {
@@ -50,11 +91,15 @@ final class VerifyCommand extends Subcommand {
   private static Backup read(Path file, BackupFile.Gauge gauge, BackupFile.Chunks chunks) {
     try {
       return BackupFile.read(file, gauge, chunks);
-    } catch (FileSystemException e) {
-      throw new ClusterException("Could not read " + file, e);
     } catch (IOException e) {
-      throw new ClusterException(String.valueOf(e.getMessage()));
+      throw unreadable(file, e);
     }
+  }
+
+  private static ClusterException unreadable(Path file, IOException why) {
+    return why instanceof FileSystemException
+        ? new ClusterException("Could not read " + file, why)
+        : new ClusterException(String.valueOf(why.getMessage()));
   }
 
   static void describe(Subcommand command, Path file, Backup backup, boolean json) {

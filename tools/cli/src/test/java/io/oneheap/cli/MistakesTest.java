@@ -40,6 +40,12 @@ class MistakesTest {
           rotate certificates                      | 2 | names credentials
           rotate all --credentials DIR             | 2 | add-authority
           recover --dir DIR                        | 1 | --accept-data-loss
+          backup DIR/a --max-size 1g               | 2 | go with --follow
+          backup DIR --follow --max-size 9         | 2 | a size with a unit
+          backup DIR --follow --max-size 9k        | 2 | at least 1m
+          restore DIR --dir DIR/a --at noon        | 2 | a time with its zone
+          restore DIR --dir DIR/a                  | 1 | is not an archive
+          verify DIR                               | 1 | is not an archive
           bench nonsense                           | 2 | booking
           bench booking --stripes 65               | 2 | from 1 to 64
           bench booking --nodes 0                  | 2 | --nodes must be from 1
@@ -78,6 +84,15 @@ class MistakesTest {
     assertThat(OneHeapCommand.commandLine().execute("init", "--dir", directory.toString()))
         .isZero();
     assertFails("init --dir DIR", 1, "already holds a server's files");
+  }
+
+  @Test
+  void aFollowerLeavesADirectoryOfOtherFilesAlone() throws IOException {
+    Files.createFile(directory.resolve("notes"));
+
+    assertFails("backup DIR --follow", 1, "neither an archive nor an empty directory");
+
+    assertThat(directory.toFile().list()).containsExactly("notes");
   }
 
   private void assertFails(String command, int exitCode, String explanation) {

@@ -161,10 +161,7 @@ public final class ServerDisks {
    */
   public static void restore(
       Path data, int stripes, Path backup, LostTokens tokens, BackupFile.Gauge gauge) {
-    if (LocalCluster.existsIn(data)) {
-      throw new ClusterException(data + " already holds a cluster. Restore into a new directory.");
-    }
-    requireNoHeap(data);
+    requireUnused(data);
     try {
       restoreInto(data, stripes, new ArrayList<>(), backup, tokens, gauge);
     } catch (FileSystemException | UncheckedIOException e) {
@@ -172,6 +169,14 @@ public final class ServerDisks {
     } catch (IOException e) {
       throw new ClusterException("Nothing was restored: " + e.getMessage());
     }
+  }
+
+  /** Throws if a directory holds a heap or a local cluster. */
+  public static void requireUnused(Path data) {
+    if (LocalCluster.existsIn(data)) {
+      throw new ClusterException(data + " already holds a cluster. Restore into a new directory.");
+    }
+    requireNoHeap(data);
   }
 
   /** Opens one more stripe's directory with each call, and fills them once all are open. */

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Release;
+import io.oneheap.protocol.message.Progress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -102,6 +103,28 @@ public final class Reply {
 
     static Eviction read(Input in) {
       return new Eviction(in.readText(), in.readBoolean());
+    }
+  }
+
+  /**
+   * How far a stripe has got.
+   *
+   * @param turningPoints within a view, counts the records near which the logs must not be cut
+   * @param includesCopied whether the stripe still has all that the asker has copied from it
+   */
+  public record Reach(
+      ServerStatus status, Progress progress, long turningPoints, boolean includesCopied) {
+    public long position() {
+      return status.log().savedPosition();
+    }
+
+    public void write(Output out) {
+      status.write(out);
+      progress.write(out).writeVar(turningPoints).writeBoolean(includesCopied);
+    }
+
+    static Reach read(Input in) {
+      return new Reach(ServerStatus.read(in), Progress.read(in), in.readVar(), in.readBoolean());
     }
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Release;
+import io.oneheap.protocol.message.Progress;
 import java.util.List;
 import java.util.function.Function;
 
@@ -23,6 +24,8 @@ public final class Request<T> {
   private static final int NODES = 54;
   private static final int GRANTEES = 55;
   private static final int MEMBERS = 56;
+  private static final int REACH = 90;
+  private static final int COPY_LOG = 91;
   private static final int MARK = 60;
   private static final int EXPORT = 61;
   private static final int SWITCH_OVER = 62;
@@ -92,6 +95,16 @@ public final class Request<T> {
     return new Request<>(begin(EXPORT).writeFixed(heap).writeVar(position), Function.identity());
   }
 
+  public static Request<Reply.Reach> reach(long stamp, Progress copied) {
+    return new Request<>(copied.write(begin(REACH).writeVar(stamp)), Reply.Reach::read);
+  }
+
+  /** The result is in the replicated log's own format. */
+  public static Request<Input> copyLog(long heap, long follower, long from, long to) {
+    Output message = begin(COPY_LOG).writeFixed(heap).writeFixed(follower);
+    return new Request<>(message.writeVar(from).writeVar(to), Function.identity());
+  }
+
   /** The result is the successor's index. */
   public static Request<Integer> switchOver(int successor) {
     return new Request<>(begin(SWITCH_OVER).writeSigned(successor), in -> in.readInt(2));
@@ -123,6 +136,8 @@ public final class Request<T> {
       case HOLD -> to.hold(in.readVar());
       case RELEASE -> to.release();
       case EXPORT -> to.export(in.readFixed(), in.readVar());
+      case REACH -> to.reach(in.readVar(), Progress.read(in));
+      case COPY_LOG -> to.copyLog(in.readFixed(), in.readFixed(), in.readVar(), in.readVar());
       case SWITCH_OVER -> to.switchOver(in.readSigned());
       case EVICT -> to.evict(in.readText());
       case RAISE -> to.raise(Release.readLevel(in));

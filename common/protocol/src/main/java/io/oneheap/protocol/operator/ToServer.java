@@ -1,5 +1,7 @@
 package io.oneheap.protocol.operator;
 
+import io.oneheap.protocol.message.Progress;
+
 /**
  * What an operator may ask of one server. {@link Request} writes and reads these messages, and
  * {@link Reply} their answers. Each request gets one reply, in the form that its factory reads.
@@ -49,6 +51,18 @@ public interface ToServer {
    * hold. A connection carries one snapshot.
    */
   void export(long heap, long position);
+
+  /**
+   * Asks the active how far it has got, once it has saved all that it will ever stamp up to {@code
+   * stamp}, and a mirror has confirmed its view.
+   */
+  void reach(long stamp, Progress copied);
+
+  /**
+   * Asks for the next piece of the saved log between two positions. The server then keeps its log
+   * from there for this follower, for a while.
+   */
+  void copyLog(long heap, long follower, long from, long to);
 
   /** Has the active begin to hand over to the server with this index, or to any for -1. */
   void switchOver(long successor);

@@ -58,7 +58,11 @@ public record Backup(long heap, Instant begun, List<Part> stripes) {
   }
 
   int headBytes() {
-    return PREAMBLE_BYTES + restBytes(stripes.size());
+    return headBytes(stripes.size());
+  }
+
+  static int headBytes(int stripes) {
+    return PREAMBLE_BYTES + restBytes(stripes);
   }
 
   /** Reads a head. The exception's message completes a sentence that names the file. */

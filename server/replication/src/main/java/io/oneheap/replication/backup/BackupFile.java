@@ -8,9 +8,10 @@ import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.RecordReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 
 /** Verifies and reads a {@link Backup}. The exceptions' messages are fit to show. */
 public final class BackupFile {
@@ -34,10 +35,19 @@ public final class BackupFile {
     if (!Files.isRegularFile(file)) {
       throw new IOException(file + (Files.exists(file) ? " is not a file." : " does not exist."));
     }
-    try (InputStream in = Files.newInputStream(file)) {
+    try (FileChannel open = FileChannel.open(file)) {
+      return read(file, open, gauge, chunks);
+    }
+  }
+
+  /** The same for a file that is open, and may have been deleted since. */
+  public static Backup read(Path file, FileChannel open, Gauge gauge, Chunks chunks)
+      throws IOException {
+    InputStream in = Channels.newInputStream(open.position(0));
+    try {
       Backup backup = Backup.read(in);
       long totalBytes = backup.bytes();
-      long size = Files.size(file);
+      long size = open.size();
       if (size != totalBytes) {
         throw new UnfitException(
             "is %s: it has %d bytes, and should have %d"
@@ -66,13 +76,8 @@ public final class BackupFile {
 
   private static Block next(InputStream in, Part part, long position, long offset)
       throws IOException {
-    byte[] head = in.readNBytes(Block.MIN_BYTES);
-    byte[] bytes = Arrays.copyOf(head, Block.claimedLength(head, 0, position));
-    if (bytes.length > head.length) {
-      in.readNBytes(bytes, head.length, bytes.length - head.length);
-    }
     try {
-      Block block = Block.decode(bytes, position);
+      Block block = Block.read(in, position);
       if (block.view() != part.view()
           || block.saved() != part.position()
           || block.end() > part.bytes()

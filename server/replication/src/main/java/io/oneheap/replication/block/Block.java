@@ -3,7 +3,11 @@ package io.oneheap.replication.block;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.replication.base.ReplicaSettings;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -79,6 +83,32 @@ public final class Block {
       }
     }
     return block;
+  }
+
+  /** Copies out the blocks that lie end to end from a position, up to any that is not intact. */
+  public static List<Block> split(Input in, long position) {
+    List<Block> blocks = new ArrayList<>();
+    try {
+      for (long at = position; in.hasRemaining(); ) {
+        int offset = in.skip(claimedLength(in.array(), in.position(), at));
+        Block block = decode(Arrays.copyOfRange(in.array(), offset, in.position()), at);
+        blocks.add(block);
+        at = block.end();
+      }
+      return blocks;
+    } catch (MalformedException e) {
+      return blocks;
+    }
+  }
+
+  /** Like {@link #decode}, for the next block of a file. */
+  public static Block read(InputStream in, long position) throws IOException {
+    byte[] head = in.readNBytes(MIN_BYTES);
+    byte[] bytes = Arrays.copyOf(head, claimedLength(head, 0, position));
+    if (bytes.length > head.length) {
+      in.readNBytes(bytes, head.length, bytes.length - head.length);
+    }
+    return decode(bytes, position);
   }
 
   public byte[] bytes() {

@@ -1,10 +1,8 @@
 package io.oneheap.replication.block;
 
-import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Input;
 import io.oneheap.replication.disk.Directory;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Files that hold blocks end to end. It never changes, so a disk task may use it. */
@@ -23,19 +21,6 @@ public interface BlockSource {
     if (firstLength > bytes.length && firstLength <= limit - from) {
       bytes = read(directory, from, firstLength);
     }
-    List<Block> blocks = new ArrayList<>();
-    int offset = 0;
-    try {
-      while (true) {
-        int end = offset + Block.claimedLength(bytes, offset, from + offset);
-        if (end == offset || end > bytes.length) {
-          return blocks;
-        }
-        blocks.add(Block.decode(Arrays.copyOfRange(bytes, offset, end), from + offset));
-        offset = end;
-      }
-    } catch (MalformedException e) {
-      return blocks;
-    }
+    return Block.split(new Input(bytes), from);
   }
 }

@@ -28,6 +28,7 @@ public final class ReplicaStorage {
   private final Snapshots snapshots;
   private final Applier applier;
   private final Holds holds;
+  private final LogClaims claims;
   private final ReplicaContext context;
   private final ReplicaSettings settings;
   private final DiskQueue disk;
@@ -67,6 +68,7 @@ public final class ReplicaStorage {
     this.snapshots = new Snapshots(disk, settings, contents.snapshot());
     this.applier = new Applier(context.machine(), log, snapshots, settings);
     this.holds = new Holds(context.timing());
+    this.claims = new LogClaims(context.timing());
     this.leftovers = contents.damage();
     this.saved = contents.saved();
     this.freeBytes = freeBytes;
@@ -94,6 +96,10 @@ public final class ReplicaStorage {
 
   public Applier applier() {
     return applier;
+  }
+
+  public LogClaims claims() {
+    return claims;
   }
 
   /** Returns how much of this server's log it knows to be saved. */
@@ -229,6 +235,7 @@ public final class ReplicaStorage {
 
   public void tick(boolean leading) {
     holds.tick(leading);
+    claims.tick();
     disk.tick();
     Timing timing = context.timing();
     if (timing.nowNanos() >= nextMeasureNanos) {
@@ -278,7 +285,8 @@ public final class ReplicaStorage {
     identity.flush();
     if (identity.heap() != 0 && leftovers == null) {
       long snapshot = snapshots.position();
-      log.cut(Math.min(snapshot, Math.max(keepFrom, snapshot - lagBytes())));
+      long needed = Math.min(keepFrom, claims.first());
+      log.cut(Math.min(snapshot, Math.max(needed, snapshot - lagBytes())));
       long spareBytes = isLow() ? settings.segmentBytes() : 2 * checkpointBytes();
       log.flush(Math.min(keepFrom, applier.applied().position()), spareBytes);
     }

@@ -24,6 +24,7 @@ public final class Verdict {
   private long doubted;
   private boolean passed;
   private boolean expected;
+  private long passes;
 
   public Verdict(Cells cells, ObjectSnapshot snapshot, Consumer<Cell> remove) {
     this.cells = cells;
@@ -67,6 +68,12 @@ public final class Verdict {
   public void pass() {
     passed = doubted > 0;
     expected = false;
+    passes++;
+  }
+
+  /** Returns how many verdicts this process has passed. */
+  public long passes() {
+    return passes;
   }
 
   /** Returns whether condemned objects remain to be freed. */

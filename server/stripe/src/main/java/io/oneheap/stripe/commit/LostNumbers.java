@@ -58,6 +58,26 @@ public final class LostNumbers {
     if (Topology.stripeOf(Ids.TYPE_TABLE, StripeId.count(stripeId)) == stripe) {
       skipTypes(slotsOf(store, Ids.TYPE_TABLE), changes);
     }
+    apply(store, changes, stamp);
+  }
+
+  /** Moves on those counters for ids, of a heap with so many stripes, that this stripe holds. */
+  public static void skipIds(SavedState saved, int stripes) {
+    ObjectStore store = saved.store();
+    long stamp = saved.stampBound() + 1;
+    Output changes = new Output();
+    for (int stripe = 0; stripe < Topology.MAX_STRIPES; stripe++) {
+      long bucket = Ids.bucket(Ids.counter(stripe));
+      boolean isHere = store.stamp(bucket) != 0 || (stripe < stripes && !store.isElsewhere(bucket));
+      if (isHere && saved.parts().changing(bucket) == null) {
+        skipSerials(store, stripe, changes);
+      }
+    }
+    apply(store, changes, stamp);
+    saved.ceiling(stamp);
+  }
+
+  private static void apply(ObjectStore store, Output changes, long stamp) {
     boolean applied = store.apply(changes.toInput(), stamp, List.of(), Room.FREE).refusal() == null;
     Invariants.check(applied, "the counter and the type table can be moved on");
   }

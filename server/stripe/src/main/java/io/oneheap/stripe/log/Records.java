@@ -372,6 +372,38 @@ public final class Records {
     return kind == BATCH || kind == RANGED_BATCH ? readBatch(in, kind, whenFull(record)) : null;
   }
 
+  /**
+   * Returns the stamp to which a record raises the last one, or 0, without consuming it. A restore
+   * cuts the log by this, so it lists every such kind that is no turning point.
+   */
+  public static long stampOf(Input record) {
+    Input in = record.duplicate();
+    int kind = readKind(in);
+    switch (kind) {
+      case BATCH, RANGED_BATCH, BLOCKED_BATCH -> {}
+      case PART -> {
+        Part.read(in);
+        in.readBoolean();
+      }
+      case SPECULATION -> {
+        ReadSet.read(in);
+        in.readBoolean();
+      }
+      case OUTCOME -> {
+        PartId.read(in);
+        return in.readVar();
+      }
+      default -> {
+        return 0;
+      }
+    }
+    return readBatch(in, kind, Room.FULL).stamp();
+  }
+
+  public static boolean isOutcome(Input record) {
+    return readKind(record.duplicate()) == OUTCOME;
+  }
+
   private static Room whenFull(Input record) {
     return record.duplicate().readByte() < 5 ? Room.FULL_BEFORE_FORMAT_5 : Room.FULL;
   }

@@ -3,6 +3,7 @@ package io.oneheap.stripe.session;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Party;
 import io.oneheap.protocol.operator.Reply;
@@ -32,6 +33,7 @@ public final class OperatorSession implements ToServer {
   private final SavedState saved;
   private final Supplier<Vitals> vitals;
   private final Supplier<@Nullable ActiveView> currentActive;
+  private final FollowerSession following;
   private @Nullable Export export;
   private Holds.@Nullable Hold hold;
   private long holdView;
@@ -47,6 +49,7 @@ public final class OperatorSession implements ToServer {
     this.saved = saved;
     this.vitals = vitals;
     this.currentActive = currentActive;
+    this.following = new FollowerSession(connection, replica, saved);
   }
 
   /** Throws {@link MalformedException} if the connection should be closed. */
@@ -141,6 +144,16 @@ public final class OperatorSession implements ToServer {
   @Override
   public void export(long heap, long position) {
     obey(() -> sendPiece(heap, position));
+  }
+
+  @Override
+  public void reach(long stamp, Progress copied) {
+    obeyAsActive(active -> following.reach(active, () -> vitals.get().status(), stamp, copied));
+  }
+
+  @Override
+  public void copyLog(long heap, long follower, long from, long to) {
+    obey(() -> following.copyLog(heap, follower, from, to));
   }
 
   @Override

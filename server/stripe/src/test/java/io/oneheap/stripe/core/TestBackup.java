@@ -16,9 +16,13 @@ final class TestBackup {
   private TestBackup() {}
 
   static Path write(TestHeap heap, Path folder) throws IOException {
+    return Files.write(folder.resolve("backup"), of(heap.stripes));
+  }
+
+  static byte[] of(List<TestStripe> stripes) {
     List<Backup.Part> parts = new ArrayList<>();
     Output blocks = new Output();
-    for (TestStripe stripe : heap.stripes) {
+    for (TestStripe stripe : stripes) {
       TestOperator operator = new TestOperator(stripe, stripe.active());
       Piece piece = operator.snapshot();
       parts.add(piece.part());
@@ -26,8 +30,10 @@ final class TestBackup {
       while (blocks.writeBytes(piece.blocks()).size() < end) {
         piece = operator.piece(piece.part().position());
       }
+      operator.pipe.close();
+      stripe.settle();
     }
     Output bytes = new Output().writeBytes(new Input(new Backup(1, Instant.EPOCH, parts).head()));
-    return Files.write(folder.resolve("backup"), bytes.writeBytes(blocks.toInput()).toArray());
+    return bytes.writeBytes(blocks.toInput()).toArray();
   }
 }

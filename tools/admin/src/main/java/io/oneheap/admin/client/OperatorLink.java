@@ -75,7 +75,11 @@ public final class OperatorLink implements Closeable {
 
   /** Sends an order without waiting, so that several servers can be given theirs at once. */
   public <T> Pending<T> begin(Request<T> request) throws IOException {
-    deadlineNanos = System.nanoTime() + ORDER_LIMIT.toNanos();
+    return begin(request, ORDER_LIMIT);
+  }
+
+  public <T> Pending<T> begin(Request<T> request, Duration limit) throws IOException {
+    deadlineNanos = System.nanoTime() + limit.toNanos();
     send(request.frame());
     return () -> receive(request::readResult);
   }

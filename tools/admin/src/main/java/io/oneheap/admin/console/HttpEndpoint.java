@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** A server's read-only HTTP port: its metrics, its probes and the console. */
@@ -51,7 +52,7 @@ public final class HttpEndpoint implements AutoCloseable {
     Reply get() throws IOException;
   }
 
-  private final Map<String, Page> pages = new LinkedHashMap<>();
+  private final Map<String, Page> pages;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Security security;
   private final HttpServer http;
@@ -68,6 +69,35 @@ public final class HttpEndpoint implements AutoCloseable {
   public HttpEndpoint(
       Address listen, int callers, StripeServers stripe, Topology named, Topology reached)
       throws IOException {
+    this(listen, callers, stripe.security(), serverPages(stripe, named, reached));
+  }
+
+  /** Starts to serve only the metrics of a backup that follows the heap. */
+  public HttpEndpoint(
+      Address listen, int callers, Security security, Supplier<FollowerVitals> vitals)
+      throws IOException {
+    this(
+        listen,
+        callers,
+        security,
+        Map.<String, Page>of(
+            "/metrics", () -> new Reply(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.of(vitals.get()))));
+  }
+
+  private HttpEndpoint(Address listen, int callers, Security security, Map<String, Page> pages)
+      throws IOException {
+    this.pages = pages;
+    this.security = security;
+    http = bind(listen, callers, security);
+    ownName = listen.host();
+    http.createContext("/", this::handle);
+    http.setExecutor(request -> threads.execute(() -> contain(request)));
+    http.start();
+  }
+
+  private static Map<String, Page> serverPages(
+      StripeServers stripe, Topology named, Topology reached) {
+    Map<String, Page> pages = new LinkedHashMap<>();
     pages.put("/", file("console.html", "text/html"));
     pages.put("/console.css", file("console.css", "text/css"));
     pages.put("/console.js", file("console.js", "text/javascript"));
@@ -80,12 +110,7 @@ public final class HttpEndpoint implements AutoCloseable {
     for (Probe probe : Probe.values()) {
       pages.put("/" + probe, () -> reply(probe.check(stripe)));
     }
-    security = stripe.security();
-    http = bind(listen, callers, security);
-    ownName = listen.host();
-    http.createContext("/", this::handle);
-    http.setExecutor(request -> threads.execute(() -> contain(request)));
-    http.start();
+    return pages;
   }
 
   private static HttpServer bind(Address listen, int callers, Security security)

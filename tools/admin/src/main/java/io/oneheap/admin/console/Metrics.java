@@ -32,8 +32,23 @@ final class Metrics {
     metrics.addReplica(vitals);
     metrics.addContents(vitals.status().contents());
     metrics.addWork(vitals);
+    return metrics.text();
+  }
+
+  static byte[] of(FollowerVitals vitals) throws IOException {
+    Metrics metrics = new Metrics();
+    metrics.gauge(
+        "backup_restorable", "1 once it has a whole copy.", vitals.isRestorable() ? 1 : 0);
+    metrics.gauge(
+        "backup_lag_seconds", "It has all that was saved this long ago.", vitals.lagSeconds());
+    metrics.gauge("backup_bytes", "Disk that the archive takes.", vitals.bytes());
+    metrics.gauge("backup_max_bytes", "Disk that it may take.", vitals.maxBytes());
+    return metrics.text();
+  }
+
+  private byte[] text() throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create().write(text, metrics.all.build());
+    PrometheusTextFormatWriter.create().write(text, all.build());
     return text.toByteArray();
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonArray;
-import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.admin.client.StripeServers;
@@ -22,13 +21,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -36,31 +30,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures in docs/operations.md, on a heap of two stripes. */
 class StripeOperationsIT {
-  private static final int ACCOUNTS = 32;
-  private static final int TELLERS = 4;
-
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofStripes(2);
   @TempDir Path folder;
-
-  /** Each lies on the stripe of its map entry, so they are spread over all. */
-  static final class Account {
-    long balance;
-    long visits;
-  }
 
   @Test
   void aBackupUnderTransfersIsOneInstantAndRestoresIntoAnyNumberOfStripes() throws IOException {
     TestNode node = CLUSTER.node();
-    node.run(StripeOperationsIT::openAccounts);
-    List<Pending<Void>> work = new ArrayList<>();
-    for (int teller = 0; teller < TELLERS; teller++) {
-      work.add(node.start(StripeOperationsIT::transfer));
-    }
-    Pending<Void> visitor = node.start(StripeOperationsIT::visitInOrder);
-    work.add(visitor);
-    Cue.awaitFrom(node, work.get(0), "transferring");
-    Cue.awaitFrom(node, visitor, "visited all");
-    long before = node.call(heap -> visits(heap)[ACCOUNTS - 1]);
+    List<Pending<Void>> work = Bank.open(node);
+    long before = node.call(Bank::rounds);
     order("backup", "first.backup").succeeded();
     order("switchover", "--stripe", "1").succeeded();
     assertThat(order("backup", "second.backup", "--json").json().get("stripes").getAsInt())
@@ -143,68 +120,9 @@ class StripeOperationsIT {
       TestNode auditor =
           CLUSTER.node(
               new NodeSpec(TestCluster.jvm(), "io.oneheap.systemtests", seed.address().toString()));
-      long[] visits = auditor.call(StripeOperationsIT::visits);
-      assertThat(LongStream.of(visits).map(count -> -count).toArray()).isSorted();
-      assertThat(visits[ACCOUNTS - 1]).isGreaterThanOrEqualTo(Math.max(leastVisits, visits[0] - 1));
-      auditor.run(
-          heap -> {
-            move(accounts(heap).get(0), accounts(heap).get(1));
-            assertThat(accounts(heap).size()).isEqualTo(ACCOUNTS);
-            assertThat(accounts(heap).values().stream().mapToLong(one -> one.balance).sum())
-                .isZero();
-          });
+      assertThat(Bank.audit(auditor)).isGreaterThanOrEqualTo(leastVisits);
       auditor.process().kill();
     }
-  }
-
-  private static Map<Integer, Account> accounts(Heap heap) {
-    return heap.root("accounts", ConcurrentHashMap::new);
-  }
-
-  private static void openAccounts(Heap heap) {
-    IntStream.range(0, ACCOUNTS).forEach(i -> accounts(heap).put(i, new Account()));
-  }
-
-  private static void transfer(Heap heap) {
-    Map<Integer, Account> accounts = accounts(heap);
-    for (Random random = new Random(); !Cue.isGiven("stop"); Cue.give("transferring")) {
-      int second = random.nextInt(1, ACCOUNTS);
-      move(accounts.get(random.nextInt(second)), accounts.get(second));
-    }
-  }
-
-  private static void move(Account from, Account to) {
-    synchronized (from) {
-      synchronized (to) {
-        from.balance--;
-        to.balance++;
-      }
-    }
-  }
-
-  /** At any instant, the first accounts have one visit more than the rest. */
-  private static void visitInOrder(Heap heap) {
-    for (Map<Integer, Account> accounts = accounts(heap);
-        !Cue.isGiven("stop");
-        Cue.give("visited all")) {
-      for (int i = 0; i < ACCOUNTS; i++) {
-        Account account = accounts.get(i);
-        synchronized (account) {
-          account.visits++;
-        }
-      }
-    }
-  }
-
-  private static long[] visits(Heap heap) {
-    long[] visits = new long[ACCOUNTS];
-    for (int i = 0; i < ACCOUNTS; i++) {
-      Account account = accounts(heap).get(i);
-      synchronized (account) {
-        visits[i] = account.visits;
-      }
-    }
-    return visits;
   }
 
   private Program.Outcome order(String... arguments) {

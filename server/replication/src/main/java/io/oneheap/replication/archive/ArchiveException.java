@@ -1,0 +1,17 @@
+package io.oneheap.replication.archive;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** An archive cannot be used as it was asked to be. The message is fit to show. */
+public final class ArchiveException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  public ArchiveException(String message) {
+    super(message);
+  }
+
+  static ArchiveException damaged(Path file, long offset) {
+    return new ArchiveException(file + " is damaged or cut off at byte " + offset + ".");
+  }
+}
