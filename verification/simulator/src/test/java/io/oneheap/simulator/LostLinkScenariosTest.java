@@ -74,6 +74,28 @@ class LostLinkScenariosTest extends Story {
     assertThat(reader.stall.isWaiting()).isFalse();
   }
 
+  /** A zero may be a field that its constructor has set since, so that read waits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFinalFieldThatIsSetDoesNotWaitForSilentServers(boolean isSet) {
+    succeeds(a.thread().read(one.detail()));
+    reconnect(a);
+    Handle object = a.handle(one.detail().object);
+    Slots cached = Slots.values(1, slot -> isSet ? 1L : 0L);
+    boolean[] woken = {false};
+    Strand reader = a.core.newStrand(() -> woken[0] = true);
+    holdMessagesTo(a);
+    assertThat(a.core.finalReads.read(reader, object, 0, cached)).isNull();
+
+    sim.world.runFor(300 * MILLISECOND);
+
+    assertThat(a.core.finalReads.isServing(reader, object)).isTrue();
+    assertThat(woken[0]).isTrue();
+    assertThat(a.core.finalReads.read(reader, object, 0, cached)).isSameAs(isSet ? cached : null);
+    assertThat(reader.stall.isWaiting()).isEqualTo(!isSet);
+    a.core.cancel(reader, object);
+  }
+
   @Test
   void aTimedCallDoesNotGiveUpOnAStripeThatHasAnsweredButNotYetRenewed() {
     sim.excuses.excuseExpiry(a, sim.stripes.get(0));

@@ -7,7 +7,7 @@ public final class Stall {
   /** Set during a timed or interruptible call. */
   public @Nullable Patience patience;
 
-  /** Whether the waiting call has an answer to give if a stripe stops serving. */
+  /** Whether the waiting call has an answer to give if a stripe stops serving or falls silent. */
   public boolean endsWithService;
 
   boolean waiting;

@@ -64,7 +64,7 @@ public final class Stalls {
 
   /** In an outage, wakes the calls that must end, and looks into why the queued ones wait. */
   public void tick(Consumer<Waiter> lookForHolder) {
-    if (!memberships.areServing(memberships.everyStripe())) {
+    if (!memberships.areAllAnswering()) {
       stalled.stream().filter(each -> each.stall.endsWithService).forEach(Strand::wake);
     }
     if (!memberships.hasLeases(memberships.everyStripe()) || isAnyAway(memberships.everyStripe())) {

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.node.engine.core.FinalReads;
 import io.oneheap.node.object.Boxes;
 import io.oneheap.node.object.FieldSlots;
 import io.oneheap.node.object.Handle;
@@ -167,7 +168,9 @@ public final class FieldAccess {
     // A final field is never stale, and a thread in trouble must still find the lock to leave.
     Slots cached = layoutOf(handle).isFinal(number) ? handle.shape() : null;
     Slots inOutage = cached != null && slot < cached.length() ? cached : null;
-    if (inOutage != null && !Shared.node().lookUps.isServing(strand, handle)) {
+    if (inOutage != null
+        && !Shared.node().lookUps.isServing(strand, handle)
+        && FinalReads.isSurelySet(inOutage.get(slot))) {
       return inOutage.get(slot);
     }
     return Shared.node().readSlot(strand, handle, slot, inOutage);

@@ -4,10 +4,14 @@ import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads of cached final fields. They cannot be stale, so they never wait out an outage. */
 public final class FinalReads {
+  private static final List<Object> ZEROS =
+      List.of(false, (byte) 0, (short) 0, '\0', 0, 0L, 0f, 0d);
+
   private final NodeAssembly node;
 
   FinalReads(NodeAssembly node) {
@@ -25,15 +29,26 @@ public final class FinalReads {
         && stripes.areServing(strand.holds.stripes() | stripes.of(handle.id()).bit());
   }
 
-  /** Does {@link NodeCore#read}, but returns {@code cached} as soon as service stops. */
+  /** A constructor may share its object first, so a null or a zero may yet be replaced. */
+  public static boolean isSurelySet(@Nullable Object value) {
+    return value != null && ZEROS.stream().noneMatch(zero -> zero.equals(value));
+  }
+
+  /**
+   * Does {@link NodeCore#read}, but returns the cached copy as soon as service stops. For a field
+   * that {@link #isSurelySet}, it does so as soon as a stripe is silent.
+   */
   public @Nullable Slots read(Strand strand, Handle handle, int slot, Slots cached) {
-    if (!isServing(strand, handle)) {
-      node.objects.cancel(strand, handle);
-      return cached;
+    if (isServing(strand, handle)) {
+      node.recent.beforeRead(strand);
+      Slots version = node.objects.read(strand, handle, slot);
+      if (version != null || node.memberships.areAllAnswering() || !isSurelySet(cached.get(slot))) {
+        strand.stall.endsWithService = version == null;
+        return version;
+      }
     }
-    node.recent.beforeRead(strand);
-    Slots version = node.objects.read(strand, handle, slot);
-    strand.stall.endsWithService = version == null;
-    return version;
+    node.objects.cancel(strand, handle); // A fetch goes on, for the next read.
+    // Numbers that have changed in place are not in the shape.
+    return handle.shape() == cached ? handle.copy() : cached;
   }
 }

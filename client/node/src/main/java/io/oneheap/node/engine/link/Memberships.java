@@ -254,6 +254,11 @@ public final class Memberships {
     return hasLeases(stripes);
   }
 
+  /** Returns whether every stripe serves, and none has fallen silent within its lease. */
+  public boolean areAllAnswering() {
+    return areServing(everyStripe()) && all().stream().allMatch(each -> each.link.isAnswering());
+  }
+
   public boolean hasAnyLease() {
     return leased() != 0;
   }

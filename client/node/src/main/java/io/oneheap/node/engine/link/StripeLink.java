@@ -86,6 +86,11 @@ public final class StripeLink {
     return active != null;
   }
 
+  /** Returns whether there is an active, and it has left no ping unanswered for long. */
+  boolean isAnswering() {
+    return active != null && !active.isStalled();
+  }
+
   /** Returns whether as many servers answer as it takes to choose an active. */
   boolean hearsTwoServers() {
     return servers.stream().filter(server -> server.role != null).count() >= 2;
