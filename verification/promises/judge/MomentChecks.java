@@ -36,9 +36,9 @@ record MomentChecks(
     for (String cell : line.word(4).split(",")) {
       cut.put(cell.split(":")[0], Integer.parseInt(cell.split(":")[1]));
     }
-    long start = line.number(2);
-    long end = line.number(3);
     boolean rendering = line.word(1).equals("rendering");
+    long start = rendering ? lastStart(line) : line.number(2);
+    long end = line.number(3);
     Flaws flaws =
         rendering
             ? inspectInOrder(cut, newMoments(line, cut.keySet()), start, end)
@@ -101,6 +101,20 @@ record MomentChecks(
   private void expectNone(String check, Line line, long time, String... flaws) {
     Optional<String> flaw = Arrays.stream(flaws).filter(Objects::nonNull).findFirst();
     verdicts.that(check, flaw.isEmpty(), time, () -> flaw.get() + ": " + line);
+  }
+
+  /** A rendering that has started again is judged from then, but only if a fault explains that. */
+  private long lastStart(Line rendering) {
+    long first = rendering.number(2), last = rendering.number(5);
+    boolean again = last > first && hasFault(first, last);
+    verdicts.reach("renderings that started again in a fault", again);
+    return again ? last : first;
+  }
+
+  private boolean hasFault(long from, long to) {
+    return Window.plain(record, "fault", 2).stream()
+            .anyMatch(fault -> !fault.line().word(1).equals("none") && fault.overlap(from, to) >= 0)
+        || Window.away(record).stream().anyMatch(away -> away.overlap(from, to) >= 0);
   }
 
   /** The cells at whose locks a rendering may start a new moment. */

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  *   read MODE KEY COUNT LAST START END ENTERED LEFT COHERENT
  *   saw CHECK KEY AT-LEAST SEEN START END       an unlocked read that is ordered after a write
  *   cut HOW START END KEY:COUNT:COHERENT,...    many cells, read as one moment
+ *   cut rendering START END CELLS LAST-START    later than START if it started again
  *   gate NAME READING KEY COUNT ENTERED LEFT    a read under a lock that does not guard it
  *   count NAME VALUE START END            got KEY VALUE START END
  *   size COUNT START END                  scan START END MEMBER...

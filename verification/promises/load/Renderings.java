@@ -9,6 +9,8 @@ import static promises.load.World.cell;
 import static promises.load.Writes.result;
 
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /**
  * Renders lists of cells, whose {@code toString} is synchronized. A block that does more than write
@@ -21,7 +23,18 @@ final class Renderings {
   /** Few of their blocks are exposed, so that few renderings have an excuse. */
   static final List<String> SHOWN = List.of("shown0", "shown1", "shown2", "shown3");
 
+  private static final Logger REPETITIONS = Logger.getLogger("io.oneheap.renderings");
+
+  /** When the thread's rendering began, or last started again. */
+  private static final ThreadLocal<Long> lastBegun = new ThreadLocal<>();
+
   static void start() {
+    REPETITIONS.setLevel(Level.FINE);
+    REPETITIONS.setFilter(
+        repetition -> {
+          lastBegun.set(now());
+          return false;
+        });
     loop("rendering", 150, () -> render("rendered"));
     loop("rendering-shown", 60, () -> render("shown"));
     loop("shown", 40, Renderings::writeTwo);
@@ -31,8 +44,9 @@ final class Renderings {
   private static void render(String name) {
     World.Group group = World.thing(name);
     long start = now();
+    lastBegun.set(start);
     String text = group.cells.toString();
-    log("cut", "rendering", start, now(), text.replaceAll("[\\[\\] ]", ""));
+    log("cut", "rendering", start, now(), text.replaceAll("[\\[\\] ]", ""), lastBegun.get());
   }
 
   private static void writeTwo() {

@@ -19,8 +19,11 @@ public final class Exposures {
   /** Stands for the stamp of a batch that has no result yet. */
   public static final long UNSAVED = Long.MAX_VALUE;
 
-  /** Beyond this many blocks, two neighbours count as one. */
-  private static final int MAX_BLOCKS = 8;
+  /** This many of the latest blocks keep their own times. */
+  private static final int EXACT_BLOCKS = 8;
+
+  /** Beyond this many blocks, two neighbours among the earlier ones count as one. */
+  private static final int MAX_BLOCKS = EXACT_BLOCKS + 4;
 
   /** Each block's time and then its stamp. Both rise from one block to the next. */
   private final long[] blocks;
@@ -113,11 +116,13 @@ public final class Exposures {
     return size;
   }
 
-  /** Finds the block that is nearest to the next, for its age. Most renderings began lately. */
+  /**
+   * Finds the earlier block that is nearest to the next, for its age. Most renderings began lately.
+   */
   private static int closestPair(long[] blocks, int size) {
     int closest = 0;
     double least = Double.MAX_VALUE;
-    for (int i = 0; i + 2 < size; i += 2) {
+    for (int i = 0; i + 2 < size - 2 * EXACT_BLOCKS; i += 2) {
       double share = (double) (blocks[i + 2] - blocks[i]) / (double) (blocks[size - 2] - blocks[i]);
       if (share < least) {
         least = share;

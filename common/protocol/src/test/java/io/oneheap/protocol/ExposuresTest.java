@@ -17,6 +17,17 @@ class ExposuresTest {
   }
 
   @Test
+  void theLatestEightBlocksAreNeverOwedToAnEarlierTime() {
+    Exposures blocks = Exposures.NONE;
+    for (long newest = 1; newest <= 200; newest++) {
+      blocks = blocks.plus(10 * newest, newest);
+      for (long block = Math.max(1, newest - 7); block <= newest; block++) {
+        assertThat(blocks.stampAt(10 * block - 1)).isEqualTo(block - 1);
+      }
+    }
+  }
+
+  @Test
   void forgettingNeverLowersWhatIsOwed() {
     Random random = new Random(1);
     long[] owed = new long[200];

@@ -13,6 +13,7 @@ import static org.objectweb.asm.Opcodes.SALOAD;
 import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Outline;
+import io.oneheap.agent.classfile.RenderingBracket;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.spi.Woven;
 import java.util.Arrays;
@@ -95,7 +96,15 @@ final class CallWeaver {
 
   /** Comes after the other passes, so that the bracket is outermost and reads the real fields. */
   static void weave(Outline outline, MethodNode method) {
-    Bracket.weave(method, enter(outline, method));
+    if (isToString(method)) {
+      RenderingBracket.weave(outline.name(), method, enter(outline, method));
+    } else {
+      Bracket.weave(method, enter(outline, method));
+    }
+  }
+
+  private static boolean isToString(MethodNode method) {
+    return method.name.equals("toString") && method.desc.startsWith("()");
   }
 
   private static InsnList enter(Outline outline, MethodNode method) {
@@ -114,7 +123,7 @@ final class CallWeaver {
         return code;
       }
     }
-    if (method.name.equals("toString") && method.desc.startsWith("()")) {
+    if (isToString(method)) {
       code.add(new VarInsnNode(ALOAD, 0));
       code.add(Code.hook(CallMoments.class, "enterToString", Bracket.CELL, OBJECT, OBJECT));
     } else {

@@ -88,7 +88,7 @@ public final class Bracket {
     return cell;
   }
 
-  private static InsnList clear(Temporary cell) {
+  static InsnList clear(Temporary cell) {
     LabelNode done = new LabelNode();
     return Code.listOf(
         cell.load(),

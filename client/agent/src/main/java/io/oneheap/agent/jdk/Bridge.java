@@ -44,6 +44,7 @@ public enum Bridge {
   REFERENCES_SET(BiConsumer.class),
   ARRAY_FILLED(Consumer.class),
   ENTER_RENDERING(Function.class),
+  IN_ONE_MOMENT(BiFunction.class),
   ENTER_STREAM(Function.class),
   ENTER_GATHERING(Function.class),
   IS_PARALLEL(IntUnaryOperator.class),

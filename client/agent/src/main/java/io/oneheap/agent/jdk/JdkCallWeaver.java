@@ -11,12 +11,14 @@ import static org.objectweb.asm.Opcodes.SWAP;
 
 import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.RenderingBracket;
 import io.oneheap.agent.classfile.UnweavableException;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
 import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.monitors.Unwinding;
 import java.lang.reflect.Field;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
@@ -66,6 +68,15 @@ public final class JdkCallWeaver {
     TaskHooks.isParallel(0);
     Bridge.IS_PARALLEL.set((IntUnaryOperator) TaskHooks::isParallel);
     Bridge.ENTER_STREAM.set(enterStream);
+    Bridge.IN_ONE_MOMENT.set(
+        (BiFunction<@Nullable Object, @Nullable Object[], @Nullable Object>)
+            (result, call) -> {
+              try {
+                return CallMoments.inOneMoment(result, call);
+              } catch (Throwable e) {
+                throw Unwinding.unchecked(e);
+              }
+            });
     Bridge.ENTER_RENDERING.set(
         (Function<@Nullable Object, @Nullable Object>) CallMoments::enterRendering);
   }
@@ -109,20 +120,23 @@ public final class JdkCallWeaver {
 
   public static void weaveSerialization(ClassNode stream) {
     for (MethodNode method : require(stream, Set.of("writeObject", "writeUnshared"))) {
-      weaveRendering(method);
+      weaveOnReceiver(method, Bridge.ENTER_RENDERING);
     }
   }
 
   public static void weavePrinter(ClassNode printer) {
     for (MethodNode method : Bracket.methodsOf(printer, Set.of("toString", "deepToString"))) {
       if (method.desc.startsWith("()") || method.desc.startsWith("([Ljava/lang/Object;)")) {
-        weaveRendering(method);
+        // A static method's array stands for the receiver.
+        InsnList enter = enterOnReceiver(Bridge.ENTER_RENDERING);
+        RenderingBracket.weaveInJdk(printer.name, method, enter, JdkCallWeaver::inOneMoment);
       }
     }
   }
 
-  private static void weaveRendering(MethodNode method) {
-    weaveOnReceiver(method, Bridge.ENTER_RENDERING); // For a static method, that is its array.
+  private static InsnList inOneMoment(Code.Temporary call) {
+    return Code.listOf(
+        Bridge.IN_ONE_MOMENT.load(), new InsnNode(SWAP), call.load(), Bridge.IN_ONE_MOMENT.call());
   }
 
   public static void weaveStreams(ClassNode pipeline) {
@@ -182,9 +196,13 @@ public final class JdkCallWeaver {
   }
 
   private static void weaveOnReceiver(MethodNode method, Bridge entrance) {
+    Bracket.weaveInJdk(method, enterOnReceiver(entrance));
+  }
+
+  private static InsnList enterOnReceiver(Bridge entrance) {
     InsnList enter = Code.listOf(entrance.load(), new VarInsnNode(ALOAD, 0));
     enter.add(callForCell("Function", "apply", "(Ljava/lang/Object;)"));
-    Bracket.weaveInJdk(method, enter);
+    return enter;
   }
 
   private static InsnList callForCell(String function, String name, String parameters) {

@@ -7,6 +7,7 @@ import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.RenderingBracket;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.sharing.Seals;
 import java.nio.charset.StandardCharsets;
@@ -32,6 +33,10 @@ public final class RenderingWeaver {
   private static final Set<String> JACKSON =
       Set.of("serializeValue", "serializePolymorphic", "valueToTree");
 
+  /** These return their output, and so can start again. */
+  private static final Set<String> MAPPER =
+      Set.of("writeValueAsString", "writeValueAsBytes", "valueToTree");
+
   /** Every rendering goes through these methods. A shaded copy's name ends in the same way. */
   private static final Map<String, Set<String>> METHODS_BY_ENDING =
       Map.of(
@@ -39,8 +44,12 @@ public final class RenderingWeaver {
           JACKSON,
           "/databind/ser/SerializationContextExt",
           JACKSON,
+          "/databind/ObjectMapper",
+          MAPPER,
+          "/databind/ObjectWriter",
+          MAPPER,
           "/gson/Gson",
-          Set.of("toJson"),
+          Set.of("toJson", "toJsonTree"),
           "/gson/TypeAdapter",
           Set.of("toJson", "toJsonTree"));
 
@@ -61,7 +70,7 @@ public final class RenderingWeaver {
         return rewrite(
             classFile,
             method -> renderer.getValue().contains(method.name),
-            RenderingWeaver::weaveRendering);
+            method -> weaveRendering(name, method));
       }
     }
     if (Seals.isRenderer(name)) {
@@ -102,8 +111,9 @@ public final class RenderingWeaver {
     return writer.toByteArray();
   }
 
-  private static void weaveRendering(MethodNode method) {
-    Bracket.weave(
+  private static void weaveRendering(String owner, MethodNode method) {
+    RenderingBracket.weave(
+        owner,
         method,
         Code.listOf(
             loadTop(method),

@@ -77,6 +77,8 @@ public final class ReadView {
 
   public final Seal seal;
 
+  private int holdsBeforeRendering;
+
   /** The question for their latest stamps that the stripes are being asked, if any. */
   public @Nullable Moment sounding;
 
@@ -171,6 +173,7 @@ public final class ReadView {
       beginOutermost();
     }
     sounding = null;
+    holdsBeforeRendering = holds.count();
     seal.begin(stamp == NOT_OPEN && !servesCalls);
     inRendering[0] = true;
     return inRendering;
@@ -180,6 +183,17 @@ public final class ReadView {
   public void renewSeal() {
     sounding = null;
     seal.beginAgain();
+  }
+
+  /** Returns whether the rendering has left every lock that it took, and no other. */
+  public boolean hasLocksOfRenderingsCaller() {
+    return holds.count() == holdsBeforeRendering;
+  }
+
+  /** Ends a rendering and its moment, so that the next can be sealed even inside a call. */
+  public void dropRendering() {
+    inRendering[0] = false;
+    moveOn();
   }
 
   private void beginOutermost() {

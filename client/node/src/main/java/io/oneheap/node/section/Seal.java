@@ -42,6 +42,7 @@ public final class Seal {
   private final boolean[] inRendering;
   private State state = State.BROKEN;
   private int uses;
+  private boolean isSplitByFault;
   private @Nullable Habit habit;
 
   /** A test that most renderings never need, since they take no lock. */
@@ -55,6 +56,7 @@ public final class Seal {
     state = mayBeSealed ? State.BEGUN : State.BROKEN;
     bodyOnlyReads = false;
     uses = 0;
+    isSplitByFault = false;
     habit = null;
     condition = null;
   }
@@ -107,6 +109,22 @@ public final class Seal {
     return Math.max(
         lock.ownExposures().stampAt(beganAt),
         lock.grantedExposures.get().stampAt(time.latestAt(beganOn[lock.stripe])));
+  }
+
+  /**
+   * Precedes giving up the moment for a lock that it owes a later stamp. That may be only because a
+   * fault has lost the times of the lock's blocks: a new active, or one whose holder is gone, dates
+   * them all 0, and a new connection has another clock.
+   */
+  public void splitAt(Lock lock, StripeTime time, long stamp) {
+    isSplitByFault |=
+        lock.grantedExposures.get().stampAt(0) > stamp
+            || time.latestAt(beganOn[lock.stripe]) == Long.MAX_VALUE;
+  }
+
+  /** Returns whether the rendering had better start again, to show one moment. */
+  public boolean isSplitByFault() {
+    return isSplitByFault;
   }
 
   /** Notes that the thread takes a lock, or reads volatile state. */

@@ -4,6 +4,7 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.NotedReads;
 import io.oneheap.node.section.ReadView;
+import io.oneheap.node.section.Seal;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.Additions;
@@ -77,11 +78,13 @@ public final class CallMoments {
     if (joined == null) {
       return null;
     }
-    ReadView view = joined.strand().readView();
+    Strand strand = joined.strand();
+    ReadView view = strand.readView();
     boolean[] cell = view.enterRendering();
     if (cell != null) {
       cell[0] = false; // Nobody would end the rendering if the next call overflowed the stack.
       Seals.begin(view.seal, top);
+      strand.drafts.forgetLast(); // Any write must pass the node, which breaks the seal.
       cell[0] = true;
     }
     return cell;
@@ -92,6 +95,29 @@ public final class CallMoments {
     if (cell != null) {
       cell[0] = false;
     }
+  }
+
+  /**
+   * Does {@link #leave} for a rendering that returns its output, and gives what it should return.
+   *
+   * @param call the method's class, name and descriptor in one string, and then its arguments,
+   *     beginning with any receiver
+   */
+  public static @Nullable Object leaveRendering(
+      @Nullable Object result, @Nullable Object[] call, boolean @Nullable [] cell)
+      throws Throwable {
+    Object output = cell == null ? result : inOneMoment(result, call);
+    leave(cell);
+    return output;
+  }
+
+  /** Returns an outermost rendering's result, or a second one if a fault has split the first. */
+  public static @Nullable Object inOneMoment(@Nullable Object result, @Nullable Object[] call)
+      throws Throwable {
+    Seal seal = Seals.unbroken();
+    return seal != null && seal.isSplitByFault()
+        ? RepeatedRenderings.repeat(ThreadReads.view(), call, result)
+        : result;
   }
 
   /** Runs one of the runtime's own methods as a call on a shared object. */

@@ -37,12 +37,16 @@ public final class PrivateFields {
     return fields.stream().map(field -> (Object) field.get(instance)).toArray();
   }
 
-  private static VarHandle handleOf(Field field) {
-    Class<?> owner = field.getDeclaringClass();
+  /** Returns a lookup with private access to a class. */
+  public static Lookup lookupIn(Class<?> owner) throws IllegalAccessException {
     Lookup allowed =
         owner.getClassLoader() == null ? Installation.get().insider() : MethodHandles.lookup();
+    return MethodHandles.privateLookupIn(owner, allowed);
+  }
+
+  private static VarHandle handleOf(Field field) {
     try {
-      return MethodHandles.privateLookupIn(owner, allowed).unreflectVarHandle(field);
+      return lookupIn(field.getDeclaringClass()).unreflectVarHandle(field);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot read " + field, e);
     }

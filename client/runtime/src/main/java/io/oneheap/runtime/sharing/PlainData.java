@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * JDK's unsynchronized collections, and the application's objects with no volatile field. No other
  * thread can signal through those, and all their other code has guards.
  */
-final class PlainData {
+public final class PlainData {
   private static final Set<Class<?>> CONTAINERS =
       Set.of(
           ArrayDeque.class,
@@ -61,11 +62,44 @@ final class PlainData {
   private PlainData() {}
 
   static boolean isAllThatIsIn(Object top) {
+    return isAllPlainAnd(top, any -> true);
+  }
+
+  /**
+   * Tells whether a sealed rendering of this can have changed nothing unshared. Shared objects lead
+   * to no unshared ones, so only the code of an unshared object could.
+   */
+  public static boolean mayBeRenderedTwice(Object top) {
+    return isAllPlainAnd(top, PlainData::changesNothingUnshared)
+        || isAllPlainAnd(top, PlainData::hasNoUnsharedState);
+  }
+
+  private static boolean changesNothingUnshared(Object object) {
+    return isInHeap(object) || !(isNamed(object.getClass()) || isView(object));
+  }
+
+  private static boolean hasNoUnsharedState(Object object) {
+    return isInHeap(object) || object instanceof Record || Shared.partsOfValue(object) != null;
+  }
+
+  /** A view that is no container, such as an iterator, has a position of its own. */
+  private static boolean isInHeap(Object object) {
+    return Shared.handleOf(object) != null
+        || object instanceof Enum
+        || (isView(object) && (object instanceof Collection || object instanceof Map));
+  }
+
+  private static boolean isView(Object object) {
+    return VIEWS.contains(object.getClass().getPackageName());
+  }
+
+  private static boolean isAllPlainAnd(Object top, Predicate<Object> test) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Deque<Object> due = new ArrayDeque<>(List.of(top)); !due.isEmpty(); ) {
       try {
-        Collection<?> parts = partsOf(due.pop());
-        if (parts == null) {
+        Object object = due.pop();
+        Collection<?> parts = partsOf(object);
+        if (parts == null || !test.test(object)) {
           return false;
         }
         for (Object part : parts) {
@@ -107,7 +141,7 @@ final class PlainData {
         || object instanceof EnumSet
         || type == Date.class
         || (type.isArray() && type.getComponentType().isPrimitive())
-        || VIEWS.contains(type.getPackageName());
+        || isView(object);
   }
 
   private static List<?> entriesOf(Map<?, ?> map) {

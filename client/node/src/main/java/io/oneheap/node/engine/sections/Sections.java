@@ -6,6 +6,7 @@ import io.oneheap.node.engine.commit.Batches;
 import io.oneheap.node.engine.commit.Drafting;
 import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.link.StripeTime;
 import io.oneheap.node.engine.locks.Locks;
 import io.oneheap.node.engine.locks.PartlySaved;
 import io.oneheap.node.engine.moments.MomentFailures;
@@ -84,9 +85,8 @@ public final class Sections {
   private void fitMomentTo(Hold hold, Strand strand) {
     ReadView view = strand.readView();
     Seal seal = view.seal;
-    boolean mayHaveBeenSetOff =
-        seal.isIntact()
-            && seal.stampOwedTo(hold.lock, memberships.get(hold.lock.stripe).time) > view.stamp;
+    StripeTime time = memberships.get(hold.lock.stripe).time;
+    boolean mayHaveBeenSetOff = seal.isIntact() && seal.stampOwedTo(hold.lock, time) > view.stamp;
     // The runtime takes a read lock only to read. A body that only reads covers its inner locks.
     if (seal.isIntact()
         && !mayHaveBeenSetOff
@@ -97,10 +97,11 @@ public final class Sections {
         locks.exit(strand, hold); // A new moment would change what the outer lock guards.
         throw checks.fail(strand, MomentFailures::innerLockIsAhead);
       }
-      strand.restartMoment();
       if (mayHaveBeenSetOff) {
+        seal.splitAt(hold.lock, time, view.stamp);
         view.renewSeal();
       }
+      strand.restartMoment();
     }
   }
 

@@ -1,0 +1,127 @@
+package io.oneheap.agent.classfile;
+
+import static io.oneheap.agent.classfile.Bracket.CELL;
+import static io.oneheap.agent.classfile.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.AASTORE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.BIPUSH;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.IFNULL;
+
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.runtime.calls.CallMoments;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** A {@link Bracket} that keeps its method's arguments, so that the runtime can call it again. */
+public final class RenderingBracket {
+  private static final Type CALL = Type.getType(Object[].class);
+
+  private RenderingBracket() {}
+
+  /** Tells whether a rendering takes only objects and returns its output, and so can run again. */
+  private static boolean returnsItsOutput(MethodNode method) {
+    return Code.isReference(Type.getReturnType(method.desc))
+        && Arrays.stream(Type.getArgumentTypes(method.desc)).allMatch(Code::isReference);
+  }
+
+  /** Brackets a rendering. See {@link CallMoments#leaveRendering}. */
+  public static void weave(String owner, MethodNode method, InsnList enter) {
+    if (!returnsItsOutput(method)) {
+      Bracket.weave(method, enter);
+      return;
+    }
+    weaveRepeatable(
+        owner,
+        method,
+        enter,
+        (call, cell) ->
+            Code.listOf(
+                call.load(),
+                cell.load(),
+                Code.hook(CallMoments.class, "leaveRendering", OBJECT, OBJECT, CALL, CELL),
+                castResult(method)));
+  }
+
+  /** Takes code that does {@link CallMoments#inOneMoment}, given the variable with the call. */
+  public static void weaveInJdk(
+      String owner, MethodNode method, InsnList enter, Function<Temporary, InsnList> inOneMoment) {
+    weaveRepeatable(
+        owner,
+        method,
+        enter,
+        (call, cell) -> {
+          LabelNode done = new LabelNode();
+          InsnList code = Code.listOf(cell.load(), new JumpInsnNode(IFNULL, done));
+          code.add(inOneMoment.apply(call));
+          code.add(Code.listOf(castResult(method), done));
+          code.add(Bracket.clear(cell));
+          return code;
+        });
+  }
+
+  private static void weaveRepeatable(
+      String owner,
+      MethodNode method,
+      InsnList enter,
+      BiFunction<Temporary, Temporary, InsnList> leave) {
+    Temporary call = Temporary.inEveryFrame(method, CALL);
+    InsnList entry = describeCall(owner, method);
+    entry.add(call.store());
+    entry.add(enter);
+    List<TryCatchBlockNode> exits = new ArrayList<>();
+    Function<Temporary, InsnList> markedLeave =
+        cell -> {
+          TryCatchBlockNode exit =
+              new TryCatchBlockNode(new LabelNode(), new LabelNode(), null, null);
+          exits.add(exit);
+          InsnList code = leave.apply(call, cell);
+          code.insert(exit.start);
+          code.add(exit.end);
+          return code;
+        };
+    Bracket.weave(method, CELL, entry, markedLeave, Bracket::clear);
+    // What the second run throws has passed the method's own handlers already.
+    LabelNode outermost = method.tryCatchBlocks.get(method.tryCatchBlocks.size() - 1).handler;
+    exits.forEach(exit -> exit.handler = outermost);
+    method.tryCatchBlocks.addAll(0, exits);
+  }
+
+  private static InsnList describeCall(String owner, MethodNode method) {
+    String signature = owner.replace('/', '.') + " " + method.name + " " + method.desc;
+    int arguments =
+        Type.getArgumentCount(method.desc) + ((method.access & ACC_STATIC) == 0 ? 1 : 0);
+    InsnList code =
+        Code.listOf(
+            new IntInsnNode(BIPUSH, 1 + arguments),
+            new TypeInsnNode(ANEWARRAY, OBJECT.getInternalName()));
+    for (int i = 0; i <= arguments; i++) {
+      code.add(new InsnNode(DUP));
+      code.add(new IntInsnNode(BIPUSH, i));
+      code.add(i == 0 ? new LdcInsnNode(signature) : new VarInsnNode(ALOAD, i - 1));
+      code.add(new InsnNode(AASTORE));
+    }
+    return code;
+  }
+
+  private static TypeInsnNode castResult(MethodNode method) {
+    return new TypeInsnNode(CHECKCAST, Type.getReturnType(method.desc).getInternalName());
+  }
+}
