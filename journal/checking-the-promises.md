@@ -133,4 +133,4 @@ Not tried: the rest of each deck, TLS, JDK 25 and virtual threads. One stripe ha
 | `final-fields` | A read began 0.4 s before its node was cut off, and returned the right value after 2.46 s. It has the shape of `final-field-waits-for-lease` |
 
 At 6c037a6d, with that fix, the program printed one moment in 2 of 2 runs. But the whole load without the web nodes, on one stripe and with no fault, still split 1 of 498 renderings, in 90,688 calls.
-It took 4.0 s, and was of the `shown` cells. So a second cause remains, in the product or in the judge's bound on when a rendering begins. The judge was not loosened.
+It took 4.0 s, and was of the `shown` cells. It and the seven had [two causes, both in the product](bug-slow-rendering-splits.md).
