@@ -11,19 +11,21 @@ import io.oneheap.bench.workload.Desk;
 import io.oneheap.bench.workload.SummingPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Deque;
 import java.util.NoSuchElementException;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Calls this node's {@link Pages} over connections that stay open, as a load balancer does. */
 final class HttpDesk implements Desk {
   private final int port;
   private final IntFunction<String> cookies;
   private final boolean isShared;
-  private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
+
+  /** The JDK closes an ended thread's socket once that is garbage. */
+  @SuppressWarnings("ThreadLocalUsage") // A node has one desk.
+  private final ThreadLocal<@Nullable Connection> connections = new ThreadLocal<>();
 
   HttpDesk(int port, IntFunction<String> cookies, boolean isShared) {
     this.port = port;
@@ -89,16 +91,20 @@ final class HttpDesk implements Desk {
 
   private String ask(String request, String headers, String body) {
     try {
-      Connection connection = idle.poll();
-      connection = connection == null ? new Connection(port) : connection;
+      Connection connection = connections.get();
+      if (connection == null) {
+        connection = new Connection(port);
+        connections.set(connection);
+      }
       Connection.Answer answer = connection.ask(request, headers, body);
-      idle.push(connection);
+
       return switch (answer.status()) {
         case HTTP_OK -> answer.body();
         case HTTP_NOT_FOUND -> throw new NoSuchElementException(answer.body());
         default -> throw new IllegalStateException(request + " got " + answer);
       };
     } catch (IOException e) {
+      connections.remove();
       throw new UncheckedIOException(e);
     }
   }
