@@ -19,8 +19,27 @@ public final class TypeTableFormat {
   /** Ends the type's name for arrays of data format 4, whose identity hash follows the elements. */
   public static final String WITH_HASH = "+hash";
 
-  /** A field's name, and the name of its declared type. */
-  public record Field(String name, String type) {}
+  /** Ends the stored type of a field that is {@linkplain Field#isAlwaysFilled always filled}. */
+  private static final String FILLED = "+filled";
+
+  /**
+   * A field's name, and the name of its declared type.
+   *
+   * @param isAlwaysFilled whether every class with the field puts a value in its slot, even for a
+   *     null. The node that first lists the field decides. Before data format 5, none was.
+   */
+  public record Field(String name, String type, boolean isAlwaysFilled) {
+    public Field(String name, String type) {
+      this(name, type, false);
+    }
+
+    /** Returns the place of the field with this name and type, or -1. */
+    public int slotIn(List<Field> fields) {
+      return Math.max(
+          fields.indexOf(new Field(name, type, false)),
+          fields.indexOf(new Field(name, type, true)));
+    }
+  }
 
   private TypeTableFormat() {}
 
@@ -50,7 +69,9 @@ public final class TypeTableFormat {
 
   public static Composite encode(List<Field> fields) {
     List<String> parts = new ArrayList<>();
-    fields.forEach(field -> parts.addAll(List.of(field.name(), field.type())));
+    for (Field field : fields) {
+      parts.addAll(List.of(field.name(), field.type() + (field.isAlwaysFilled() ? FILLED : "")));
+    }
     return new Composite(VERSION, parts.toArray());
   }
 
@@ -65,7 +86,10 @@ public final class TypeTableFormat {
     if (value instanceof Composite list) {
       List<@Nullable Object> parts = list.parts();
       for (int i = 0; i + 1 < parts.size(); i += 2) {
-        fields.add(new Field(String.valueOf(parts.get(i)), String.valueOf(parts.get(i + 1))));
+        String type = String.valueOf(parts.get(i + 1));
+        fields.add(
+            new Field(
+                String.valueOf(parts.get(i)), type.replace(FILLED, ""), type.endsWith(FILLED)));
       }
     }
     return fields;

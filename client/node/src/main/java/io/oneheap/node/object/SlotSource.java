@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * a read is a load from one of two arrays, and two versions that differ in numbers share the other.
  */
 public abstract sealed class SlotSource permits Slots, MutableCopy {
+  /** What {@link #fieldBits} gives for an empty slot. A rare number has these bits too. */
+  public static final long MAYBE_EMPTY = Long.MIN_VALUE + 0x5eed;
+
   static final VarHandle NUMBERS = MethodHandles.arrayElementVarHandle(long[].class);
   static final long[] NO_NUMBERS = {};
 
@@ -63,6 +66,18 @@ public abstract sealed class SlotSource permits Slots, MutableCopy {
   /** Returns a packed slot, extended with its sign, or the {@link Boxes#bitsOf bits} of a value. */
   public final long bits(int slot) {
     return isUnboxed(slot) ? (long) NUMBERS.getAcquire(numbers, indexOf(slot)) : otherBits(slot);
+  }
+
+  /** Does {@link #bits} for a primitive field, or returns {@link #MAYBE_EMPTY}. */
+  public final long fieldBits(int slot) {
+    if (isUnboxed(slot)) {
+      return (long) NUMBERS.getAcquire(numbers, indexOf(slot));
+    }
+    return isEmpty(slot) ? MAYBE_EMPTY : otherBits(slot);
+  }
+
+  boolean isEmpty(int slot) {
+    return get(slot) == null;
   }
 
   /** Returns a slot as a write would give it: a value, or boxed bits. Past the end it is null. */

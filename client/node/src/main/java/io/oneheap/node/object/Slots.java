@@ -206,6 +206,13 @@ public final class Slots extends SlotSource {
         : Boxes.bitsOf(get(slot));
   }
 
+  @Override
+  boolean isEmpty(int slot) {
+    return (root instanceof WireLeaf leaf && slot < length)
+        ? leaf.isNull(slot)
+        : super.isEmpty(slot);
+  }
+
   private long packedBits(int slot) {
     byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
     int low = (slot & MASK) * width;

@@ -170,6 +170,11 @@ final class WireLeaf {
     return at < 0 ? Boxes.bitsOf(whole[~at]) : Values.bitsAt(bytes, at);
   }
 
+  boolean isNull(int slot) {
+    int at = offsetOf(slot);
+    return at >= 0 && bytes[at] == Values.NULL;
+  }
+
   private int offsetOf(int slot) {
     return (short) SHORTS.get(bytes, slot * Short.BYTES);
   }

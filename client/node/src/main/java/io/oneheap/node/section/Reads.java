@@ -30,6 +30,9 @@ public final class Reads {
   public final ShippedReads shippedReads = new ShippedReads(own);
   public final ServedWrites servedWrites = new ServedWrites();
 
+  /** The reads of the strand that counts as having written this one's batches. */
+  public Reads author = this;
+
   /** While the strand serves a call that must report its reads: the stamp that each has shown. */
   private @Nullable Long2LongMap ofCall;
 

@@ -12,6 +12,7 @@ import io.oneheap.runtime.collections.CollectionCatalog;
 import io.oneheap.runtime.coordination.CoordinationCatalog;
 import io.oneheap.runtime.fields.Comparisons;
 import io.oneheap.runtime.fields.LayoutCatalog;
+import io.oneheap.runtime.fields.StoredNull;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.Packages;
@@ -62,6 +63,7 @@ public final class Boot {
         Constants.KIND,
         StaticConstants.KIND,
         Sentinels.KIND,
+        StoredNull.KIND,
         ConstantValues.KIND,
         ValueInstances.KIND,
         new KotlinValues(),

@@ -83,19 +83,31 @@ public final class FieldAccess {
   public static void set(Handle handle, int number, @Nullable Object value) {
     Layout layout = layoutOf(handle);
     if (layout.isVolatile(number)) {
-      Guard.set(handle, layout.slot(number), value, layout.label(number));
+      Guard.change(
+          handle,
+          layout.label(number),
+          guard -> {
+            Shared.writer(layout.label(number));
+            guard.setEncoded(layout.slot(number), encode(handle, number, value));
+          });
       return;
     }
     Strand strand = Shared.writer(layout.label(number));
-    Object encoded = Shared.encode(value, Ids.partition(handle.id()), layout.label(number));
-    Shared.node().set(strand, handle, layout.slot(number), encoded);
+    Shared.node().set(strand, handle, layout.slot(number), encode(handle, number, value));
+  }
+
+  private static @Nullable Object encode(Handle handle, int number, @Nullable Object value) {
+    Layout layout = layoutOf(handle);
+    return value == null
+        ? layout.added().nullFor(number)
+        : Shared.encode(value, Ids.partition(handle.id()), layout.label(number));
   }
 
   /**
    * Follows a write to the real field that raced the sharing, which may or may not have seen it.
    */
   public static void setAfterRace(Handle handle, int number, @Nullable Object value) {
-    if (!Shared.isSame(value, layoutOf(handle).value(Shared.read(handle), number))) {
+    if (!Shared.isSame(value, layoutOf(handle).value(handle, Shared.read(handle), number))) {
       set(handle, number, value);
     }
   }
@@ -103,7 +115,8 @@ public final class FieldAccess {
   /** Returns the latest value of a volatile field, boxed. */
   public static @Nullable Object getVolatile(Handle handle, int number) {
     Layout layout = layoutOf(handle);
-    return layout.value(Places.sawSlot(handle, Guard.read(handle), layout.slot(number)), number);
+    return layout.value(
+        handle, Places.sawSlot(handle, Guard.read(handle), layout.slot(number)), number);
   }
 
   /**
@@ -119,7 +132,15 @@ public final class FieldAccess {
     }
     Object value = source.field(slots[number]);
     noted.readValue(source);
-    return value instanceof String ? value : Shared.load(value);
+    return value instanceof String ? value : load(handle, number, value);
+  }
+
+  private static @Nullable Object load(Handle handle, int number, @Nullable Object slotValue) {
+    if (slotValue != null) {
+      return StoredNull.unmask(Shared.load(slotValue));
+    }
+    Layout layout = layoutOf(handle);
+    return layout.added().isAlwaysFilled(number) ? layout.load(handle, number, null) : null;
   }
 
   /** Also gives the {@link Boxes#bitsOf bits} of any other primitive. */
@@ -128,8 +149,9 @@ public final class FieldAccess {
     SlotSource source = handle.cleanSource();
     int[] slots = handle.fields.slots();
     if (source != null && noted != null && number < slots.length) {
-      long bits = source.bits(slots[number]); // It may change in place, so the check comes after.
-      if (noted.showsAgain(handle)) {
+      // It may change in place, so the check comes after.
+      long bits = source.fieldBits(slots[number]);
+      if (bits != SlotSource.MAYBE_EMPTY && noted.showsAgain(handle)) {
         return bits;
       }
     }
@@ -140,17 +162,19 @@ public final class FieldAccess {
     int slot = slotOf(handle, number);
     ReadView view = ThreadReads.view();
     SlotSource source = handle.cleanSource() == null ? null : view.cleanSource(handle);
-    return Shared.load(source != null ? source.field(slot) : throughNode(handle, number));
+    return load(handle, number, source != null ? source.field(slot) : throughNode(handle, number));
   }
 
   private static long firstBits(Handle handle, int number) {
     int slot = slotOf(handle, number);
     ReadView view = ThreadReads.view();
     SlotSource source = handle.cleanSource() == null ? null : view.cleanSource(handle);
-    long bits = source == null ? 0 : source.bits(slot);
-    return source != null && view.stillShows(handle)
-        ? bits
-        : Boxes.bitsOf(throughNode(handle, number));
+    long bits = source == null ? SlotSource.MAYBE_EMPTY : source.fieldBits(slot);
+    if (bits != SlotSource.MAYBE_EMPTY && view.stillShows(handle)) {
+      return bits;
+    }
+    Object box = throughNode(handle, number);
+    return Boxes.bitsOf(box != null ? box : layoutOf(handle).load(handle, number, null));
   }
 
   private static int slotOf(Handle handle, int number) {

@@ -8,6 +8,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +42,14 @@ public final class Guard extends Hold {
 
   /** Writes one slot, and returns when that and the thread's earlier writes are saved. */
   public static void set(Handle object, int slot, @Nullable Object value, String what) {
+    change(object, what, guard -> guard.set(slot, value));
+  }
+
+  static void change(Handle object, String what, Consumer<Guard> write) {
     DroppedFrames.watch(
         () -> {
           try (Guard guard = take(object, what)) {
-            guard.set(slot, value);
+            write.accept(guard);
           }
           return true;
         });

@@ -29,7 +29,7 @@ public final class ObjectCopies {
         && Kinds.of(copy.getClass()) instanceof Layout layout) {
       Slots version = Places.sawAll(handle, layout.versionToCopy(handle));
       FieldOwners.usingAll(copy.getClass(), version);
-      layout.detach(copy, version);
+      layout.detach(copy, handle, version);
     }
     return copy;
   }
@@ -41,7 +41,8 @@ public final class ObjectCopies {
       return object;
     }
     Handle handle = Shared.handleOf(object);
-    Object written = handle == null ? object : layout.copyOf(object, layout.versionToCopy(handle));
+    Object written =
+        handle == null ? object : layout.copyOf(object, handle, layout.versionToCopy(handle));
     for (Object value : layout.realValues(written)) {
       ArrayMirror.show(value);
     }

@@ -84,6 +84,11 @@ public final class Packages {
         || (className.startsWith(API) && className.indexOf('/', API.length()) < 0);
   }
 
+  /** Tells whether a class is one of OneHeap's own shared classes. */
+  public static boolean isOwnStored(Class<?> type) {
+    return startsWithAny(type.getName().replace('.', '/'), List.of(WEB_SESSIONS, STORED));
+  }
+
   public boolean contain(Class<?> type) {
     return contain(type.getName().replace('.', '/'));
   }

@@ -8,15 +8,10 @@ import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.Kinds;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.net.URL;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -66,23 +61,8 @@ final class ConstantName {
         : List.of(first.substring(0, mark), first.substring(mark + 1));
   }
 
-  /** People write a nested class with a dot or with a dollar sign. */
   static boolean isListedAsShared(Class<?> declarer, String field) {
-    String key = (declarer.getName() + "#" + field).replace('$', '.');
-    ClassLoader loader =
-        Objects.requireNonNullElse(declarer.getClassLoader(), ClassLoader.getSystemClassLoader());
-    try {
-      for (URL file : Collections.list(loader.getResources(Woven.FIELDS_FILE))) {
-        for (Map.Entry<String, String> line : MemberLines.read(file)) {
-          if (line.getKey().replace('$', '.').equals(key) && line.getValue().equals("shared")) {
-            return true;
-          }
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read " + Woven.FIELDS_FILE, e);
-    }
-    return false;
+    return MemberLines.say(Woven.FIELDS_FILE, declarer, field, "shared");
   }
 
   static String howToMove(Class<?> declarer, String field) {

@@ -178,6 +178,13 @@ public final class StaticConstants implements ValueKind, Catalog {
     return contain(value) && requireNonNull(KNOWN.get(value)).isImmutable(value);
   }
 
+  /** Tells whether any number of objects can hold this one, with nothing stored for it. */
+  public static boolean canBeCommon(Object value) {
+    return Shared.handleOf(value) != null
+        || travelsByName(value)
+        || (Kinds.of(value.getClass()) instanceof ValueKind && Immutability.holdsFor(value));
+  }
+
   /** Throws if an unshared object or a value is a constant that must not be stored. */
   public static void requireStorable(Object value) {
     Constant constant = KNOWN.get(value);

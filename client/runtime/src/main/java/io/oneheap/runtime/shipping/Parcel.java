@@ -28,7 +28,9 @@ import io.oneheap.runtime.types.Kinds;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -405,10 +407,10 @@ final class Parcel {
 
   /** No constructor runs, since one that adjusts its arguments would do so a second time. */
   private Object unpackObject(Layout layout, List<@Nullable Object> parts) {
-    Object copy = layout.newInstance();
+    Map<Integer, @Nullable Object> values = new HashMap<>();
     for (int i = 1; i < parts.size(); i += 2) {
-      layout.setRealValue(copy, (Integer) requireNonNull(parts.get(i)), unpack(parts.get(i + 1)));
+      values.put((Integer) requireNonNull(parts.get(i)), unpack(parts.get(i + 1)));
     }
-    return copy;
+    return layout.instanceWith(values);
   }
 }

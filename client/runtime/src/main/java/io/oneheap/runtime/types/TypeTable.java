@@ -93,7 +93,7 @@ public final class TypeTable {
     int type = typeOf(table, name);
     List<Field> known = fieldsOf(table, type);
     return table.get(nameSlot(type)) != null && missing(name, known, fields).isEmpty()
-        ? new Registration(type, fields.stream().map(known::indexOf).toList())
+        ? new Registration(type, fields.stream().map(field -> field.slotIn(known)).toList())
         : null;
   }
 
@@ -136,7 +136,7 @@ public final class TypeTable {
   private static List<Field> missing(String className, List<Field> known, List<Field> wanted) {
     for (Field mine : wanted) {
       for (Field theirs : known) {
-        if (mine.name().equals(theirs.name()) && !mine.equals(theirs)) {
+        if (mine.name().equals(theirs.name()) && !mine.type().equals(theirs.type())) {
           throw new UnshareableException(
               ("The field %s.%s has the type %s on this node, but %s in the heap. A shared field"
                       + " keeps its type for good: give the new field another name.")
@@ -144,7 +144,7 @@ public final class TypeTable {
         }
       }
     }
-    return wanted.stream().filter(field -> !known.contains(field)).toList();
+    return wanted.stream().filter(field -> field.slotIn(known) < 0).toList();
   }
 
   private <T> @Nullable T locked(Mode mode, Function<Strand, @Nullable T> work) {

@@ -8,6 +8,9 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,17 +24,23 @@ abstract class TwoVersions extends TwoNodes {
 
   @TempDir Path directory;
 
-  void deploy(TestNode node, String name, String body, String... renames) throws Exception {
-    deploy(directory, node, name, body, renames);
+  void deploy(TestNode node, String name, String body, String... lines) throws Exception {
+    deploy(directory, node, name, body, lines);
   }
 
-  static void deploy(Path directory, TestNode node, String name, String body, String... renames)
+  static void deploy(Path directory, TestNode node, String name, String body, String... lines)
       throws Exception {
     Path classes = Files.createTempDirectory(directory, name);
-    Files.write(
-        Files.createDirectory(classes.resolve("META-INF")).resolve("oneheap-renames.properties"),
-        Stream.of(renames).map(line -> line.replace("~", PACKAGE + ".")).toList());
-    String text = "package %s; public class %s %s".formatted(PACKAGE, name, body);
+    Path lists = Files.createDirectory(classes.resolve("META-INF"));
+    Map<Boolean, List<String>> areDefaults =
+        Stream.of(lines)
+            .map(line -> line.replace("~", PACKAGE + "."))
+            .collect(Collectors.partitioningBy(line -> line.endsWith("= default")));
+    Files.write(lists.resolve("oneheap-renames.properties"), areDefaults.get(false));
+    Files.write(lists.resolve("oneheap-fields.properties"), areDefaults.get(true));
+    String text =
+        "package %s; import java.math.*; import java.util.*; public class %s %s"
+            .formatted(PACKAGE, name, body);
     Path source = Files.writeString(classes.resolve(name + ".java"), text);
     String[] arguments = {"--release", "17", "-proc:none", "-d", "" + classes, "" + source};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();

@@ -242,7 +242,7 @@ public final class Batches {
   /** Makes the strand's drafts into the batch's overlays. */
   private void takeDrafts(Batch batch, EncodedBatch encoded) {
     Strand strand = encoded.strand;
-    batch.author = strand.reads;
+    batch.author = strand.reads.author;
     if (strand.isTask()) {
       batch.parents = strand.parents.strands().stream().map(parent -> parent.reads).toList();
     }

@@ -1,0 +1,89 @@
+package io.oneheap.runtime.fields;
+
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.TypeTableFormat;
+import io.oneheap.runtime.jvm.Constructors;
+import io.oneheap.runtime.jvm.Initializer;
+import io.oneheap.runtime.jvm.Packages;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what an empty slot means for each of a class's fields. If the type table has the field as
+ * {@linkplain TypeTableFormat.Field#isAlwaysFilled always filled}, the object's maker lacked it,
+ * and it has its {@link InitialValue}. Otherwise it is null or zero. Thread-safe.
+ */
+final class AddedFields {
+  private final Class<?> type;
+  private final Field[] fields;
+
+  /** By field number, like the next. */
+  private final boolean[] isAlwaysFilled;
+
+  private final AtomicReferenceArray<@Nullable InitialValue> initialValues;
+  private final @Nullable Composite storedNull;
+
+  AddedFields(Class<?> type, Field[] fields, int[] slots, List<TypeTableFormat.Field> stored) {
+    this.type = type;
+    this.fields = fields;
+    initialValues = new AtomicReferenceArray<>(fields.length);
+    isAlwaysFilled = new boolean[slots.length];
+    boolean storesNulls = false;
+    for (int number = 0; number < fields.length; number++) {
+      isAlwaysFilled[number] = stored.get(slots[number]).isAlwaysFilled();
+      storesNulls |= isAlwaysFilled[number] && !fields[number].getType().isPrimitive();
+    }
+    storedNull = storesNulls ? StoredNull.slotValue() : null;
+  }
+
+  /**
+   * Marks those of the wanted fields that are to be always filled, if the heap lacks them. That
+   * costs a primitive nothing, and a reference that has an initializer is seldom null.
+   */
+  static List<TypeTableFormat.Field> mark(
+      Class<?> type,
+      Field[] fields,
+      List<TypeTableFormat.Field> wanted,
+      List<TypeTableFormat.Field> stored) {
+    if (Packages.isOwnStored(type)) {
+      return wanted; // These test for what an earlier release left out.
+    }
+    List<TypeTableFormat.Field> marked = new ArrayList<>(wanted);
+    Constructors constructors = null;
+    for (int number = 0; number < fields.length; number++) {
+      TypeTableFormat.Field field = wanted.get(number);
+      boolean isFilled = fields[number].getType().isPrimitive();
+      if (!isFilled && field.slotIn(stored) < 0) {
+        constructors = constructors == null ? new Constructors(type) : constructors;
+        isFilled = !(constructors.initializerOf(fields[number]) instanceof Initializer.None);
+      }
+      marked.set(number, new TypeTableFormat.Field(field.name(), field.type(), isFilled));
+    }
+    return marked;
+  }
+
+  /** Returns the slot value for a null. */
+  @Nullable Object nullFor(int number) {
+    return isAlwaysFilled[number] ? storedNull : null;
+  }
+
+  boolean isAlwaysFilled(int number) {
+    return isAlwaysFilled[number];
+  }
+
+  /** Not under a lock, since it may run a class's static initializer. */
+  InitialValue initialValue(int number) {
+    if (initialValues.get(number) == null) {
+      Field field = fields[number];
+      initialValues.compareAndSet(
+          number,
+          null,
+          isAlwaysFilled[number] ? InitialValue.of(field, type) : InitialValue.nullOrZero(field));
+    }
+    return Objects.requireNonNull(initialValues.get(number));
+  }
+}

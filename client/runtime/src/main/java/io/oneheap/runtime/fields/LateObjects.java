@@ -1,0 +1,144 @@
+package io.oneheap.runtime.fields;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.HeapException;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
+import io.oneheap.runtime.sharing.NodeWideState;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives an older object what a new field's initializer makes, such as an empty list. The first
+ * reader stores it, apart from its own work: it may hold no lock, and its own batch may be dropped.
+ * Not for programs.
+ */
+public final class LateObjects {
+  private static final int PLACES_IN_BATCH = 256;
+
+  /** One field of one object. */
+  record Place(Handle object, int slot, String label) {}
+
+  /** By a snapshot's moment, the unshared objects that it has been shown. */
+  private static final WeakIdentityMap<Map<Place, Object>> SHOWN =
+      new WeakIdentityMap<>(gone -> {});
+
+  private LateObjects() {}
+
+  /** Returns what a place holds, once the current thread has found it empty. */
+  static @Nullable Object get(Place place, Supplier<Object> maker) {
+    Strand strand = Shared.node().strand();
+    if (strand.isInSnapshot()) {
+      Object moment = momentOf(strand);
+      SHOWN.putIfAbsent(moment, new ConcurrentHashMap<>());
+      Object made = maker.get();
+      return requireNonNull(SHOWN.get(moment)).merge(place, made, (first, any) -> first);
+    }
+    NodeWideState.stopAnySpeculation();
+    Object stored = offer(Map.of(place, encode(place, maker.get()))).get(place);
+    return StoredNull.unmask(Shared.load(stored));
+  }
+
+  private static Object momentOf(Strand inSnapshot) {
+    var moment = requireNonNull(inSnapshot.readView().moment);
+    while (!moment.origin.equals(moment)) {
+      moment = moment.origin; // The strand runs a fork.
+    }
+    return moment;
+  }
+
+  /**
+   * Runs a snapshot. It could not read an object that is stored after its moment, so those are
+   * stored at its end. It starts again if another thread was first, since it may have returned one.
+   */
+  public static <T extends @Nullable Object> T snapshot(Supplier<T> body) {
+    Node node = Shared.node();
+    Strand strand = node.strand();
+    if (strand.isInSnapshot()) {
+      return body.get();
+    }
+    while (true) {
+      Object[] moment = new Object[1];
+      T result =
+          node.blocks.snapshot(
+              strand,
+              () -> {
+                moment[0] = momentOf(strand);
+                return body.get();
+              });
+      Map<Place, Object> shown = SHOWN.isEmpty() ? null : SHOWN.get(moment[0]);
+      if (shown == null) {
+        return result;
+      }
+      SHOWN.remove(moment[0]);
+      if (storeAll(shown)) {
+        return result;
+      }
+    }
+  }
+
+  /** Returns whether every place was still empty. */
+  private static boolean storeAll(Map<Place, Object> made) {
+    List<Map.Entry<Place, Object>> all = List.copyOf(made.entrySet());
+    boolean wereEmpty = true;
+    for (int from = 0; from < all.size(); from += PLACES_IN_BATCH) {
+      Map<Place, Object> offers = new HashMap<>();
+      all.subList(from, Math.min(all.size(), from + PLACES_IN_BATCH))
+          .forEach(each -> offers.put(each.getKey(), encode(each.getKey(), each.getValue())));
+      wereEmpty &= offer(offers).equals(offers);
+    }
+    return wereEmpty;
+  }
+
+  private static Object encode(Place place, Object value) {
+    return requireNonNull(Shared.encode(value, Ids.partition(place.object.id()), place.label));
+  }
+
+  /** Puts slot values in those of their places that are empty. Returns what each then holds. */
+  private static Map<Place, Object> offer(Map<Place, Object> offers) {
+    // The program may assign a field meanwhile, under its own lock. Each can refuse this once.
+    for (int left = offers.size(); ; left--) {
+      try {
+        return Shared.node().blocks.saveAside(strand -> fill(strand, offers));
+      } catch (BatchRefusedException e) {
+        if (left == 0) {
+          throw Shared.node().fail(Shared.node().strand(), e);
+        }
+      } catch (HeapException e) {
+        throw Shared.node().fail(Shared.node().strand(), e); // It says that the work is dropped.
+      }
+    }
+  }
+
+  /** No program ever holds the type table's lock, so a read that takes it cannot deadlock. */
+  private static Map<Place, Object> fill(Strand strand, Map<Place, Object> offers) {
+    Node node = Shared.node();
+    Handle lock = node.handle(Ids.TYPE_TABLE);
+    Map<Place, Object> held = new HashMap<>();
+    node.acquire(strand, lock, Mode.WRITE);
+    try {
+      offers.forEach(
+          (place, offer) -> {
+            Object present = node.read(strand, place.object).get(place.slot);
+            if (present == null) {
+              node.set(strand, place.object, place.slot, offer);
+            }
+            held.put(place, present == null ? offer : present);
+          });
+    } finally {
+      node.release(strand, lock);
+    }
+    return held;
+  }
+}

@@ -1,0 +1,277 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.Gson;
+import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
+import java.lang.reflect.InvocationTargetException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Alice has the old version of each class. Bob and Carol have the new one, with more fields. */
+class AddedFieldsIT extends TwoVersions {
+  private static TestNode carol;
+
+  @BeforeAll
+  static void startCarol() {
+    carol = CLUSTER.node();
+  }
+
+  private void release(String name, String body, String... lines) throws Exception {
+    deploy(alice, name, "{ public int id = 1; }");
+    for (TestNode node : List.of(bob, carol)) {
+      deploy(node, name, body.replaceFirst("\\{", "{ public int id = 1;"), lines);
+    }
+  }
+
+  private static Root<Box> madeBy(TestNode node) {
+    Root<Box> root = share(Box::new);
+    root.locked(node, box -> box.value = deployed.getConstructor().newInstance());
+    return root;
+  }
+
+  private static Object call(Box box, String method) throws Exception {
+    try {
+      return deployed.getMethod(method).invoke(box.value);
+    } catch (InvocationTargetException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    }
+  }
+
+  private static Object read(Box box, String field) throws Exception {
+    return deployed.getField(field).get(box.value);
+  }
+
+  private static void assertShows(Root<Box> root, TestNode node, String text) {
+    root.on(node, box -> assertThat(box.value.toString()).isEqualTo(text));
+  }
+
+  @Test
+  void constantsAreReadUntilTheyAreAssigned_evenZeroOrNull() throws Exception {
+    release(
+        "Priced",
+        """
+        implements Cloneable {
+          enum Tier { PLAIN, GOLD }
+          record Fee(int pence) { private static final Fee USUAL = new Fee(5); }
+          int percent = 100; long big = 1L << 40; boolean open = true; char mark = 'x';
+          byte few = -3; short some = 300; float rate = 0.5f; double tax = -0.25;
+          String currency = "EUR"; volatile Tier tier = Tier.GOLD; Integer boxed = 1000;
+          final BigDecimal total = BigDecimal.ZERO, half = new BigDecimal("0.50");
+          final Fee fee = Fee.USUAL; List<String> zones = List.of("a", "b");
+          int plain; String none;
+          public synchronized void clear() { percent = 0; tier = null; currency = null; }
+          public Object copy() throws Exception { return clone(); }
+          public boolean same() { return total == BigDecimal.ZERO && fee == Fee.USUAL && half == half; }
+          public String toString() {
+            return "" + Arrays.asList(percent, big, open, mark, few, some, rate, tax, currency, tier,
+                boxed, total, half, fee.pence, zones, plain, none);
+          }
+        }
+        """);
+    String first =
+        "[100, 1099511627776, true, x, -3, 300, 0.5, -0.25, EUR, GOLD, 1000, 0, 0.50, 5, [a, b], 0, null]";
+    Root<Box> old = madeBy(alice);
+    assertShows(old, bob, first);
+    old.on(bob, box -> assertThat(call(box, "copy")).hasToString(first));
+    old.on(bob, box -> assertThat(call(box, "same")).isEqualTo(true));
+    old.on(bob, box -> call(box, "clear"));
+    assertShows(old, carol, first.replace("[100", "[0").replace("EUR, GOLD", "null, null"));
+    assertShows(madeBy(alice), carol, first);
+  }
+
+  @Test
+  void theNewVersionMayComeFirst() throws Exception {
+    release(
+        "Early",
+        """
+        {
+          String currency = "EUR"; int percent = 100;
+          public static Object blank() {
+            Early made = new Early(); made.currency = null; made.percent = 0; return made;
+          }
+          public String toString() { return currency + percent; }
+          public int last;
+        }
+        """);
+    deploy(alice, "Early", "{ public int last; String note = \"n\".repeat(100); }");
+    Root<Box> blank = share(Box::new);
+    blank.locked(bob, box -> box.value = call(box, "blank"));
+    assertShows(blank, carol, "null0");
+    assertShows(madeBy(alice), carol, "EUR100");
+  }
+
+  @Test
+  void eachObjectGetsItsOwnCollections_whichAllNodesShare() throws Exception {
+    release(
+        "Tagged",
+        """
+        {
+          static class Stats { int views = 7; }
+          final List<String> tags = new ArrayList<>();
+          Map<String, Integer> counts = new java.util.concurrent.ConcurrentHashMap<>();
+          final List<String> log = Collections.synchronizedList(new ArrayList<>());
+          final Object lock = new Object();
+          final int[] seats = {1, 2};
+          Stats stats = new Stats();
+          public void use() {
+            synchronized (lock) { id++; tags.add("t"); seats[0]++; stats.views++; }
+            counts.merge("k", 1, Integer::sum);
+            log.add("l");
+          }
+          public synchronized void replace() { id += stats.views; stats = new Stats(); stats.views = 0; }
+          public String toString() { return "" + id + tags + counts + log + seats[0] + stats.views; }
+        }
+        """);
+    Root<Box> used = madeBy(alice);
+    used.on(bob, box -> call(box, "use"));
+    used.on(carol, box -> call(box, "use"));
+    assertShows(used, bob, "3[t, t]{k=2}[l, l]39");
+    assertShows(madeBy(alice), bob, "1[]{}[]17");
+    Root<Box> replaced = madeBy(alice);
+    replaced.on(bob, box -> call(box, "replace"));
+    assertShows(replaced, carol, "8[]{}[]10");
+    madeBy(alice)
+        .on(bob, box -> assertThat(new Gson().toJson(box.value)).contains("[1,2]", "\"views\":7"));
+  }
+
+  private static final String WITH_TAGS =
+      """
+      implements java.util.function.Supplier<List<String>> {
+        final List<String> tags = new ArrayList<>();
+        public List<String> get() { return tags; }
+      }
+      """;
+
+  private static Root<List<Supplier<List<String>>>> manyOld() {
+    Root<List<Supplier<List<String>>>> all = share(() -> new ArrayList<>());
+    new Root<List<Object>>(all.name())
+        .locked(
+            alice,
+            list -> {
+              for (int i = 0; i < 300; i++) {
+                list.add(deployed.getConstructor().newInstance());
+              }
+            });
+    return all;
+  }
+
+  private static void tag(List<String> tags) {
+    synchronized (tags) {
+      tags.add("t");
+    }
+  }
+
+  @Test
+  void racingFirstReadersGetOneList_alsoInASnapshot() throws Exception {
+    release("Raced", WITH_TAGS);
+    Root<List<Supplier<List<String>>>> all = manyOld();
+    Use<List<Supplier<List<String>>>> plainly = list -> list.forEach(each -> tag(each.get()));
+    Use<List<Supplier<List<String>>>> bySnapshot =
+        list ->
+            Heap.connect()
+                .snapshot(() -> list.parallelStream().map(Supplier::get).toList())
+                .forEach(AddedFieldsIT::tag);
+    Stream.of(plainly, bySnapshot)
+        .flatMap(
+            use ->
+                Stream.of(bob, carol)
+                    .map(node -> node.start(heap -> use.accept(heap.root(all.name(), () -> null)))))
+        .toList()
+        .forEach(pending -> pending.get());
+    all.on(
+        bob,
+        list ->
+            assertThat(
+                    Heap.connect()
+                        .snapshot(() -> list.stream().map(it -> it.get().size()).toList()))
+                .containsOnly(4));
+  }
+
+  @Test
+  void aFirstReadSavesNoneOfItsThreadsWrites() throws Exception {
+    release("Undone", WITH_TAGS);
+    Root<Box> old = madeBy(alice);
+    old.on(
+        bob,
+        box -> {
+          Supplier<List<String>> tagged = box.get();
+          Runnable failing =
+              () -> {
+                box.value = null;
+                tagged.get().add("t");
+                throw new IllegalStateException("undone");
+              };
+          assertThatThrownBy(() -> Heap.connect().atomically(List.of(box), failing))
+              .hasMessage("undone");
+        });
+    old.locked(carol, box -> assertThat(call(box, "get")).isEqualTo(List.of()));
+  }
+
+  @Test
+  void constructorsThatTakeTheValueHaveNoSay() throws Exception {
+    release(
+        "Built",
+        """
+        extends Base {
+          final int percent; final String owner; int limit, built;
+          private static int $default$built() { return 4; }
+          public Built() { this("o", 100); }
+          public Built(String owner) { this(owner, 100); }
+          public Built(String owner, int percent) {
+            super(3); this.owner = owner; this.percent = percent; limit(9);
+          }
+          void limit(int limit) { this.limit = limit; }
+          public String toString() { return owner + percent + limit + level + built; }
+        }
+        class Base { final long level; Base(long level) { this.level = level; } }
+        """);
+    assertShows(madeBy(alice), bob, "o100934");
+    release("Given", "{ public final int size; public Given(int size) { this.size = size + 1; } }");
+    madeBy(alice).on(bob, box -> assertThat(read(box, "size")).isEqualTo(0));
+  }
+
+  @Test
+  void whatCannotBeKnownIsRefusedByName_andEachRemedyWorks() throws Exception {
+    release(
+        "Vague",
+        """
+        {
+          static int next;
+          static class Stamp { long at = System.nanoTime(); }
+          public long created = System.currentTimeMillis(), listed = System.nanoTime();
+          public UUID key = UUID.randomUUID();
+          public int number = next++, twice = id * 2, disputed, maybe;
+          public Object stamp = new Stamp();
+          public List<String> filled = new ArrayList<>();
+          public Vague() { disputed = 1; filled.add("f"); }
+          public Vague(boolean vip) { disputed = 2; if (vip) { maybe = 3; } }
+        }
+        """,
+        "~Vague#listed = default");
+    Root<Box> old = madeBy(alice);
+    old.locked(
+        bob,
+        box -> {
+          for (String field :
+              "created key number twice disputed maybe stamp filled".split(" ", -1)) {
+            assertThatThrownBy(() -> read(box, field))
+                .isInstanceOf(UnshareableException.class)
+                .hasMessageContaining("Vague#" + field + " = default");
+          }
+          assertThat(read(box, "listed")).isEqualTo(0L);
+          deployed.getField("created").set(box.value, 0L);
+          deployed.getField("key").set(box.value, null);
+        });
+    old.locked(
+        carol,
+        box -> assertThat(read(box, "created") + " " + read(box, "key")).isEqualTo("0 null"));
+  }
+}
