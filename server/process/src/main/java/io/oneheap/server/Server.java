@@ -1,12 +1,13 @@
 package io.oneheap.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.oneheap.admin.client.StripeServers;
 import io.oneheap.admin.console.HttpEndpoint;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
-import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.disk.FileDisk;
 import io.oneheap.settings.Machines;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,27 +56,27 @@ final class Server {
         FileDisk disk = FileDisk.open(directory, loop);
         DirectMemory memory = new DirectMemory(ServerJvm.storeDirectBytes(), directory)) {
       List<Address> all = settings.topology().all();
-      UnaryOperator<Address> route = server -> dial.get(all.indexOf(server));
+      UnaryOperator<Address> route =
+          server -> all.contains(server) ? dial.get(all.indexOf(server)) : server;
+      AtomicReference<ServerCore> started = new AtomicReference<>();
       Network peers =
           (peer, listener) ->
-              loop.dial(route.apply(peer), settings.servers().contains(peer), listener);
+              loop.dial(
+                  route.apply(peer),
+                  requireNonNull(started.get()).servers().contains(peer),
+                  listener);
       ServerCore core = new ServerCore(settings, host(disk, peers, memory));
+      started.set(core);
       loop.listen(listen, core, shareOfDescriptors(4, SocketNetwork.MAX_STRANGERS));
       announce(settings, directory, listen);
       Address own = settings.servers().get(settings.self());
-      Topology reached =
-          settings.topology().map(server -> server.equals(own) ? listen : route.apply(server));
       StripeServers stripe =
-          new StripeServers(reached.servers(settings.stripe()), settings.self(), security);
+          new StripeServers(
+              listen, server -> server.equals(own) ? listen : route.apply(server), security);
       try (HttpEndpoint unused =
           http == null
               ? null
-              : new HttpEndpoint(
-                  http,
-                  shareOfDescriptors(8, HTTP_CALLERS),
-                  stripe,
-                  settings.topology(),
-                  reached)) {
+              : new HttpEndpoint(http, shareOfDescriptors(8, HTTP_CALLERS), stripe)) {
         loop.run(core, () -> stopping);
       }
       core.close();

@@ -1,6 +1,5 @@
 package io.oneheap.server;
 
-import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.settings.ServerJvm;
 import io.oneheap.stripe.warmup.ScratchStripe;
@@ -78,7 +77,7 @@ final class WarmUp {
       cancelled = true;
     } else if (busy && due && now.isInStep()) {
       due = false;
-      oneOfSeveral = StripeId.count(now.heap()) > 1;
+      oneOfSeveral = now.stripes().isStriped();
       thread.setDaemon(true);
       thread.start();
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.ThisRelease;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.ServerStatus;
 import java.io.ByteArrayOutputStream;
@@ -70,7 +71,7 @@ class WarmUpTest {
         1,
         0,
         0,
-        Topology.parse("a:1"),
+        StripeList.founding(1, Topology.parse("a:1")),
         new ServerStatus.Log(0, 0, ""),
         new ServerStatus.Contents(0, 0, 0, 0, 0),
         new ServerStatus.Counters(batches, 0, 0, 0, 0, 0, 0, 0, 0),

@@ -30,6 +30,8 @@ import io.oneheap.replication.storage.ReplicaStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -84,7 +86,7 @@ public final class Replica {
     Timing timing = new Timing(clockNanos, settings.silenceNanos());
     context =
         new ReplicaContext(
-            List.copyOf(servers),
+            new ArrayList<>(servers),
             self,
             disk,
             network,
@@ -154,6 +156,18 @@ public final class Replica {
    */
   public OptionalInt handOver(IntPredicate acceptable) {
     return roles.handOver(acceptable, false);
+  }
+
+  /** Has the active end its view, and stand for the next. */
+  public void standAgain() {
+    roles.standAgain();
+  }
+
+  /** Says where the servers are from now on. Links that are open stay so. */
+  public void moveServers(List<Address> servers) {
+    if (servers.size() == context.servers().size()) {
+      Collections.copy(context.servers(), servers);
+    }
   }
 
   /** Stops applying the log at a position that some server has applied, or at once if past it. */

@@ -6,7 +6,7 @@ import io.oneheap.cli.StripeSurvey.Answer;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
-import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.operator.RefusedException;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.server.ClusterOptions;
@@ -140,13 +140,13 @@ final class RunningHeap {
    * Says so if an active does not hold the stripe that the first one expects there, or all of it.
    */
   Optional<String> misfit() {
-    long first = 0;
+    StripeList first = null;
     for (int stripe = 0; stripe < stripes(); stripe++) {
       Server active = findActive(stripe).orElse(null);
       if (active != null) {
-        first = first == 0 ? active.status().heap() : first;
-        Optional<String> problem =
-            StripeId.mismatch(active.status().heap(), StripeId.sibling(first, stripe));
+        StripeList own = active.status().stripes();
+        first = first == null || !first.has(stripe) ? own : first;
+        Optional<String> problem = first.mismatch(active.status().heap(), stripe);
         if (problem.isPresent()) {
           return Optional.of(active.address() + " " + problem.get() + ".");
         } else if (active.status().lacksData()) {

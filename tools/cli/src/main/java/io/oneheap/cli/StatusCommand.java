@@ -3,7 +3,6 @@ package io.oneheap.cli;
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
 import io.oneheap.cli.StripeSurvey.Answer;
-import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.server.ClusterOptions;
 import java.util.ArrayList;
@@ -104,9 +103,9 @@ final class StatusCommand extends Subcommand {
       return server;
     }
     server.asMap().putAll(new Gson().toJsonTree(status).getAsJsonObject().asMap());
-    server.remove("topology"); // The enclosing lists say that.
+    server.remove("stripes"); // The enclosing lists say that.
     // Too long for a JSON number.
-    server.addProperty("heap", "%016x".formatted(StripeId.heap(status.heap())));
+    server.addProperty("heap", "%016x".formatted(status.stripes().heap()));
     return server;
   }
 }

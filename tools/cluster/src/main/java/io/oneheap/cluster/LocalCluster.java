@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.oneheap.admin.client.OperatorLink;
-import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ServerStatus;
@@ -318,8 +318,11 @@ public final class LocalCluster implements AutoCloseable {
   public void requireOneHeap() {
     List<ServerStatus> all = servers.stream().flatMap(one -> one.status().stream()).toList();
     for (ServerStatus status : all) {
-      Optional<String> problem =
-          StripeId.mismatch(status.heap(), StripeId.sibling(all.get(0).heap(), status.stripe()));
+      StripeList list = all.get(0).stripes();
+      if (!list.has(status.stripe())) {
+        continue; // A resize was cut short before it added this stripe, or after it removed it.
+      }
+      Optional<String> problem = list.mismatch(status.heap(), status.stripe());
       if (problem.isPresent()) {
         throw new ClusterException(
             "Server " + status.servers().get(status.self()) + " " + problem.get() + ".");

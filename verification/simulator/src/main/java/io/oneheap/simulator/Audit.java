@@ -1,5 +1,6 @@
 package io.oneheap.simulator;
 
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.simulator.cluster.Census;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -25,6 +26,9 @@ final class Audit {
     simulation.cues.clear();
     simulation.faults.healAll();
     simulation.awaitAllInStep();
+    if (simulation.stripes.size() > simulation.topology.count()) {
+      awaitOneList();
+    }
     simulation.poll(
         "every node to have a lease",
         () -> simulation.nodes.stream().allMatch(node -> !node.isAlive() || isServed(node)));
@@ -46,7 +50,25 @@ final class Audit {
     settle(this::troubleOnServers, simulation.setup.garbage().graceNanos());
   }
 
-  private static boolean isServed(SimulatedNode node) {
+  /** An order may still be on its way, and a removal ends by itself. */
+  private void awaitOneList() {
+    simulation.world.runFor(2 * World.SECOND);
+    simulation.poll("every server to have one list of stripes", this::haveOneList);
+  }
+
+  private boolean haveOneList() {
+    StripeList list = simulation.list();
+    return !list.isShrinking()
+        && servers().stream()
+            .allMatch(server -> server.isInStep() && server.status().stripes().equals(list));
+  }
+
+  /** A removed stripe is left as it was. */
+private List<SimulatedServer> servers() {
+ return simulation.members().stream().flatMap(stripe -> stripe.servers.stream()).toList();
+}
+
+private static boolean isServed(SimulatedNode node) {
     return node.hasLease() && node.hasFoundEveryActive() && !node.isLeaving();
   }
 
@@ -98,7 +120,7 @@ final class Audit {
 
   private List<String> troubleOnServers() {
     List<String> trouble = new ArrayList<>();
-    for (SimulatedServer server : simulation.servers) {
+    for (SimulatedServer server : servers()) {
       ServerStatus.Contents expected = server.stripe.servers.get(0).status().contents();
       ServerStatus.Contents contents = server.status().contents();
       if (contents.nodes() != 0
@@ -109,7 +131,7 @@ final class Audit {
       }
     }
     if (trouble.isEmpty()) {
-      simulation.servers.forEach(server -> trouble.addAll(Census.leaksOf(server.core())));
+      servers().forEach(server -> trouble.addAll(Census.leaksOf(server.core())));
     }
     return trouble;
   }

@@ -7,6 +7,7 @@ import io.oneheap.simulator.cluster.SimulatedServer;
 import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.cluster.Wire;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.Resizer;
 import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeProcess;
@@ -47,6 +48,7 @@ final class RandomFaults {
   private final Simulation simulation;
   private final World world;
   private final Faults faults;
+  private final Resizer resizer;
   private final RandomWorkload workload;
   private final Runnable normalNetwork;
   private final List<Blow> blows = new ArrayList<>();
@@ -63,6 +65,7 @@ final class RandomFaults {
     this.simulation = simulation;
     this.world = simulation.world;
     this.faults = simulation.faults;
+    this.resizer = new Resizer(simulation, faults);
     this.workload = workload;
     this.normalNetwork = normalNetwork;
     meanGapNanos = world.pick(List.of(150, 400, 1000)) * World.MILLISECOND;
@@ -110,6 +113,24 @@ final class RandomFaults {
       blows.add(world.pick(hasStripes() && world.oneIn(3) ? acrossStripes : all));
     }
     plan();
+    if (simulation.stripes.size() > simulation.topology.count()) {
+      planResizing();
+    }
+  }
+
+  private void planResizing() {
+    later(
+        world.between(0, World.SECOND),
+        () -> {
+          if (!relented) {
+            workload.rush(rushNanos);
+            resizer.changeAtRandom();
+            if (world.oneIn(3)) {
+              later(world.between(0, rushNanos), this::aimOrStrike);
+            }
+            planResizing();
+          }
+        });
   }
 
   /** Strikes no more, and lets the faults that there are run their course. */

@@ -17,6 +17,9 @@ final class RandomRun {
   /** From this seed on, the servers' calendars run, and may disagree. */
   static final long FIRST_WITH_DATES = 1_000_000_000_000L;
 
+  /** From this seed on, every heap gains and loses stripes. Below it, every seventh does. */
+  static final long FIRST_ALWAYS_RESIZED = 2 * FIRST_WITH_DATES;
+
   private static final Instant DATE = Instant.parse("2030-01-01T00:00:00Z");
 
   private RandomRun() {}
@@ -25,7 +28,9 @@ final class RandomRun {
   static SortedMap<String, Long> run(long seed, int stripes, @Nullable Consumer<String> lines) {
     World world = new World(seed);
     boolean hasGarden = world.oneIn(stripes == 1 ? 2 : 3);
-    Simulation simulation = new Simulation(world, drawSetup(world, stripes, hasGarden), lines);
+    int spares = seed % 7 == 6 || seed >= FIRST_ALWAYS_RESIZED ? 2 : 0;
+    Simulation simulation =
+        new Simulation(world, drawSetup(world, stripes, hasGarden), spares, lines);
     simulation.trace.note("", "seeds", seed, simulation.setup);
     simulation.tryLanes(world.pick(List.of(0.0, 0.5, 0.9, 1.0, 1.0)), seed);
     long delayNanos = world.pick(List.of(100, 500, 2000)) * World.MICROSECOND;

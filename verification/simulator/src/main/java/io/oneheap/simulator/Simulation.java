@@ -24,6 +24,10 @@ final class Simulation extends SimulatedCluster {
   final Counts counts = new Counts(this);
 
   Simulation(World world, Setup setup, @Nullable Consumer<String> lines) {
-    super(world, setup, lines);
+    this(world, setup, 0, lines);
+  }
+
+  Simulation(World world, Setup setup, int spares, @Nullable Consumer<String> lines) {
+    super(world, setup, spares, lines);
   }
 }

@@ -61,14 +61,19 @@ abstract class Story {
     return Setup.PLAIN;
   }
 
-  @AfterEach
+  /** Returns how many stripes wait to be added. */
+int spares() {
+ return 0;
+}
+
+@AfterEach
   void audit() {
     new Audit(sim).run(true);
   }
 
   void begin(Setup setup) {
     lines.clear();
-    sim = new Simulation(new World(1), setup, lines::add);
+    sim = new Simulation(new World(1), setup, spares(), lines::add);
     one = sim.layout.groups.get(0);
     two = sim.layout.groups.get(1);
     a = join("a");

@@ -172,8 +172,9 @@ public final class Node implements AutoCloseable {
     return (Handle) Objects.requireNonNull(slots.get(slot));
   }
 
+  /** Returns a bound on {@link #stripeOf}. It rises as the heap grows, and never falls. */
   public int stripes() {
-    return core.memberships().count();
+    return core.memberships().places();
   }
 
   public int stripeOf(long id) {

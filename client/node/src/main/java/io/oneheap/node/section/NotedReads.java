@@ -160,6 +160,15 @@ public final class NotedReads {
     readsOn(handle);
   }
 
+  /**
+   * Has the next read check the node's floor, which a section that began on one stripe does not.
+   * Any thread may call this, since it only sends a read the longer way.
+   */
+  public void heedFloor() {
+    highestFloor = -1;
+    isLastSteady = false;
+  }
+
   /** Call this when the floor, the moment or the locks change, or the lists that take reads. */
   void forget() {
     if (stripes != 0) {

@@ -106,9 +106,10 @@ public final class Seal {
 
   /** Returns a stamp that covers the blocks under a lock that may have set this rendering off. */
   public long stampOwedTo(Lock lock, StripeTime time) {
+    StripeTime.Reading began = lock.stripe < beganOn.length ? beganOn[lock.stripe] : null;
     return Math.max(
         lock.ownExposures().stampAt(beganAt),
-        lock.grantedExposures.get().stampAt(time.latestAt(beganOn[lock.stripe])));
+        lock.grantedExposures.get().stampAt(time.latestAt(began)));
   }
 
   /**

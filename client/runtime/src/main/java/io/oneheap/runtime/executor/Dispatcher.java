@@ -23,7 +23,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 
 /**
  * Keeps this node's claim on one agenda: it claims pages as their time comes, hands their runs to
@@ -56,6 +55,7 @@ final class Dispatcher {
   private final String claimant = UUID.randomUUID().toString();
   private final Agenda agenda;
   private final Failures failures;
+  private final Runnable afterStep;
   private final Map<Page, Sheet> sheets = new ConcurrentHashMap<>();
 
   /** Set while the claim may have a page that {@link #sheets} lacks. */
@@ -63,9 +63,10 @@ final class Dispatcher {
 
   private long visitedNanos;
 
-  Dispatcher(String name, Agenda agenda, Consumer<Job<?>> fileAgain, Failures failures) {
+  Dispatcher(String name, Agenda agenda, Workers workers, Failures failures, Runnable afterStep) {
     this.agenda = agenda;
-    workers = new Workers(name, run -> new Attempt(run, fileAgain, failures));
+    this.workers = workers;
+    this.afterStep = afterStep;
     this.failures = failures;
     filing = new Filing(this, workers);
     thread = new NodeThread(this::dispatch, "oneheap-agenda-" + name);
@@ -110,6 +111,7 @@ final class Dispatcher {
         failures.whileDispatching(e);
       }
       if (!isLast) {
+        afterStep.run();
         // At random, so that the nodes take turns at the agenda.
         LockSupport.parkNanos(TICK_NANOS / 2 + ThreadLocalRandom.current().nextLong(TICK_NANOS));
       }

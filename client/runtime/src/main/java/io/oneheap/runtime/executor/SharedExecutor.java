@@ -3,6 +3,7 @@ package io.oneheap.runtime.executor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.oneheap.node.api.Node;
+import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.coordination.HeapClock;
@@ -13,6 +14,7 @@ import io.oneheap.runtime.stored.Job;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -21,25 +23,60 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's end of a shared executor. Thread-safe. */
 final class SharedExecutor implements ScheduledExecutorService {
   private final Node node = Shared.node();
   private final String name;
-  private final List<Dispatcher> dispatchers;
+  private final Supplier<List<Agenda>> agendas;
+  private final Failures failures;
+  private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
+  private final List<Dispatcher> dispatchers = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isGrowing = new AtomicBoolean();
 
-  private SharedExecutor(String name, List<Agenda> agendas) {
+  private SharedExecutor(String name, Supplier<List<Agenda>> agendas) {
     this.name = name;
-    Failures failures = new Failures(name);
-    dispatchers =
-        agendas.stream().map(each -> new Dispatcher(name, each, this::file, failures)).toList();
+    this.agendas = agendas;
+    failures = new Failures(name);
   }
 
-  static SharedExecutor start(String name, List<Agenda> agendas) {
-    SharedExecutor executor = new SharedExecutor(name, agendas);
-    executor.dispatchers.forEach(each -> each.thread.start());
+  /** {@code later} gives the agendas again, once the heap has gained a stripe. */
+  static SharedExecutor start(String name, List<Agenda> first, Supplier<List<Agenda>> later) {
+    SharedExecutor executor = new SharedExecutor(name, later);
+    executor.serve(first);
     return executor;
+  }
+
+  /** Starts a dispatcher for each agenda that has none. */
+  private synchronized void serve(List<Agenda> all) {
+    if (dispatchers.isEmpty() || !isShutdown()) {
+      for (Agenda agenda : all.subList(dispatchers.size(), all.size())) {
+        Workers workers = new Workers(name, loader, run -> new Attempt(run, this::file, failures));
+        Dispatcher added = new Dispatcher(name, agenda, workers, failures, this::followStripes);
+        dispatchers.add(added);
+        added.thread.start();
+      }
+    }
+  }
+
+  /** Other nodes may file runs on a new stripe's agenda, and then die. */
+  private void followStripes() {
+    if (dispatchers.size() < node.stripes() && isGrowing.compareAndSet(false, true)) {
+      new NodeThread(this::grow, "oneheap-agenda-" + name).start();
+    }
+  }
+
+  private void grow() {
+    try {
+      serve(agendas.get());
+    } catch (RuntimeException e) {
+      failures.whileDispatching(e);
+    } finally {
+      isGrowing.set(false);
+    }
   }
 
   @Override
@@ -114,7 +151,8 @@ final class SharedExecutor implements ScheduledExecutorService {
   }
 
   private void file(Job<?> job) {
-    dispatchers.get(node.stripeOf(job.handle().id())).filing.file(job);
+    // Any agenda will do, but that of the job's stripe needs no other stripe.
+    dispatchers.get(node.stripeOf(job.handle().id()) % dispatchers.size()).filing.file(job);
   }
 
   @Override
@@ -151,14 +189,14 @@ final class SharedExecutor implements ScheduledExecutorService {
   }
 
   @Override
-  public void shutdown() {
+  public synchronized void shutdown() {
     long now = HeapClock.nanos();
     dispatchers.forEach(each -> each.workers.stopAfter(now));
   }
 
   /** Returns no tasks, since those that wait stay in the heap for other nodes. */
   @Override
-  public List<Runnable> shutdownNow() {
+  public synchronized List<Runnable> shutdownNow() {
     dispatchers.forEach(each -> each.workers.stopNow());
     return List.of();
   }

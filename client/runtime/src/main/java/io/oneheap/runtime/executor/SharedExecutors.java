@@ -36,7 +36,9 @@ public final class SharedExecutors {
     return byName.compute(
         name,
         (same, other) ->
-            other != null && !other.isShutdown() ? other : SharedExecutor.start(name, agendas));
+            other != null && !other.isShutdown()
+                ? other
+                : SharedExecutor.start(name, agendas, () -> agendasOf(name)));
   }
 
   /** Returns one agenda on each stripe, and then any from when the heap had more stripes. */
@@ -46,7 +48,7 @@ public final class SharedExecutors {
     try (Hold hold = new Hold(requireNonNull(Shared.handleOf(agendas)), Mode.WRITE)) {
       for (int stripe = agendas.size(); stripe < Shared.node().stripes(); stripe++) {
         Agenda agenda = new Agenda();
-        Shared.encode(agenda, stripe, "an agenda"); // Stripe k always has partition k.
+        Shared.encode(agenda, stripe, "an agenda"); // Partition k goes to stripe k first.
         agendas.add(agenda);
       }
       return List.copyOf(agendas);

@@ -39,7 +39,7 @@ final class Workers {
 
   private final String name;
   private final Function<Run, Attempt> attempts;
-  private final @Nullable ClassLoader loader = Thread.currentThread().getContextClassLoader();
+  private final @Nullable ClassLoader loader;
   private final PriorityQueue<Run> queue =
       new PriorityQueue<>(
           Comparator.<Run>comparingLong(run -> run.atNanos).thenComparingLong(run -> run.number));
@@ -54,8 +54,9 @@ final class Workers {
   /** Runs that are due after this are left to other nodes. */
   private volatile long stopNanos = NEVER;
 
-  Workers(String name, Function<Run, Attempt> attempts) {
+  Workers(String name, @Nullable ClassLoader loader, Function<Run, Attempt> attempts) {
     this.name = name;
+    this.loader = loader;
     this.attempts = attempts;
   }
 

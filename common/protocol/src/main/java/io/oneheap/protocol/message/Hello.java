@@ -14,8 +14,14 @@ import java.util.OptionalLong;
  *     seen, and in an answer its own
  */
 public record Hello(
-    long stripeId, long view, boolean active, long link, OptionalLong inUse, Progress progress) {
+    long stripeId,
+    long view,
+    boolean active,
+    long link,
+    OptionalLong inUse,
+    Progress progress,
+    ListNews news) {
   public Hello(long stripeId, long view, boolean active, long link) {
-    this(stripeId, view, active, link, OptionalLong.empty(), Progress.NONE);
+    this(stripeId, view, active, link, OptionalLong.empty(), Progress.NONE, ListNews.NONE);
   }
 }

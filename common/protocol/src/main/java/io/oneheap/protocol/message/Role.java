@@ -1,6 +1,7 @@
 package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import java.util.List;
 
@@ -9,7 +10,7 @@ import java.util.List;
  *
  * @param heap the random number drawn when its stripe was created, or 0 if the server has none yet
  * @param active whether this server serves {@code view} now
- * @param stripe its stripe's index in {@code topology}
+ * @param stripe its stripe's index in {@code stripes}
  * @param self its index in {@link #servers}
  * @param batchBytes the largest batch that it has memory for, with {@link #BYTES_PER_CREATION}
  */
@@ -19,7 +20,7 @@ public record Role(
     boolean active,
     int stripe,
     int self,
-    Topology topology,
+    StripeList stripes,
     long batchBytes) {
   public static final long ANY_BATCH = Integer.MAX_VALUE;
 
@@ -28,19 +29,30 @@ public record Role(
 
   /** In a heap of one stripe. */
   public Role(long heap, long view, boolean active, int self, List<Address> servers) {
-    this(heap, view, active, 0, self, Topology.oneStripe(servers), ANY_BATCH);
+    this(
+        heap,
+        view,
+        active,
+        0,
+        self,
+        StripeList.founding(heap, Topology.oneStripe(servers)),
+        ANY_BATCH);
   }
 
-  public Role with(long newHeap, long newView, boolean isActive) {
-    return new Role(newHeap, newView, isActive, stripe, self, topology, batchBytes);
+  public Role with(long newHeap, long newView, boolean isActive, StripeList list) {
+    return new Role(newHeap, newView, isActive, stripe, self, list, batchBytes);
   }
 
   public Role withBatchBytes(long bytes) {
-    return new Role(heap, view, active, stripe, self, topology, bytes);
+    return new Role(heap, view, active, stripe, self, stripes, bytes);
+  }
+
+  public Topology topology() {
+    return stripes.topology();
   }
 
   /** Returns all the servers of its stripe. */
   public List<Address> servers() {
-    return topology.servers(stripe);
+    return topology().servers(stripe);
   }
 }

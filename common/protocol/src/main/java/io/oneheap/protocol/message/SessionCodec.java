@@ -2,6 +2,7 @@ package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 
 /** Writes and reads {@link SessionMessages}. */
@@ -98,7 +99,7 @@ public final class SessionCodec {
     @Override
     default void role(Role role) {
       Output out = begin(ROLE).writeFixed(role.heap()).writeVar(role.view());
-      role.topology().write(out.writeBoolean(role.active()));
+      role.stripes().write(out.writeBoolean(role.active()));
       out.writeVar(role.stripe()).writeVar(role.self()).writeVar(role.batchBytes());
     }
 
@@ -162,10 +163,11 @@ public final class SessionCodec {
     long heap = in.readFixed();
     long view = in.readVar();
     boolean active = in.readBoolean();
-    Topology topology = Topology.read(in);
+    StripeList stripes = StripeList.read(in);
+    Topology topology = stripes.topology();
     int stripe = in.readInt(topology.count() - 1);
     int self = in.readInt(topology.servers(stripe).size() - 1);
-    return new Role(heap, view, active, stripe, self, topology, in.readVar());
+    return new Role(heap, view, active, stripe, self, stripes, in.readVar());
   }
 
   private static ActiveClock readClock(Input in) {

@@ -36,7 +36,7 @@ public final class ToPeerCodec extends FrameWriter
     Output out = new Output().writeByte(HELLO).writeFixed(hello.stripeId()).writeVar(hello.view());
     out.writeBoolean(hello.active()).writeVar(hello.link()).writeBoolean(hello.inUse().isPresent());
     hello.inUse().ifPresent(out::writeFixed);
-    return hello.progress().write(out).toArray();
+    return hello.news().write(hello.progress().write(out)).toArray();
   }
 
   public static boolean isHello(Input frame) {
@@ -54,6 +54,7 @@ public final class ToPeerCodec extends FrameWriter
         frame.readBoolean(),
         frame.readVar(),
         frame.readBoolean() ? OptionalLong.of(frame.readFixed()) : OptionalLong.empty(),
-        Progress.read(frame));
+        Progress.read(frame),
+        ListNews.read(frame));
   }
 }

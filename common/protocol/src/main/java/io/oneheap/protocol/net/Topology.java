@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A heap's stripes, and which of them owns each object and lock.
@@ -50,6 +51,16 @@ public record Topology(List<List<Address>> stripes) {
         stripes.stream().map(servers -> servers.stream().map(move).toList()).toList());
   }
 
+  /** Returns only so many of the stripes. */
+  public Topology first(int count) {
+    return new Topology(stripes.subList(0, count));
+  }
+
+  /** Returns these stripes and one more. */
+  public Topology with(List<Address> servers) {
+    return new Topology(Stream.concat(stripes.stream(), Stream.of(servers)).toList());
+  }
+
   public int count() {
     return stripes.size();
   }
@@ -69,27 +80,37 @@ public record Topology(List<List<Address>> stripes) {
 
   public Output write(Output out) {
     out.writeVar(count());
-    for (List<Address> servers : stripes) {
-      out.writeVar(servers.size());
-      servers.forEach(server -> out.writeText(server.toString()));
-    }
+    stripes.forEach(servers -> writeAddresses(out, servers));
     return out;
   }
 
   public static Topology read(Input in) {
+    List<List<Address>> stripes = new ArrayList<>();
+    for (int left = in.readInt(MAX_STRIPES); left > 0; left--) {
+      stripes.add(readAddresses(in, MAX_SERVERS));
+    }
+    if (stripes.isEmpty()) {
+      throw new MalformedException("the list of servers is empty");
+    }
+    return new Topology(stripes);
+  }
+
+  static Output writeAddresses(Output out, List<Address> addresses) {
+    out.writeVar(addresses.size());
+    addresses.forEach(address -> out.writeText(address.toString()));
+    return out;
+  }
+
+  static List<Address> readAddresses(Input in, int most) {
+    List<Address> addresses = new ArrayList<>();
     try {
-      List<List<Address>> stripes = new ArrayList<>();
-      for (int left = in.readInt(MAX_STRIPES); left > 0; left--) {
-        List<Address> servers = new ArrayList<>();
-        for (int count = in.readInt(MAX_SERVERS); count > 0; count--) {
-          servers.add(Address.parse(in.readText()));
-        }
-        stripes.add(servers);
+      for (int left = in.readInt(most); left > 0; left--) {
+        addresses.add(Address.parse(in.readText()));
       }
-      return new Topology(stripes);
     } catch (IllegalArgumentException e) {
       throw new MalformedException("the list of servers is malformed");
     }
+    return addresses;
   }
 
   /** Returns what {@link #parse} reads. */

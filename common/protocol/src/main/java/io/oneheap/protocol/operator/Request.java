@@ -7,6 +7,7 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.Progress;
+import io.oneheap.protocol.net.StripeList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -33,6 +34,7 @@ public final class Request<T> {
   private static final int HOLD = 64;
   private static final int RELEASE = 65;
   private static final int RAISE = 66;
+  private static final int EDIT_STRIPES = 80;
 
   private final Output message;
   private final Function<Input, T> reader;
@@ -119,6 +121,11 @@ public final class Request<T> {
     return new Request<>(begin(RAISE).writeVar(level), Release::readLevel);
   }
 
+  /** The result is the edition that is then saved. */
+  public static Request<Long> editStripes(StripeList next) {
+    return new Request<>(next.write(begin(EDIT_STRIPES)), Input::readVar);
+  }
+
   /**
    * Passes a request to a server. Throws {@link MalformedException} if it is unknown or garbled.
    */
@@ -139,6 +146,7 @@ public final class Request<T> {
       case REACH -> to.reach(in.readVar(), Progress.read(in));
       case COPY_LOG -> to.copyLog(in.readFixed(), in.readFixed(), in.readVar(), in.readVar());
       case SWITCH_OVER -> to.switchOver(in.readSigned());
+      case EDIT_STRIPES -> to.editStripes(StripeList.read(in));
       case EVICT -> to.evict(in.readText());
       case RAISE -> to.raise(Release.readLevel(in));
       default -> throw new MalformedException("an operator's request is unknown");

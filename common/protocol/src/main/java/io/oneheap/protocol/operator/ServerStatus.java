@@ -4,6 +4,8 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import java.util.List;
 
@@ -13,8 +15,8 @@ import java.util.List;
  * @param role {@code active}, {@code mirror}, or a word for why it is neither, such as {@code
  *     recovering}
  * @param level its stripe's, as far as it has applied the log
- * @param heap its {@link io.oneheap.protocol.net.StripeId}, or 0 if the server has none yet
- * @param stripe its stripe's index in {@code topology}
+ * @param heap its {@link StripeId}, or 0 if the server has none yet
+ * @param stripe its stripe's index in {@code stripes}
  * @param self its index in {@link #servers}
  * @param lacksData whether it is an active that serves no node, because another stripe has seen
  *     data that its own stripe does not have
@@ -30,7 +32,7 @@ public record ServerStatus(
     long view,
     int stripe,
     int self,
-    Topology topology,
+    StripeList stripes,
     Log log,
     Contents contents,
     Counters counters,
@@ -70,9 +72,22 @@ public record ServerStatus(
       long garbageCycles,
       long freedObjects) {}
 
+  public Topology topology() {
+    return stripes.topology();
+  }
+
+  /** Returns whether its stripe was made to be added to a heap, and has not been yet. */
+  public boolean awaitsAdding() {
+    return StripeId.isAdded(heap) && stripes.edition() == 0;
+  }
+
+  public boolean isRemoved() {
+    return !stripes.isKnown() && stripes.edition() > 0;
+  }
+
   /** Returns all the servers of its stripe. */
   public List<Address> servers() {
-    return topology.servers(stripe);
+    return topology().servers(stripe);
   }
 
   public boolean isActive() {
@@ -86,7 +101,7 @@ public record ServerStatus(
 
   public void write(Output out) {
     release.write(out.writeText(role)).writeVar(level).writeVar(pid).writeVar(cpuNanos);
-    topology.write(out.writeFixed(heap).writeVar(view).writeVar(stripe).writeVar(self));
+    stripes.write(out.writeFixed(heap).writeVar(view).writeVar(stripe).writeVar(self));
     out.writeVar(log.lastPosition).writeVar(log.savedPosition).writeText(log.catchUp);
     out.writeVar(contents.nodes).writeVar(contents.objects).writeVar(contents.storeBytes);
     out.writeVar(contents.capacityBytes).writeVar(contents.grants);
@@ -108,7 +123,7 @@ public record ServerStatus(
         in.readVar(),
         in.readInt(Integer.MAX_VALUE),
         in.readInt(Integer.MAX_VALUE),
-        Topology.read(in),
+        StripeList.read(in),
         new Log(in.readVar(), in.readVar(), in.readText()),
         new Contents(in.readVar(), in.readVar(), in.readVar(), in.readVar(), in.readVar()),
         new Counters(

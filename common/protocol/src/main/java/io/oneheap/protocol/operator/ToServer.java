@@ -1,6 +1,7 @@
 package io.oneheap.protocol.operator;
 
 import io.oneheap.protocol.message.Progress;
+import io.oneheap.protocol.net.StripeList;
 
 /**
  * What an operator may ask of one server. {@link Request} writes and reads these messages, and
@@ -66,6 +67,9 @@ public interface ToServer {
 
   /** Has the active begin to hand over to the server with this index, or to any for -1. */
   void switchOver(long successor);
+
+  /** Has stripe 0's active save the next edition of the list, unless another has come first. */
+  void editStripes(StripeList next);
 
   /** Has the active let a node's lease run out. Repeating it with the node's id does no harm. */
   void evict(String nameOrId);

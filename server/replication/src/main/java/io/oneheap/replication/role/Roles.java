@@ -159,6 +159,10 @@ public final class Roles implements Link.Handler {
     return successor;
   }
 
+  public void standAgain() {
+    invited |= serving() != null;
+  }
+
   public void tick(Workload workload, int preferred) {
     peers.tick();
     storage.tick(active != null);

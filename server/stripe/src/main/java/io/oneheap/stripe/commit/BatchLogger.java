@@ -66,7 +66,7 @@ public final class BatchLogger {
     this.clock = clock;
     this.log = log;
     this.settings = settings;
-    this.own = new Ownership(settings);
+    this.own = new Ownership(saved.knownStripes());
     this.check = check;
     this.beforeLogging = beforeLogging;
     this.openParts = new OpenParts(saved.parts());
@@ -209,7 +209,7 @@ public final class BatchLogger {
     long stripes =
         part.participants().stream()
             .mapToInt(Participant::stripe)
-            .filter(stripe -> stripe < settings.topology().count())
+            .filter(stripe -> stripe < saved.stripes().places())
             .distinct()
             .count();
     Participant self = new Participant(settings.stripe(), sent.incarnation(), sent.number());

@@ -73,7 +73,7 @@ public final class Clock {
   public Clock(SavedState saved, Appender log, InstantSource calendar, ServerSettings settings) {
     this.calendar = calendar;
     this.stripe = settings.stripe();
-    this.isStriped = settings.isStriped();
+    this.isStriped = saved.stripes().isStriped();
     this.saved = saved;
     this.log = log;
     this.lastGiven = saved.lastStamp();

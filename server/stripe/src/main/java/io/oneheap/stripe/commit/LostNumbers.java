@@ -13,7 +13,6 @@ import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.protocol.TypeTableGaps;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.net.StripeId;
-import io.oneheap.protocol.net.Topology;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.batch.Room;
 import java.util.ArrayList;
@@ -54,8 +53,10 @@ public final class LostNumbers {
   static void skip(ObjectStore store, long stripeId, long stamp) {
     int stripe = StripeId.stripe(stripeId);
     Output changes = new Output();
-    skipSerials(store, stripe, changes);
-    if (Topology.stripeOf(Ids.TYPE_TABLE, StripeId.count(stripeId)) == stripe) {
+    if (StripeId.ownsAtFirst(stripeId, stripe)) {
+      skipSerials(store, stripe, changes);
+    }
+    if (StripeId.ownsAtFirst(stripeId, Ids.partition(Ids.TYPE_TABLE))) {
       skipTypes(slotsOf(store, Ids.TYPE_TABLE), changes);
     }
     apply(store, changes, stamp);

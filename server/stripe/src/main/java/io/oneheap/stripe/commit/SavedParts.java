@@ -76,6 +76,13 @@ public final class SavedParts {
     return undecided().stream().anyMatch(part -> part.involves(incarnation));
   }
 
+  /** Returns whether a stripe takes part in the batch of an undecided part. */
+  public boolean anyNeeds(int stripe) {
+    return undecided().stream()
+        .flatMap(part -> part.part.participants().stream())
+        .anyMatch(participant -> participant.stripe() == stripe);
+  }
+
   public long commitsKept() {
     return commits.values().stream().mapToLong(TreeMap::size).sum();
   }

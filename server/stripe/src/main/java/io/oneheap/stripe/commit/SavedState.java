@@ -13,12 +13,14 @@ import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Grace;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.settings.KnownStripes;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -35,11 +37,12 @@ import org.jspecify.annotations.Nullable;
 public final class SavedState implements Records.Visitor {
   private final ObjectStore store;
   private final Counters counters;
-  private final boolean isFirstStripe;
+  private final LongPredicate owns;
   private final LongList foreseen = new LongArrayList();
   private final Lookahead lookahead = new Lookahead();
   private final Int2ObjectMap<Progress> seen = new Int2ObjectAVLTreeMap<>();
   private final LockHistory lockHistory;
+  private final KnownStripes knownStripes = new KnownStripes();
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
   private SavedParts parts = new SavedParts(roster);
@@ -74,7 +77,7 @@ public final class SavedState implements Records.Visitor {
     this.lockHistory = new LockHistory(workingBytes);
     this.store = store;
     this.counters = counters;
-    this.isFirstStripe = owns.test(Ids.ROOTS);
+    this.owns = owns;
     // Another stripe may already show a reference to what an undecided part creates here.
     store.setElsewhere(id -> !owns.test(id) || parts.changing(id) != null);
     startPastAfter(0);
@@ -173,6 +176,25 @@ public final class SavedState implements Records.Visitor {
   /** Returns the oldest moment that is sure to reach no other stripe's garbage. */
   public long firstMoment() {
     return firstMoment;
+  }
+
+  /**
+   * Returns the heap's stripes. They may change within a view, but not whether they are striped.
+   */
+  public StripeList stripes() {
+    return knownStripes.list();
+  }
+
+  public KnownStripes knownStripes() {
+    return knownStripes;
+  }
+
+  @Override
+  public void stripesEdited(StripeList list) {
+    long newPlaces = knownStripes.newPlacesIn(list);
+    stripesInUse &= ~newPlaces;
+    seen.keySet().removeIf((int stripe) -> (newPlaces >>> stripe & 1) != 0);
+    knownStripes.save(list);
   }
 
   /** Returns a bit for each other stripe that is known to have had a node. */
@@ -413,7 +435,9 @@ public final class SavedState implements Records.Visitor {
     seen.clear();
     grace = new Grace(grace.leftNanos());
     tokenEra(LostNumbers.eraAfter(tokenEra(), clockEra, clockEra, seenEra));
-    if (StripeId.count(stripeId) > 1) {
+    StripeList list = knownStripes.saved();
+    knownStripes.save(list == null ? null : list.recovered(stripeId));
+    if (list == null ? StripeId.count(stripeId) > 1 : list.isStriped()) {
       lastStamp = stampBound() + 1;
       LostNumbers.skip(store, stripeId, lastStamp);
     }
@@ -502,6 +526,10 @@ public final class SavedState implements Records.Visitor {
     grace.writeRest(clocks);
     eras.write(clocks);
     timeline.write(chunks.begin(SnapshotChunks.TIMELINE));
+    StripeList list = knownStripes.saved();
+    if (list != null) {
+      list.write(chunks.begin(SnapshotChunks.STRIPES));
+    }
     if (hasGivenTokens) {
       chunks.begin(SnapshotChunks.TOKENS_USED);
     }
@@ -532,6 +560,7 @@ public final class SavedState implements Records.Visitor {
     eras = new Eras();
     timeline = new Timeline();
     hasGivenTokens = false;
+    knownStripes.save(null);
     grace = new Grace(0);
     stripesInUse = 0;
     seen.clear();
@@ -558,7 +587,7 @@ public final class SavedState implements Records.Visitor {
         cycle = chunk.hasRemaining() ? chunk.readVar() : 0;
         firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
         skipsDoubtedBases =
-            chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !isFirstStripe;
+            chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !owns.test(Ids.ROOTS);
         stripesInUse = chunk.hasRemaining() ? chunk.readFixed() : 0;
         grace = Grace.readRest(graceNanos, chunk);
         eras.restore(chunk);
@@ -574,6 +603,7 @@ public final class SavedState implements Records.Visitor {
           inUse(Records.EVERY_STRIPE);
         }
       }
+      case SnapshotChunks.STRIPES -> stripesEdited(StripeList.read(chunk));
       case SnapshotChunks.TIMELINE -> timeline.restore(chunk);
       case SnapshotChunks.TOKENS_USED -> tokensUsed();
       case SnapshotChunks.ANSWERS -> calls(chunk);

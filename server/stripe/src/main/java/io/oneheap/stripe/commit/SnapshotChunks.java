@@ -16,6 +16,7 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   static final int ROSTER = 1;
   static final int OBJECTS = 2;
   static final int SEEN = 3;
+  static final int STRIPES = Records.STRIPES;
 
   /** It comes first, so that an older release stops before any chunk that it cannot read. */
   static final int LEVEL = 19;

@@ -5,12 +5,14 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Hello;
+import io.oneheap.protocol.message.ListNews;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.message.ToPeer;
+import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
-import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.protocol.operator.Vitals;
 import io.oneheap.replication.Replica;
@@ -43,8 +45,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,14 +90,15 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Meters meters;
   private final SavedState saved;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
-  private final AcceptedLinks links =
-      new AcceptedLinks(this::hello, this::greetedBy, this::peerSession);
+  private final AcceptedLinks links;
+  private final Placement placement;
   private final Witnesses witnesses = new Witnesses();
   private final ArrivingFrames arriving = new ArrivingFrames();
   private final Replica replica;
   private @Nullable ActiveView active;
   private OptionalLong announcedInUse = OptionalLong.empty();
   private long announcedEra;
+  private boolean announcedRelease;
   private Supplier<List<String>> otherWarnings = List::of;
   private Role role;
   private long tickedAtNanos;
@@ -112,7 +115,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     this.saved =
         new SavedState(
             new ObjectStore(host.memory(), settings.pastBytes()),
-            settings::owns,
+            this::owns,
             counters,
             Capacity.workingBytes(settings));
     this.meters = new Meters(host.clockNanos());
@@ -128,6 +131,10 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             host.random(),
             settings.replica(),
             new Machine());
+    this.links =
+        new AcceptedLinks(saved.knownStripes(), this::hello, this::greetedBy, this::peerSession);
+    this.placement = new Placement(settings, saved.knownStripes(), host.disk().directory());
+    placement.identify(replica.heap());
     this.role =
         new Role(
             replica.heap(),
@@ -135,11 +142,14 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             false,
             settings.stripe(),
             settings.self(),
-            settings.topology(),
+            saved.stripes(),
             Role.ANY_BATCH);
     this.tickedAtNanos = host.clockNanos().getAsLong();
-    requireOwnStripe();
-    ActiveSpread.betterActive(settings).ifPresent(replica::prefer);
+    placeReplica();
+  }
+
+  private boolean owns(long id) {
+    return saved.knownStripes().owns(id);
   }
 
   @Override
@@ -205,6 +215,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     witnesses.tick(elapsedNanos);
     replica.workload().count(counters.batches, counters.nodeBytesSent + counters.nodeBytesReceived);
     replica.tick();
+    if (placement.lacksStripes()) {
+      placement.watchMirror(replica.status());
+    }
     if (active != null) {
       active.tick(elapsedNanos, role.active());
     }
@@ -215,6 +228,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
   /** Applies what is saved, and sends all that the events since the last flush have caused. */
   public void flush() {
+    followId();
     if (active != null) {
       active.beforeFlush();
     }
@@ -252,7 +266,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
         log.view(),
         settings.stripe(),
         settings.self(),
-        settings.topology(),
+        saved.stripes(),
         new ServerStatus.Log(log.end(), log.applied(), catchUp),
         new ServerStatus.Contents(
             saved.roster().live().size(),
@@ -263,6 +277,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
         counters.toStatus(),
         lacksData(),
         warnings(log));
+  }
+
+  /** Returns where the servers of this one's stripe are now. */
+  public List<Address> servers() {
+    return role.servers();
   }
 
   Vitals vitals() {
@@ -297,6 +316,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private List<String> warnings(ReplicaStatus log) {
     List<String> warnings = new ArrayList<>(log.troubles());
     warnings.addAll(otherWarnings.get());
+    placement.warning().ifPresent(warnings::add);
     if (log.lowDisk()) {
       warnings.add("The disk has only " + (log.freeDiskBytes() >> 20) + " MB free.");
     }
@@ -396,23 +416,40 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     replica.workload().setComplaints(complaining, nodesHeard);
   }
 
-  private Hello hello() {
-    return new Hello(role.heap(), role.view(), role.active(), 0, stripesInUse(), saved.progress());
+  private Hello hello(Hello caller) {
+    ListNews news = saved.knownStripes().newsFor(caller.news().edition(), releasesLast());
+    return new Hello(
+        role.heap(), role.view(), role.active(), 0, stripesInUse(), saved.progress(), news);
+  }
+
+  private boolean releasesLast() {
+    return active != null && active.edits.releasesLast();
   }
 
   private void greetedBy(Hello caller) {
     witnesses.heard(caller);
+    StripeList newer = caller.news().list();
+    if (newer != null && active != null) {
+      active.edits.adopt(newer);
+    } else if (newer != null && newer.ids().contains(replica.heap())) {
+      // It may need a server that has moved, before it can save that.
+      replica.moveServers(
+          newer.seenWith(settings.topology()).topology().servers(settings.stripe()));
+    }
     announceRole();
   }
 
   private boolean lacksData() {
     return active != null
         && (active.inUse.hasLostItsData()
-            || witnesses.count(replica.heap(), seen -> !saved.includes(seen)) > 0);
+            || witnesses.count(saved.knownStripes(), seen -> !saved.includes(seen)) > 0);
   }
 
   private @Nullable ActiveView forNodes() {
-    boolean isTrusted = witnesses.haveHadTheirSay(replica.heap()) && !lacksData();
+    if (active != null && witnesses.haveHadTheirSay(saved.knownStripes(), placement.witnesses())) {
+      witnesses.stopAwaiting(); // A stripe that is added later has seen nothing.
+    }
+    boolean isTrusted = !witnesses.areAwaited() && !lacksData();
     return isTrusted && active != null && active.inUse.mayServe() ? active : null;
   }
 
@@ -424,19 +461,49 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     return active == null ? null : new PeerSession(active, stripe);
   }
 
-  /** The id comes from the disk, or on an empty one from the stripe's other servers. */
-  private void requireOwnStripe() throws IOException {
-    Optional<String> problem =
-        StripeId.misplacement(replica.heap(), settings.stripe(), settings.topology().count());
-    if (replica.heap() != 0 && problem.isPresent()) {
-      throw new IOException(host.disk().directory() + " " + problem.get() + ".");
+  private void placeReplica() {
+    replica.moveServers(role.servers());
+    replica.prefer(ActiveSpread.betterActive(settings, role.topology()).orElse(-1));
+  }
+
+  /** Nodes hear of a new list ahead of all that later records cause. */
+  @SuppressWarnings("ReferenceEquality") // It follows every record, so it must be quick.
+  private void followStripes() {
+    if (role.stripes() == saved.stripes()) {
+      return;
+    }
+    if (saved.stripes().isKnown() && !saved.stripes().topology().equals(role.topology())) {
+      LOG.info("The heap's stripes are now {}", saved.stripes().topology());
+    }
+    role = role.with(replica.heap(), role.view(), role.active(), saved.stripes());
+    placeReplica();
+    if (active != null && active.isStriped != role.stripes().isStriped()) {
+      replica.standAgain(); // Its check-ins settle all that was begun by the rules for one stripe.
+    } else if (active != null) {
+      active.stripesChanged();
+    }
+    tellCallers(NodeSession::stripesChanged);
+  }
+
+  private void followId() {
+    if (saved.knownStripes().ownId() != replica.heap()) {
+      try {
+        placement.identify(replica.heap());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
     }
   }
 
   private void announceRole() {
+    followId();
+    followStripes();
     // The others hear of an era's first change at once, and of the rest with each hello.
     long era = active == null ? 0 : saved.progress().era();
-    if (!announcedInUse.equals(stripesInUse()) || announcedEra != era) {
+    if (!announcedInUse.equals(stripesInUse())
+        || announcedEra != era
+        || announcedRelease != releasesLast()) {
+      announcedRelease = releasesLast();
       announcedInUse = stripesInUse();
       announcedEra = era;
       links.roleChanged();
@@ -446,16 +513,15 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     if (role.heap() == replica.heap() && role.view() == view && role.active() == isActive) {
       return;
     }
-    try {
-      requireOwnStripe();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
-    role = role.with(replica.heap(), view, isActive);
+    role = role.with(replica.heap(), view, isActive, saved.stripes());
+    tellCallers(NodeSession::roleChanged);
+  }
+
+  private void tellCallers(BiConsumer<NodeSession, Role> tell) {
     links.roleChanged();
     for (Caller caller : callers.values()) {
       if (caller.node != null) {
-        caller.node.roleChanged(role);
+        tell.accept(caller.node, role);
       }
     }
   }
@@ -467,6 +533,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       saved.apply(record, active);
       if (active != null) {
         active.recordApplied();
+        followStripes();
       }
     }
 
@@ -482,8 +549,10 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
     @Override
     public void activated(long view) {
+      announceRole();
+      placement.requireStripes();
       Network network = PeerLink.counting(host.network(), counters);
-      OtherStripes others = new OtherStripes(settings.topology(), replica.heap(), view, network);
+      OtherStripes others = new OtherStripes(saved.knownStripes(), view, network);
       Appender log = new Appender(replica);
       active =
           new ActiveView(

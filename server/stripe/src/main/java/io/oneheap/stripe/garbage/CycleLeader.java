@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 final class CycleLeader {
   private static final long UNCOUNTED = -1;
 
-  private final int stripes;
+  private int stripes;
   private final BiConsumer<Integer, Consumer<CycleMessages>> send;
   private long cycle;
   private boolean running;
@@ -30,6 +30,11 @@ final class CycleLeader {
     this.cycle = view << Integer.SIZE;
     this.stripes = stripes;
     this.send = send;
+  }
+
+  /** No cycle may be running. */
+  void setStripes(int count) {
+    stripes = count;
   }
 
   boolean isRunning() {

@@ -11,7 +11,6 @@ import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.Collection;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +29,10 @@ public final class Cycles {
   private final Appender log;
   private final OtherStripes others;
   private final int self;
-  private final int stripes;
+
   private final @Nullable CycleLeader leader;
-  private int ticks;
+  private int stripes;
+private int ticks;
 
   /** The leader may still await the answer to this cycle's poll, if that could not be sent. */
   private long lastPolled;
@@ -51,8 +51,10 @@ public final class Cycles {
     this.log = log;
     this.others = others;
     this.self = settings.stripe();
-    this.stripes = settings.topology().count();
-    this.leader = self == LEADER ? new CycleLeader(view, stripes, this::send) : null;
+ this.stripes = saved.stripes().count();
+
+    this.leader =
+        self == LEADER ? new CycleLeader(view, stripes, this::send) : null;
     this.collector =
         new GarbageCollector(this, saved, log, others, members, furtherRoots, settings, counters);
     others.whenReached(stripe -> giveUp());
@@ -62,7 +64,7 @@ public final class Cycles {
   public void tick(long elapsedNanos) {
     boolean isDue = collector.tick(elapsedNanos);
     boolean mayAsk = ++ticks % TICKS_BETWEEN_REQUESTS == 0;
-    if (!reachesAll()) {
+    if (!others.allAgree()) {
       if (collector.cycle() != 0) {
         giveUp();
       }
@@ -74,9 +76,15 @@ public final class Cycles {
     }
   }
 
-  private boolean reachesAll() {
-    return stripes == 1
-        || IntStream.range(0, stripes).allMatch(s -> s == self || others.reaches(s));
+  /** A cycle is among one list's stripes. */
+  public void stripesChanged() {
+ if (stripes != saved.stripes().count()) {
+  giveUp();
+  stripes = saved.stripes().count();
+  if (leader != null) {
+   leader.setStripes(stripes);
+  }
+ }
   }
 
   void giveUp() {
@@ -130,7 +138,7 @@ public final class Cycles {
 
     @Override
     public void wantCycle() {
-      if (!leader().isRunning() && reachesAll()) {
+      if (!leader().isRunning() && others.allAgree()) {
         leader().start();
       }
     }

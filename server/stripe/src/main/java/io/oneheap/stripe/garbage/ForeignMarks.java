@@ -5,6 +5,7 @@ import io.oneheap.protocol.net.Topology;
 import io.oneheap.store.garbage.Marking;
 import io.oneheap.stripe.commit.SavedParts;
 import io.oneheap.stripe.link.OtherStripes;
+import io.oneheap.stripe.settings.KnownStripes;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -23,7 +24,7 @@ final class ForeignMarks implements Marking.Elsewhere {
   private final long cycle;
   private final Marking marking;
   private final OtherStripes others;
-  private final ServerSettings settings;
+  private final KnownStripes stripes;
   private final Topology topology;
   private final int[] otherStripes;
   private final int pieceIds;
@@ -41,12 +42,17 @@ final class ForeignMarks implements Marking.Elsewhere {
   private long marksAtPass;
   private int unanswered;
 
-  ForeignMarks(long cycle, Marking marking, OtherStripes others, ServerSettings settings) {
+  ForeignMarks(
+      long cycle,
+      Marking marking,
+      OtherStripes others,
+      ServerSettings settings,
+      KnownStripes stripes) {
     this.cycle = cycle;
     this.marking = marking;
     this.others = others;
-    this.settings = settings;
-    this.topology = settings.topology();
+    this.stripes = stripes;
+    this.topology = stripes.list().topology();
     this.otherStripes =
         IntStream.range(0, topology.count()).filter(each -> each != settings.stripe()).toArray();
     this.pieceIds = settings.garbage().stepsPerSlice();
@@ -62,7 +68,7 @@ final class ForeignMarks implements Marking.Elsewhere {
 
   @Override
   public boolean has(long id) {
-    return !settings.owns(id);
+    return !stripes.owns(id);
   }
 
   @Override
@@ -70,7 +76,7 @@ final class ForeignMarks implements Marking.Elsewhere {
     int place = (int) HashCommon.mix(id) & (RECENT_IDS - 1);
     if (recent[place] != id) {
       recent[place] = id;
-      int owner = topology.stripeOf(id);
+      int owner = Topology.stripeOf(id, stripes.list().founders());
       unsent[owner].add(id);
       if (maySend && unsent[owner].size() >= pieceIds) {
         flush(owner);
@@ -124,7 +130,7 @@ final class ForeignMarks implements Marking.Elsewhere {
     for (int left = pieceIds; left > 0 && lastMap != Long.MAX_VALUE; left--) {
       lastMap = marking.nextMap(lastMap);
       if (lastMap != Long.MAX_VALUE && Ids.isMortal(lastMap) && !liveMaps.contains(lastMap)) {
-        maps[topology.stripeOf(lastMap)].add(lastMap);
+        maps[Topology.stripeOf(lastMap, stripes.list().founders())].add(lastMap);
       }
     }
     for (int stripe : otherStripes) {

@@ -183,7 +183,7 @@ public final class GarbageCollector {
   /** Takes a piece of a node's report of the ids that it holds. */
   public void holds(MemberNode member, long ofCycle, long[] ids, boolean more) {
     // Among several stripes, a cycle may end while a late report is under way.
-    if (isAlone() || foreignMarks(ofCycle) != null) {
+    if (!saved.stripes().isStriped() || foreignMarks(ofCycle) != null) {
       reports.holds(member, ids, more);
     }
   }
@@ -217,6 +217,12 @@ public final class GarbageCollector {
   /** The member is about to expire without having left, so it may come back. */
   public void lapsing(MemberNode member) {
     reports.lapsing(member);
+  }
+
+  /** A stripe is about to be removed. A node that only it knew of gets the whole grace. */
+  public void losingStripe() {
+    grace.setDoubtsStand(false);
+    grace.restart(false);
   }
 
   /** The view has ended. */
@@ -280,7 +286,7 @@ public final class GarbageCollector {
   }
 
   private boolean isAlone() {
-    return !settings.isStriped();
+    return saved.stripes().count() == 1;
   }
 
   private boolean isIdle() {
@@ -309,7 +315,7 @@ public final class GarbageCollector {
   }
 
   private void begin() {
-    foreign = new ForeignMarks(cycle, marking, others, settings);
+    foreign = new ForeignMarks(cycle, marking, others, settings, saved.knownStripes());
     pace.began(store.usedBytes(), saved.lastStamp());
     if (isResumed) {
       pace.resumed(saved.firstMoment());

@@ -6,13 +6,14 @@ import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.message.ToPeerCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.stripe.settings.KnownStripes;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,8 @@ public final class AcceptedLinks {
       Comparator.comparingLong(Hello::view).thenComparingLong(Hello::link);
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
-  private final Supplier<Hello> self;
+  private final KnownStripes stripes;
+  private final UnaryOperator<Hello> self;
   private final Consumer<Hello> greeted;
   private final IntFunction<@Nullable ToPeer> receiver;
   private final Map<Connection, Hello> callers = new LinkedHashMap<>();
@@ -46,7 +48,11 @@ public final class AcceptedLinks {
    * {@code greeted} hears each hello before {@code self} gives the answer.
    */
   public AcceptedLinks(
-      Supplier<Hello> self, Consumer<Hello> greeted, IntFunction<@Nullable ToPeer> receiver) {
+      KnownStripes stripes,
+      UnaryOperator<Hello> self,
+      Consumer<Hello> greeted,
+      IntFunction<@Nullable ToPeer> receiver) {
+    this.stripes = stripes;
     this.self = self;
     this.greeted = greeted;
     this.receiver = receiver;
@@ -63,11 +69,11 @@ public final class AcceptedLinks {
       if (newest != null && AGE.compare(hello, newest.link) >= 0) {
         newest.silentNanos = 0;
       }
-      answer(connection);
+      answer(connection, hello);
       return;
     }
     Hello caller = callers.get(connection);
-    if (caller == null || !areSiblings(self.get().stripeId(), caller.stripeId())) {
+    if (caller == null || !stripes.list().areSiblings(stripes.ownId(), caller.stripeId())) {
       return;
     }
     Newest newest = newestById.computeIfAbsent(caller.stripeId(), first -> new Newest(caller));
@@ -103,24 +109,18 @@ public final class AcceptedLinks {
   }
 
   public void roleChanged() {
-    callers.keySet().forEach(this::answer);
+    callers.forEach(this::answer);
   }
 
   public void closed(Connection connection) {
     callers.remove(connection);
   }
 
-  static boolean areSiblings(long own, long other) {
-    return other != own
-        && StripeId.heap(other) == StripeId.heap(own)
-        && StripeId.stripe(other) < StripeId.count(own);
-  }
-
-  private void answer(Connection connection) {
+  private void answer(Connection connection, Hello caller) {
     if (connection.queuedBytes() > MAX_QUEUED_BYTES) {
       connection.close();
       return;
     }
-    connection.send(ToPeerCodec.frame(self.get()));
+    connection.send(ToPeerCodec.frame(self.apply(caller)));
   }
 }

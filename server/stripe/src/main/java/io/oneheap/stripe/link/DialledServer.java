@@ -4,6 +4,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Hello;
+import io.oneheap.protocol.message.ListNews;
 import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.message.ToPeerCodec;
 import io.oneheap.protocol.net.Address;
@@ -24,6 +25,9 @@ final class DialledServer implements Connection.Listener {
 
   /** Why the server that last answered here is not the one that this heap needs, if it is not. */
   @Nullable String mismatch;
+
+  /** What it last said of its list of stripes on this connection. */
+  @Nullable ListNews news;
 
   private final OtherStripes owner;
   private final SilenceTimer silence = new SilenceTimer();
@@ -68,6 +72,13 @@ final class DialledServer implements Connection.Listener {
     }
   }
 
+  /** Has the next tick say hello. */
+  void greetSoon() {
+    if (out != null) {
+      waitNanos = 0;
+    }
+  }
+
   void flush() {
     if (out != null) {
       out.flush();
@@ -85,6 +96,7 @@ final class DialledServer implements Connection.Listener {
       connection = null;
       out = null;
       lastQueuedBytes = 0;
+      news = null;
       waitNanos = retryNanos;
       retryNanos = Math.min(LAST_RETRY_NANOS, retryNanos * 2);
       owner.lost(this);
@@ -127,7 +139,7 @@ final class DialledServer implements Connection.Listener {
   private void sayHello() {
     waitNanos = HELLO_NANOS;
     if (connection != null && out != null) {
-      connection.send(ToPeerCodec.frame(owner.hello(stripe, link)));
+      connection.send(ToPeerCodec.frame(owner.hello(this, link)));
     }
   }
 }

@@ -1,19 +1,26 @@
 package io.oneheap.stripe.link;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.oneheap.protocol.message.Hello;
+import io.oneheap.protocol.message.ListNews;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
+import io.oneheap.stripe.settings.KnownStripes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,30 +44,64 @@ public final class OtherStripes {
   private final long view;
   private final List<DialledServer> servers = new ArrayList<>();
   private final List<IntConsumer> listeners = new ArrayList<>();
-  private final @Nullable DialledServer[] actives;
-  private final long[] views;
-  private final long[] unreachedNanos;
-  private final Progress[] seen;
+  private final KnownStripes known;
+  private final @Nullable DialledServer[] actives = new DialledServer[Topology.MAX_STRIPES];
+  private final long[] views = new long[Topology.MAX_STRIPES];
+  private final long[] unreachedNanos = new long[Topology.MAX_STRIPES];
+  private final Progress[] seen = new Progress[Topology.MAX_STRIPES];
   private final BitSet answered = new BitSet();
+  private Consumer<StripeList> onNewerList = list -> {};
+  private StripeList stripes;
   private long links;
   private long inUse;
 
-  public OtherStripes(Topology topology, long stripeId, long view, Network network) {
+  public OtherStripes(KnownStripes known, long view, Network network) {
     this.network = network;
-    this.stripeId = stripeId;
+    this.known = known;
+    this.stripeId = known.ownId();
+    this.stripes = known.list();
     this.view = view;
-    this.actives = new DialledServer[topology.count()];
-    this.views = new long[topology.count()];
-    this.unreachedNanos = new long[topology.count()];
-    this.seen = new Progress[topology.count()];
     Arrays.fill(seen, Progress.NONE);
-    for (int stripe = 0; stripe < topology.count(); stripe++) {
-      if (stripe != StripeId.stripe(stripeId)) {
-        for (Address address : topology.servers(stripe)) {
+    dialListed();
+  }
+
+  /** Follows a change of the list. A place that has a new stripe starts afresh. */
+  public void stripesChanged() {
+    StripeList old = stripes;
+    stripes = known.list();
+    for (DialledServer server : List.copyOf(servers)) {
+      if (stripes.id(server.stripe) != old.id(server.stripe)
+          || !stripes.topology().servers(server.stripe).contains(server.address)) {
+        server.hangUp();
+        servers.remove(server);
+      }
+      server.greetSoon();
+    }
+    for (int stripe = 0; stripes.has(stripe); stripe++) {
+      if (stripes.id(stripe) != old.id(stripe)) {
+        views[stripe] = 0;
+        unreachedNanos[stripe] = 0;
+        seen[stripe] = Progress.NONE;
+        answered.clear(stripe);
+        inUse &= ~(1L << stripe);
+      }
+    }
+    dialListed();
+  }
+
+  private void dialListed() {
+    Set<Address> dialled = servers.stream().map(server -> server.address).collect(toSet());
+    for (int stripe = 0; stripes.has(stripe); stripe++) {
+      for (Address address : stripes.topology().servers(stripe)) {
+        if (stripe != StripeId.stripe(stripeId) && !dialled.contains(address)) {
           servers.add(new DialledServer(stripe, address, this));
         }
       }
     }
+  }
+
+  public void whenToldOfNewerList(Consumer<StripeList> listener) {
+    onNewerList = listener;
   }
 
   /** Sends to another stripe's active as this pass ends. While none is known, it sends nothing. */
@@ -92,7 +133,34 @@ public final class OtherStripes {
 
   /** Returns whether each has shown that it belongs to this heap, and said what is in use. */
   public boolean haveAllAnswered() {
-    return answered.cardinality() == actives.length - 1;
+    return allOthers(answered::get);
+  }
+
+  /** Returns whether every other stripe is reached, and has saved the same list as this one. */
+  public boolean allAgree() {
+    return allOthers(stripe -> newsOfSameList(stripe) != null);
+  }
+
+  /** Returns whether a stripe is done with the last one, which this list is to lose. */
+  public boolean releasesLast(int stripe) {
+    ListNews news = newsOfSameList(stripe);
+    return news != null && news.releasesLast();
+  }
+
+  private @Nullable ListNews newsOfSameList(int stripe) {
+    DialledServer active = actives[stripe];
+    ListNews news = active == null ? null : active.news;
+    return news != null && news.edition() == stripes.edition() ? news : null;
+  }
+
+  /** Returns whether this stripe is in a heap, whose other stripes all pass a test. */
+  public boolean allOthers(IntPredicate test) {
+    for (int stripe = 0; stripes.has(stripe); stripe++) {
+      if (stripe != StripeId.stripe(stripeId) && !test.test(stripe)) {
+        return false;
+      }
+    }
+    return stripes.isKnown();
   }
 
   public boolean reaches(int stripe) {
@@ -114,7 +182,7 @@ public final class OtherStripes {
     for (DialledServer server : servers) {
       server.tick(elapsedNanos);
     }
-    for (int stripe = 0; stripe < actives.length; stripe++) {
+    for (int stripe = 0; stripes.has(stripe); stripe++) {
       boolean missed = stripe != StripeId.stripe(stripeId) && !reaches(stripe);
       unreachedNanos[stripe] = missed ? unreachedNanos[stripe] + elapsedNanos : 0;
       if (unreachedNanos[stripe] >= GONE_AFTER_NANOS) {
@@ -137,7 +205,7 @@ public final class OtherStripes {
         warnings.add(server.address + " " + server.mismatch + ".");
       }
     }
-    for (int stripe = 0; stripe < actives.length; stripe++) {
+    for (int stripe = 0; stripes.has(stripe); stripe++) {
       if (unreachedNanos[stripe] >= GONE_AFTER_NANOS) {
         warnings.add(
             "It reaches no active of stripe "
@@ -157,16 +225,22 @@ public final class OtherStripes {
     return ++links;
   }
 
-  Hello hello(int stripe, long link) {
-    return new Hello(stripeId, view, true, link, OptionalLong.empty(), seen[stripe]);
+  Hello hello(DialledServer server, long link) {
+    ListNews news =
+        known.newsFor(server.news == null ? Long.MAX_VALUE : server.news.edition(), false);
+    return new Hello(stripeId, view, true, link, OptionalLong.empty(), seen[server.stripe], news);
   }
 
   void heard(DialledServer server, Hello hello) {
     int stripe = server.stripe;
-    long wanted = StripeId.sibling(stripeId, stripe);
+    long wanted = stripes.id(stripe);
     server.mismatch =
-        hello.stripeId() == 0 ? null : StripeId.mismatch(hello.stripeId(), wanted).orElse(null);
-    if (hello.stripeId() == wanted && hello.inUse().isPresent()) {
+        hello.stripeId() == 0 ? null : stripes.mismatch(hello.stripeId(), stripe).orElse(null);
+    compareLists(server, hello.news());
+    // In another list, a place may be another stripe's.
+    if (hello.stripeId() == wanted
+        && hello.inUse().isPresent()
+        && hello.news().edition() == stripes.edition()) {
       answered.set(stripe);
       inUse |= hello.inUse().getAsLong();
     }
@@ -174,15 +248,26 @@ public final class OtherStripes {
     if (serves) { // So it has all that the hello on this link showed it.
       saw(stripe, hello.progress());
     }
-    DialledServer known = actives[stripe];
-    if (server == known) {
+    DialledServer active = actives[stripe];
+    if (server == active) {
       if (!serves || hello.view() != views[stripe]) {
         server.hangUp(); // A link serves one view, so that a loss is always followed by a new link.
       }
-    } else if (serves && hello.view() >= views[stripe] + (known == null ? 0 : 1)) {
+    } else if (serves && hello.view() >= views[stripe] + (active == null ? 0 : 1)) {
       actives[stripe] = server;
       views[stripe] = hello.view();
       listeners.forEach(listener -> listener.accept(stripe));
+    }
+  }
+
+  private void compareLists(DialledServer server, ListNews news) {
+    if (server.news == null && news.edition() < stripes.edition()) {
+      server.greetSoon();
+    }
+    server.news = news;
+    StripeList newer = news.list();
+    if (newer != null) {
+      onNewerList.accept(newer);
     }
   }
 

@@ -2,7 +2,7 @@ package io.oneheap.stripe.link;
 
 import io.oneheap.protocol.message.Hello;
 import io.oneheap.protocol.message.Progress;
-import io.oneheap.protocol.net.StripeId;
+import io.oneheap.stripe.settings.KnownStripes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -35,16 +35,17 @@ public final class Witnesses {
     ageNanos = AWAITED_NANOS;
   }
 
-  /** Returns whether every other stripe has called, or has had the time to. */
-  public boolean haveHadTheirSay(long ownId) {
-    return !areAwaited() || count(ownId, seen -> true) == StripeId.count(ownId) - 1;
+  /** Returns whether so many other stripes have called, or have had the time to. */
+  public boolean haveHadTheirSay(KnownStripes stripes, int others) {
+    return !areAwaited() || count(stripes, seen -> true) == others;
   }
 
   /** Returns how many of the heap's other stripes have seen progress that passes a test. */
-  public int count(long ownId, Predicate<Progress> test) {
+  public int count(KnownStripes stripes, Predicate<Progress> test) {
     int count = 0;
     for (Map.Entry<Long, Progress> seen : seenById.entrySet()) {
-      if (AcceptedLinks.areSiblings(ownId, seen.getKey()) && test.test(seen.getValue())) {
+      if (stripes.list().areSiblings(stripes.ownId(), seen.getKey())
+          && test.test(seen.getValue())) {
         count++;
       }
     }

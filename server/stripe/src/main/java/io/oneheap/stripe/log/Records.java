@@ -8,6 +8,7 @@ import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.Progress;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.store.batch.Room;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ public final class Records {
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
    * 4 added past eras, the history of locks, the stripes in use and their progress, standing
    * doubts, blocked batches and the mark of a recovery. Format 5 added each object's identity hash
-   * and common locks, the servers' uptimes, the use of tokens, and speculations.
+   * and common locks, the servers' uptimes, the use of tokens, speculations, and the list of
+   * stripes.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -45,6 +47,10 @@ public final class Records {
   private static final int IN_USE = 12;
   private static final int RECOVERED = 13;
   private static final int SEEN = 14;
+
+  /** It is also the kind of a snapshot's chunk. */
+  public static final int STRIPES = 18;
+
   private static final int LEVEL = 19;
   private static final int CALLS = 20;
   private static final int BATCH = 21;
@@ -175,6 +181,8 @@ public final class Records {
     /** See {@link Release}. */
     void level(int level);
 
+    void stripesEdited(StripeList list);
+
     /** Has a bit for each other stripe that is known to have had a node. */
     void inUse(long stripes);
 
@@ -284,6 +292,16 @@ public final class Records {
     begin(out, LEVEL).writeVar(level);
   }
 
+  public static void stripes(Output out, StripeList list) {
+    list.write(begin(out, STRIPES));
+  }
+
+  /** Returns the list in a record or a snapshot's chunk that is one, without consuming it. */
+  public static @Nullable StripeList stripesIn(Input record) {
+    Input in = record.duplicate();
+    return readKind(in) == STRIPES ? StripeList.read(in) : null;
+  }
+
   public static void inUse(Output out, long stripes) {
     begin(out, IN_USE).writeFixed(stripes);
   }
@@ -354,6 +372,7 @@ public final class Records {
       case LEASE -> to.lease(in.readVar());
       case CEILING -> to.ceiling(in.readVar());
       case LEVEL -> to.level(Release.readLevel(in));
+      case STRIPES -> to.stripesEdited(StripeList.read(in));
       case IN_USE -> to.inUse(in.readFixed());
       case SEEN -> to.seen(in.readByte(), Progress.read(in));
       case RECOVERED ->

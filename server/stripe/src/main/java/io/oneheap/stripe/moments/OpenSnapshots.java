@@ -57,8 +57,8 @@ public final class OpenSnapshots {
   private long newestStamp;
   private long keptBytes;
 
-  public OpenSnapshots(ObjectStore store, ServerSettings settings) {
-    this.isOnlyStripe = !settings.isStriped();
+  public OpenSnapshots(ObjectStore store, ServerSettings settings, boolean isStriped) {
+    this.isOnlyStripe = !isStriped;
     this.maxBytes = Math.min(MAX_BYTES, Capacity.workingBytes(settings) / 4);
     this.store = store;
   }

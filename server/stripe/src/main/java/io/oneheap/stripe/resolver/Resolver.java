@@ -99,7 +99,11 @@ public final class Resolver {
     inquiry.waitNanos = patience.after(inquiry.waitNanos);
     inquiry.dueNanos = nowNanos + inquiry.waitNanos;
     for (Participant other : inquiry.awaited) {
-      others.send(other.stripe(), to -> to.ask(inquiry.own, other, inquiry.isUndecided));
+      if (saved.stripes().has(other.stripe())) {
+        others.send(other.stripe(), to -> to.ask(inquiry.own, other, inquiry.isUndecided));
+      } else { // It was removed only once every batch that it had prepared was decided everywhere.
+        log.afterConfirmation(() -> settled(other.stripe(), PartId.of(inquiry.own), Part.ABORTED));
+      }
     }
   }
 

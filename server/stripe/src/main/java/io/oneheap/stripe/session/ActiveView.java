@@ -52,6 +52,11 @@ import java.util.function.LongSupplier;
  */
 public final class ActiveView implements StateObserver {
   public final StripesInUse inUse;
+  public final StripeEdits edits;
+
+  /** Whether this view follows the rules for several stripes. */
+  public final boolean isStriped;
+
   final Appender log;
   final OtherStripes others;
   final ThrottledLog notices;
@@ -98,7 +103,8 @@ public final class ActiveView implements StateObserver {
     this.log = log;
     this.others = others;
     this.meters = meters;
-    this.own = new Ownership(settings);
+    this.isStriped = saved.stripes().isStriped();
+    this.own = new Ownership(saved.knownStripes());
     this.notices = notices;
     Long2ObjectMap<MemberNode> members = new Long2ObjectLinkedOpenHashMap<>();
     this.tokens =
@@ -117,7 +123,7 @@ public final class ActiveView implements StateObserver {
     this.copies = new CopyTracker(saved.store(), waits, absences, outboxes, trackingBytes);
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.grantBudget = new GrantBudget(locks.holders, trackingBytes);
-    this.snapshots = new OpenSnapshots(saved.store(), settings);
+    this.snapshots = new OpenSnapshots(saved.store(), settings, isStriped);
     this.moments =
         new PastReader(
             saved,
@@ -144,8 +150,8 @@ public final class ActiveView implements StateObserver {
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
     this.level = new StripeLevel(log, admissions.all(), saved.level());
-    this.inUse =
-        new StripesInUse(saved, log, others, settings.stripe(), settings.topology().count());
+    this.inUse = new StripesInUse(saved, log, others, settings.stripe());
+    this.edits = new StripeEdits(saved, log, others, collector, settings.stripe());
     meters.activated();
   }
 
@@ -175,7 +181,10 @@ public final class ActiveView implements StateObserver {
   public void tick(long elapsedNanos, boolean servesNodes) {
     long renewableNanos = log.isStalledAfter(elapsedNanos) || !servesNodes ? 0 : elapsedNanos;
     others.tick(elapsedNanos);
-    inUse.tick();
+    edits.tick();
+    if (!edits.isSaving()) {
+      inUse.tick();
+    }
     time.tick();
     admissions.tick(renewableNanos);
     resolver.tick(elapsedNanos);
@@ -211,6 +220,13 @@ public final class ActiveView implements StateObserver {
   public void recordApplied() {
     log.recordApplied();
     locks.recordApplied();
+  }
+
+  /** A new list of stripes is saved. */
+  public void stripesChanged() {
+    others.stripesChanged();
+    inUse.stripesChanged();
+    cycles.stripesChanged();
   }
 
   /** The view has ended. */

@@ -85,12 +85,15 @@ final class NodeMessages implements ToStripe {
       long number, long confirmed, ReadSet reads, Premises premises, Input changes) {
     BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
     AdmittedNode node = session.checkedInNode();
-    expect(own().ownsAll() && !Answers.isRun(changes), "such a speculation");
+    expect(!Answers.isRun(changes), "such a speculation");
     reads.check();
     if (active().batches.acceptSpeculation(sent, node.batches)) {
-      // A node that is checking in may have yet to claim the lock.
+      // A node that is checking in may have yet to claim the lock. On several stripes, this one
+      // left before the heap grew.
       boolean isFree =
-          session.isWelcomed() && active().locks.lendToBatch(node.locks, reads.lock(), number);
+          session.isWelcomed()
+              && !active().isStriped
+              && active().locks.lendToBatch(node.locks, reads.lock(), number);
       active().batches.logSpeculation(sent, reads, !isFree);
     }
   }

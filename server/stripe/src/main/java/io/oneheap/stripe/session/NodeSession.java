@@ -180,6 +180,13 @@ public final class NodeSession {
     }
   }
 
+  /** Tells the node of a role in which only the list of stripes is new. */
+  public void stripesChanged(Role changed) {
+    if (phase != Phase.CLOSED) {
+      outbox.now().role(changed);
+    }
+  }
+
   /** Goes on reading, once the welcome is sent. */
   void welcomed() {
     phase = Phase.WELCOMED;

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
@@ -159,6 +160,17 @@ public final class OperatorSession implements ToServer {
   @Override
   public void switchOver(long successor) {
     obeyAsActive(active -> handOver(successor));
+  }
+
+  @Override
+  public void editStripes(StripeList next) {
+    Runnable answer = () -> connection.send(Reply.ofNumber(saved.stripes().edition()));
+    obeyAsActive(
+        active ->
+            active
+                .edits
+                .edit(next)
+                .ifPresentOrElse(this::refuse, () -> active.log.afterConfirmation(answer)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.oneheap.stripe.session;
 
 import io.oneheap.protocol.message.Progress;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.link.OtherStripes;
 import io.oneheap.stripe.log.Appender;
@@ -16,17 +17,21 @@ public final class StripesInUse {
   private final Appender log;
   private final OtherStripes others;
   private final long own;
-  private final Progress[] loggedProgress;
+  private final Progress[] loggedProgress = new Progress[Topology.MAX_STRIPES];
   private long logged;
 
-  StripesInUse(SavedState saved, Appender log, OtherStripes others, int stripe, int stripes) {
+  StripesInUse(SavedState saved, Appender log, OtherStripes others, int stripe) {
     this.saved = saved;
     this.log = log;
     this.others = others;
     this.own = 1L << stripe;
-    this.logged = saved.stripesInUse();
-    this.loggedProgress = new Progress[stripes];
-    for (int other = 0; other < stripes; other++) {
+    stripesChanged();
+  }
+
+  /** Starts from what is saved. Nothing that this has logged may be on its way. */
+  void stripesChanged() {
+    logged = saved.stripesInUse();
+    for (int other = 0; saved.stripes().has(other); other++) {
       loggedProgress[other] = saved.seenOf(other);
       others.saw(other, loggedProgress[other]);
     }
@@ -38,7 +43,7 @@ public final class StripesInUse {
       logged = heard;
       log.append(out -> Records.inUse(out, heard));
     }
-    for (int other = 0; other < loggedProgress.length; other++) {
+    for (int other = 0; saved.stripes().has(other); other++) {
       logProgress(other, others.seenOf(other));
     }
   }
@@ -55,9 +60,13 @@ public final class StripesInUse {
     return saved.stripesInUse() | (saved.roster().isEmpty() ? 0 : own);
   }
 
-  /** A stripe that no node has used serves none until all the others agree that none has. */
+  /**
+   * A stripe that no node has used serves none until all the others agree that none has. So all
+   * have saved a new stripe before any batch can name it.
+   */
   public boolean mayServe() {
-    return !saved.roster().isEmpty() || (others.haveAllAnswered() && !hasLostItsData());
+    return saved.stripes().isKnown()
+        && (!saved.roster().isEmpty() || (others.haveAllAnswered() && !hasLostItsData()));
   }
 
   public boolean hasLostItsData() {

@@ -29,12 +29,12 @@ public final class ActiveSpread {
    * Returns the index of the server that should be active rather than this one. There is none if
    * that would free no machine for another stripe.
    */
-  public static OptionalInt betterActive(ServerSettings settings) {
-    List<Address> servers = settings.servers();
+  public static OptionalInt betterActive(ServerSettings settings, Topology topology) {
+    List<Address> servers = topology.servers(settings.stripe());
     Address own = servers.get(settings.self());
-    Address preferred = preferred(settings.topology()).get(settings.stripe());
+    Address preferred = preferred(topology).get(settings.stripe());
     boolean sharesMachine =
-        settings.topology().all().stream()
+        topology.all().stream()
             .anyMatch(other -> other.sharesHostWith(own) && !servers.contains(other));
     return sharesMachine && !preferred.sharesHostWith(own)
         ? OptionalInt.of(servers.indexOf(preferred))

@@ -9,17 +9,17 @@ import java.util.List;
  * stripe would give a lock a second holder, or show an object as collected.
  */
 public final class Ownership {
-  private final ServerSettings settings;
+  private final KnownStripes stripes;
   private final boolean ownsAll;
 
-  public Ownership(ServerSettings settings) {
-    this.settings = settings;
-    this.ownsAll = !settings.isStriped();
+  public Ownership(KnownStripes stripes) {
+    this.stripes = stripes;
+    this.ownsAll = !stripes.list().isStriped();
   }
 
   /** Returns the id, or throws {@link MalformedException}. So do the others. */
   public long check(long id) {
-    if (!ownsAll && !settings.owns(id)) {
+    if (!ownsAll && !stripes.owns(id)) {
       throw new MalformedException("it names " + id + ", which belongs to another stripe");
     }
     return id;

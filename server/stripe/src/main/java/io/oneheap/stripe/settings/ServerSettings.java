@@ -9,7 +9,8 @@ import java.util.Set;
 /**
  * How one server is set up.
  *
- * @param topology has three servers in each stripe; or one, for development
+ * @param topology the servers as they were listed at the start; see {@link KnownStripes}. A stripe
+ *     has three, or one for development.
  * @param stripe the index of this server's stripe
  * @param self this server's index in {@link #servers}
  * @param capacityBytes while this server is active and its store is this large, batches that would
@@ -96,16 +97,6 @@ public record ServerSettings(
   /** Returns the servers of this server's stripe. */
   public List<Address> servers() {
     return topology.servers(stripe);
-  }
-
-  /** Returns whether the rules for several stripes apply. */
-  public boolean isStriped() {
-    return topology.count() > 1;
-  }
-
-  /** Returns whether this server's stripe owns an object or a lock. */
-  public boolean owns(long id) {
-    return topology.stripeOf(id) == stripe;
   }
 
   /** Returns the room for what recent batches replaced, from which moments are read. */

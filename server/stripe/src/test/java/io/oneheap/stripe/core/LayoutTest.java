@@ -58,7 +58,7 @@ class LayoutTest {
   }
 
   @Test
-  void aServerRefusesTheDirectoryOfAnotherStripeOrOfAnotherCount() throws IOException {
+  void aServerRefusesTheDirectoryOfAnotherStripeOrOfAOneStripeHeap() throws IOException {
     TestStripe stripe = heap.stripe(1);
     MemoryServer server = stripe.servers.get(0);
     MemoryDirectory swapped = directoryOf(StripeId.of(7, 2, 3));
@@ -67,7 +67,7 @@ class LayoutTest {
     assertThatThrownBy(() -> stripe.restart(server, swapped))
         .hasMessageContaining("holds stripe 2, and the settings put stripe 1 there");
     assertThatThrownBy(() -> stripe.restart(server, ofOneStripe))
-        .hasMessageContaining("belongs to a heap of 1 stripe, and the settings list 3 stripes");
+        .hasMessageContaining("holds stripe 0, and the settings put stripe 1 there");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.oneheap.protocol.message.ToPeerCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
+import io.oneheap.stripe.settings.KnownStripes;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,17 +28,17 @@ class LinksTest {
 
   private final List<Integer> reached = new ArrayList<>();
   private final List<Integer> heardFrom = new ArrayList<>();
+  private final KnownStripes known = known();
   private final OtherStripes others =
       new OtherStripes(
-          TOPOLOGY,
-          OWN,
+          known,
           1,
           (address, listener) -> {
             wires.put(address.port(), new Wire(listener));
             return wires.get(address.port());
           });
   private final AcceptedLinks accepted =
-      new AcceptedLinks(() -> new Hello(OWN, 1, true, 0), caller -> {}, this::receiver);
+      new AcceptedLinks(known, caller -> new Hello(OWN, 1, true, 0), caller -> {}, this::receiver);
 
   LinksTest() {
     others.whenReached(reached::add);
@@ -119,6 +120,12 @@ class LinksTest {
     assertThat(late.closed).isTrue();
     assertThat(isHeard(late)).isFalse();
     assertThat(isHeard(caller(new Hello(OTHER, 6, true, 3)))).isTrue();
+  }
+
+  private static KnownStripes known() {
+    KnownStripes known = new KnownStripes();
+    known.identify(OWN, TOPOLOGY);
+    return known;
   }
 
   /** Sends a message, and returns the ports that it went to. */

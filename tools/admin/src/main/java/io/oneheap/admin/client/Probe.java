@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** A yes-or-no question about one server. Each is worked out afresh, so none can stick. */
 public enum Probe {
@@ -25,22 +26,19 @@ public enum Probe {
 
   /** Asks from outside the stripe. The server says where the others are. */
   public Verdict check(Address server, Security security) {
-    try {
-      ServerStatus status = new StripeServers(List.of(server), 0, security).own().status();
-      List<Address> servers = new ArrayList<>(status.servers());
-      servers.set(status.self(), server);
-      return check(new StripeServers(servers, status.self(), security));
-    } catch (IOException e) {
-      return silent(e);
-    }
+    return check(new StripeServers(server, UnaryOperator.identity(), security));
   }
 
   public Verdict check(StripeServers stripe) {
-    if (this == SAFE_TO_STOP) {
-      return safeToStop(stripe);
-    }
+
     try {
       ServerStatus status = stripe.own().status();
+      if (this == SAFE_TO_STOP) {
+        List<Address> servers = new ArrayList<>(status.servers());
+        servers.replaceAll(stripe.route());
+        servers.set(status.self(), stripe.server());
+        return safeToStop(servers, status.self(), stripe.security());
+      }
       return new Verdict(this == LIVE || status.isInStep(), "The server is " + part(status) + ".");
     } catch (IOException e) {
       return silent(e);
@@ -51,23 +49,22 @@ public enum Probe {
     return new Verdict(false, "The server does not answer: " + cause.getMessage());
   }
 
-  private static Verdict safeToStop(StripeServers stripe) {
-    if (stripe.servers().size() == 1) {
+  private static Verdict safeToStop(List<Address> servers, int self, Security security) {
+    if (servers.size() == 1) {
       return new Verdict(false, "The server has no mirror.");
     }
-    List<Optional<Vitals>> all = StripeServers.askAll(stripe.servers(), stripe.security());
+    List<Optional<Vitals>> all = StripeServers.askAll(servers, security);
     for (int i = 0; i < all.size(); i++) {
       Optional<ServerStatus> other = all.get(i).map(Vitals::status);
-      if (i != stripe.self() && other.filter(ServerStatus::isInStep).isEmpty()) {
+      if (i != self && other.filter(ServerStatus::isInStep).isEmpty()) {
         String state = other.map(status -> "is " + part(status)).orElse("does not answer");
-        return new Verdict(false, "Server " + stripe.servers().get(i) + " " + state + ".");
+        return new Verdict(false, "Server " + servers.get(i) + " " + state + ".");
       }
-      if (i != stripe.self() && all.get(i).filter(Probe::hasRoom).isEmpty()) {
-        return new Verdict(
-            false, "The disk of server " + stripe.servers().get(i) + " is full or unusable.");
+      if (i != self && all.get(i).filter(Probe::hasRoom).isEmpty()) {
+        return new Verdict(false, "The disk of server " + servers.get(i) + " is full or unusable.");
       }
     }
-    if (all.get(stripe.self()).filter(Vitals::mirrorsApart).isPresent()) {
+    if (all.get(self).filter(Vitals::mirrorsApart).isPresent()) {
       return new Verdict(false, "The other two servers do not reach each other.");
     }
     // A mirror that lags, or is cut off from the active, still calls itself a mirror.

@@ -9,9 +9,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
-/** A stripe as one of its servers sees it: where each server is, and which is that one. */
-public record StripeServers(List<Address> servers, int self, Security security) {
+/**
+ * A heap's servers, as one of them lists them now.
+ *
+ * @param server where that one is reached
+ * @param route gives the address at which a listed server is reached
+ */
+public record StripeServers(Address server, UnaryOperator<Address> route, Security security) {
   /** A large batch keeps a sound server from answering for a second or more. */
   private static final Duration OWN_LIMIT = Duration.ofSeconds(5);
 
@@ -24,7 +30,7 @@ public record StripeServers(List<Address> servers, int self, Security security) 
   }
 
   public Vitals own() throws IOException {
-    return ask(servers.get(self), security, OWN_LIMIT);
+    return ask(server, security, OWN_LIMIT);
   }
 
   /** Asks every server at once. One that is down or slow gives nothing. */

@@ -49,8 +49,10 @@ final class Console {
     }
   }
 
-  /** {@code reached} has the same servers as {@code named}, at the addresses that this one uses. */
-  static byte[] state(Topology named, Topology reached, Security security) {
+  static byte[] state(StripeServers heap) throws IOException {
+    Topology named = heap.own().status().topology();
+    Topology reached = named.map(heap.route());
+    Security security = heap.security();
     long atMillis = Duration.ofNanos(System.nanoTime()).toMillis();
     Iterator<Optional<Vitals>> all = StripeServers.askAll(reached.all(), security).iterator();
     List<Row> rows = new ArrayList<>();

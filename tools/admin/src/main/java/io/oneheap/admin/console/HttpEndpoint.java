@@ -18,7 +18,6 @@ import io.oneheap.admin.client.Probe;
 import io.oneheap.admin.client.StripeServers;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
-import io.oneheap.protocol.net.Topology;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -62,14 +61,10 @@ public final class HttpEndpoint implements AutoCloseable {
    * Starts to serve.
    *
    * @param callers how many connections it keeps at most
-   * @param named the servers as nodes reach them
-   * @param reached the same, as this server does
    * @throws IOException if the address cannot be used; the message says why
    */
-  public HttpEndpoint(
-      Address listen, int callers, StripeServers stripe, Topology named, Topology reached)
-      throws IOException {
-    this(listen, callers, stripe.security(), serverPages(stripe, named, reached));
+public HttpEndpoint(Address listen, int callers, StripeServers stripe) throws IOException {
+ this(listen, callers, stripe.security(), serverPages(stripe));
   }
 
   /** Starts to serve only the metrics of a backup that follows the heap. */
@@ -96,16 +91,13 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   private static Map<String, Page> serverPages(
-      StripeServers stripe, Topology named, Topology reached) {
+      StripeServers stripe) {
     Map<String, Page> pages = new LinkedHashMap<>();
+
     pages.put("/", file("console.html", "text/html"));
     pages.put("/console.css", file("console.css", "text/css"));
     pages.put("/console.js", file("console.js", "text/javascript"));
-    pages.put(
-        "/console.json",
-        () ->
-            new Reply(
-                HTTP_OK, "application/json", Console.state(named, reached, stripe.security())));
+    pages.put("/console.json", () -> new Reply(HTTP_OK, "application/json", Console.state(stripe)));
     pages.put("/metrics", () -> new Reply(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.of(stripe.own())));
     for (Probe probe : Probe.values()) {
       pages.put("/" + probe, () -> reply(probe.check(stripe)));

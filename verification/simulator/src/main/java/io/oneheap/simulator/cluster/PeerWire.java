@@ -31,7 +31,7 @@ final class PeerWire implements Connection, Connection.Listener {
 
   static Network tap(SimulatedCluster cluster, SimulatedServer server, Network network) {
     return (to, listener) ->
-        cluster.topology.servers(server.stripe.index).contains(to)
+        server.stripe.servers.contains(cluster.serverAt(to.host()))
             ? network.dial(to, listener)
             : new PeerWire(cluster, server, network, to, listener);
   }

@@ -1,5 +1,6 @@
 package io.oneheap.simulator.cluster;
 
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.simulator.model.BatchHistory;
 import io.oneheap.simulator.model.HeapLayout;
@@ -12,6 +13,7 @@ import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -38,7 +40,11 @@ public class SimulatedCluster {
   final Releases releases = new Releases();
   public final Cues cues = new Cues();
   final Wire.Decoder decoder = new Wire.Decoder();
+
+  /** The stripes that the heap was founded with. */
   public final Topology topology;
+
+  /** Those, and then the spares, which run from the start and may be added. */
   public final List<SimulatedStripe> stripes;
 
   /** Those of all stripes. */
@@ -51,7 +57,7 @@ public class SimulatedCluster {
   private double laneShare = 1;
 
   /** Starts the servers, and has a node create the layout's objects and leave. */
-  public SimulatedCluster(World world, Setup setup, @Nullable Consumer<String> lines) {
+  public SimulatedCluster(World world, Setup setup, int spares, @Nullable Consumer<String> lines) {
     this.world = world;
     this.setup = setup;
     trace = new Trace(world, lines);
@@ -64,18 +70,35 @@ public class SimulatedCluster {
         new Topology(
             IntStream.range(0, setup.stripes()).mapToObj(SimulatedStripe::addresses).toList());
     stripes =
-        IntStream.range(0, setup.stripes()).mapToObj(i -> new SimulatedStripe(this, i)).toList();
+        IntStream.range(0, setup.stripes() + spares)
+            .mapToObj(i -> new SimulatedStripe(this, i))
+            .toList();
     servers = stripes.stream().flatMap(stripe -> stripe.servers.stream()).toList();
     excuses = new Excuses(this);
     world.afterEachEvent(claims::checkOusted);
     servers.forEach(SimulatedServer::start);
     SimulatedNode founder = node("founder");
-    stripes.forEach(stripe -> finish(founder.thread().createObjects(stripe.index)));
+    stripes
+        .subList(0, setup.stripes())
+        .forEach(stripe -> finish(founder.thread().createObjects(stripe.index)));
     dismiss(founder);
     if (storeMayFill()) {
       stripes.forEach(stripe -> stripe.restartWithRoom(setup.spareBytes()));
     }
     awaitAllInStep();
+  }
+
+  /** Returns the newest list of stripes that a server of stripe 0 has applied. */
+  public StripeList list() {
+    return stripes.get(0).servers.stream()
+        .map(server -> server.status().stripes())
+        .max(Comparator.comparing(StripeList::isKnown).thenComparingLong(StripeList::edition))
+        .orElseThrow();
+  }
+
+  /** Returns the stripes that are in the heap now. */
+  public List<SimulatedStripe> members() {
+    return stripes.size() == setup.stripes() ? stripes : stripes.subList(0, list().count());
   }
 
   /** Returns the stripe that owns an object or a lock. */

@@ -82,7 +82,8 @@ public final class SimulatedNode {
     this.views = new long[cluster.stripes.size()];
     this.lapsedAtNanos = new long[cluster.stripes.size()];
     this.incarnations = new int[cluster.stripes.size()];
-    List<Address> seeds = cluster.topology.servers(cluster.drawStripe().index);
+    List<Address> seeds =
+        cluster.topology.servers(cluster.drawStripe().index % cluster.topology.count());
     Network network = cluster.network.of(process);
     Network tapped =
         (address, listener) -> {
@@ -204,12 +205,7 @@ public final class SimulatedNode {
 
   /** Returns whether the node has a lease from every stripe. */
   public boolean hasLease() {
-    for (int stripe = 0; stripe < incarnations.length; stripe++) {
-      if (!hasLease(stripe)) {
-        return false;
-      }
-    }
-    return true;
+    return cluster.members().stream().allMatch(stripe -> hasLease(stripe.index));
   }
 
   public boolean hasLease(int stripe) {
@@ -241,7 +237,7 @@ public final class SimulatedNode {
 
   /** Until this is so, a lease from an earlier view may still lapse. */
   public boolean hasFoundEveryActive() {
-    return cluster.stripes.stream()
+    return cluster.members().stream()
         .allMatch(stripe -> views[stripe.index] == stripe.active().status().view());
   }
 

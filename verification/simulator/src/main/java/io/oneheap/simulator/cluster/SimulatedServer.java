@@ -28,7 +28,7 @@ public final class SimulatedServer {
   /** Its place in its stripe. */
   public final int index;
 
-  public final Address address;
+  public Address address;
   public final FakeDisk disk;
 
   private final SimulatedCluster cluster;
@@ -45,11 +45,18 @@ public final class SimulatedServer {
     this.stripe = stripe;
     this.cluster = cluster;
     this.index = index;
-    this.address = cluster.topology.servers(stripe.index).get(index);
+    this.address = stripe.file.servers(stripe.index).get(index);
     this.disk = new FakeDisk(cluster.world);
+    int founders = cluster.topology.count();
+    create(
+        stripe.index < founders
+            ? StripeId.of(HEAP, stripe.index, founders)
+            : StripeId.added(HEAP, stripe.index));
+  }
+
+  void create(long id) {
     try {
-      DataDirectory.createHeap(
-          disk.files(), StripeId.of(HEAP, stripe.index, cluster.topology.count()));
+      DataDirectory.createHeap(disk.files(), id);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -77,7 +84,7 @@ public final class SimulatedServer {
     process = next;
     ServerSettings settings =
         new ServerSettings(
-            cluster.topology,
+            stripe.file,
             stripe.index,
             index,
             stripe.capacityBytes,
@@ -109,6 +116,12 @@ public final class SimulatedServer {
       next.die(FakeProcess.Death.KILL);
       world.after(World.SECOND, () -> retryAfter(next));
     }
+  }
+
+  /** Has its next process listen elsewhere on the same machine. */
+  public void moveTo(Address to) {
+    stripe.file = stripe.file.map(server -> server.equals(address) ? to : server);
+    address = to;
   }
 
   public void die(FakeProcess.Death death) {

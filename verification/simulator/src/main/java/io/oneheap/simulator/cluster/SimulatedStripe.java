@@ -1,6 +1,8 @@
 package io.oneheap.simulator.cluster;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.stripe.settings.ServerSettings;
@@ -18,8 +20,14 @@ public final class SimulatedStripe {
   /** What a server that starts from now on is told. */
   public long capacityBytes = Setup.ROOMY;
 
+  /** Its servers' file. That lists no later spare, and no move in another stripe. */
+  Topology file;
+
   SimulatedStripe(SimulatedCluster cluster, int index) {
     this.index = index;
+    int listed = Math.max(cluster.topology.count(), index + 1);
+    this.file =
+        new Topology(IntStream.range(0, listed).mapToObj(SimulatedStripe::addresses).toList());
     this.servers =
         IntStream.range(0, SERVERS).mapToObj(i -> new SimulatedServer(cluster, this, i)).toList();
   }
@@ -41,6 +49,16 @@ public final class SimulatedStripe {
   public List<SimulatedServer> mirrors() {
     SimulatedServer active = active();
     return servers.stream().filter(server -> server != active).toList();
+  }
+
+  /** Makes a spare of a stripe that was removed, with a new id and no data. */
+  public void createAnew(long random) {
+    for (SimulatedServer server : servers) {
+      server.die(FakeProcess.Death.POWER_LOSS);
+      server.disk.files().wipe();
+      server.create(StripeId.added(random, index));
+      server.start();
+    }
   }
 
   /** Restarts the servers, with a store that may grow by so much. */

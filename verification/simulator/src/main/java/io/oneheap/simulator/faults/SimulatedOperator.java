@@ -3,6 +3,7 @@ package io.oneheap.simulator.faults;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -38,6 +39,10 @@ public final class SimulatedOperator implements Connection.Listener {
   public static void evict(SimulatedCluster cluster, SimulatedStripe stripe, SimulatedNode node) {
     cluster.excuses.excuseExpiry(node, stripe);
     new SimulatedOperator(cluster, "eviction", Request.evict(node.host())).dial(stripe);
+  }
+
+  static void edit(SimulatedCluster cluster, String what, StripeList next) {
+    new SimulatedOperator(cluster, what, Request.editStripes(next)).dial(cluster.stripes.get(0));
   }
 
   private void dial(SimulatedStripe stripe) {

@@ -26,7 +26,7 @@ public final class Bystander extends Worker {
   public Bystander(SimulatedCluster cluster, SimulatedNode node, BooleanSupplier stopped) {
     super(cluster, node);
     this.stopped = stopped;
-    this.stripe = cluster.drawStripe().index;
+    this.stripe = cluster.drawStripe().index % cluster.topology.count();
     this.bucket = Ids.bucket(world.between(1 << 10, 1 << 20) << 40 | stripe);
     steps.drive(() -> 0, this::rest);
   }

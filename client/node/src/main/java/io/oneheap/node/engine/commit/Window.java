@@ -228,6 +228,12 @@ public final class Window {
     lastNumber = 0;
   }
 
+  /** The stripe is gone, and will never say what became of the parts of earlier incarnations. */
+  public void onRemoved() {
+    List.copyOf(formerParts)
+        .forEach(part -> onDecidedLate(part.incarnation, part.number, ToNode.FORGOTTEN));
+  }
+
   /** Returns all that awaits a word from the stripe, in order. */
   private List<Sent> open() {
     List<Sent> open = new ArrayList<>();

@@ -10,7 +10,7 @@ public final class Windows {
 
   /** Opens the window on the next stripe. */
   public Window open(Membership membership) {
-    windows = Arrays.copyOf(windows, membership.stripe + 1);
+    windows = Arrays.copyOf(windows, Math.max(windows.length, membership.stripe + 1));
     windows[membership.stripe] = new Window(membership);
     return get(membership.stripe);
   }

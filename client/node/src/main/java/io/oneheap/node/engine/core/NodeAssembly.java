@@ -284,6 +284,7 @@ final class NodeAssembly {
   }
 
   void leave() {
+    memberships.stopDialling();
     for (Membership membership : memberships.all()) {
       membership.leave();
       hideCopiesIfLapsed(membership);

@@ -568,6 +568,7 @@ public final class NodeCore {
 
   /** Stops waiting for the stripe. Calls that still wait for a result fail. */
   public void stop() {
+    memberships.stopDialling();
     memberships.all().forEach(node::stop);
   }
 }

@@ -28,12 +28,16 @@ final class StripeReceiver implements ToNode {
     this.link = membership.link;
     this.window = node.windows.open(membership);
     link.whenActiveIsLost(() -> node.copies.hideAll(membership));
+    membership.whenRemoved(this::removed);
   }
 
   @Override
   public void role(Role role) {
     if (!node.memberships.onRole(membership, role)) {
       return;
+    }
+    if (node.memberships.isStriped()) {
+      node.occupants.strands().forEach(strand -> strand.reads.noted.heedFloor());
     }
     membership.checkIn(
         role.view(),
@@ -100,6 +104,24 @@ final class StripeReceiver implements ToNode {
     if (membership.isLeaving() && node.calls.forgetClaims(membership)) {
       return; // It will not join again, so it checks in as it is until those calls have answers.
     }
+    loseAll(lastBatch, through);
+  }
+
+  /** A node that was out of touch takes it for an expiry whose results are forgotten. */
+  private void removed() {
+    if (membership.hasJoined() && !membership.lease.isValid()) {
+      loseAll(FORGOTTEN, membership.timeline.through());
+    }
+    window.onRemoved();
+    node.calls.onRemoved(membership);
+    node.scans.onRemoved(membership);
+    node.moments.onRemoved(membership);
+    node.gcReporter.onCheckIn(membership);
+    node.revalidation.onRemoved(membership);
+    node.stalls.wakeAll();
+  }
+
+  private void loseAll(long lastBatch, long through) {
     membership.lease.end();
     node.hideCopiesIfLapsed(membership);
     unfollowAll();

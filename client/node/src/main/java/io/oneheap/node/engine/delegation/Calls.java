@@ -471,6 +471,13 @@ public final class Calls {
     forgotten &= ~owner.bit();
   }
 
+  /** The stripe is gone, with any answer that it had kept. */
+  public void onRemoved(Membership owner) {
+    for (long number : openOn(owner)) {
+      settleUnknown(open.remove(number));
+    }
+  }
+
   long ageNanos(Call call) {
     return (ticks - call.sentAtTick) * Ticks.NANOS;
   }

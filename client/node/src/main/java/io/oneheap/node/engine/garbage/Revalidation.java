@@ -52,6 +52,12 @@ public final class Revalidation {
     walks.remove(stripe);
   }
 
+  public void onRemoved(Membership stripe) {
+    onCheckIn(stripe);
+    questions.remove(stripe);
+    memberships.unchecked &= ~stripe.bit();
+  }
+
   /** Replaces the last such request. An outage may leave some ids unanswered. */
   public void findFreed(long[] ids, LongConsumer listener) {
     onFreed = listener;

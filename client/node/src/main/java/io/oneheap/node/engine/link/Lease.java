@@ -139,6 +139,10 @@ public final class Lease {
     return ended;
   }
 
+  void makeEndless() {
+    endNanos = nowNanos() + Long.MAX_VALUE / 4;
+  }
+
   public void end() {
     long nowNanos = nowNanos();
     if (nowNanos - endNanos < 0) {

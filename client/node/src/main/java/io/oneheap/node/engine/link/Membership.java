@@ -40,6 +40,10 @@ public final class Membership {
   private long renewAtNanos;
   private boolean leaving;
   private boolean stopped;
+  private Runnable onRemoved = () -> {};
+
+  /** Whether the stripe was removed while the lease was good. */
+  private boolean isReleased;
 
   /** The value of {@link Memberships#expiries} after this stripe last expired the node. */
   long lastExpiry;
@@ -75,7 +79,7 @@ public final class Membership {
 
   /** Returns whether invalidations can reach the node: an active has welcomed it, and is there. */
   public boolean isInTouch() {
-    return welcomed && link.hasActive();
+    return (welcomed && link.hasActive()) || isReleased;
   }
 
   public boolean isLeaving() {
@@ -158,8 +162,38 @@ public final class Membership {
   }
 
   /** Takes an id that shows it to be the same node as another membership. */
-  void takeIdLike(Membership other) {
+  void takeAfter(Membership other) {
     id = Incarnations.another(other.id, id);
+    usesTokens = other.usesTokens;
+    if (other.leaving) {
+      stop();
+    }
+  }
+
+  /** Takes the place of a removed stripe, whose stamps went no higher than this. */
+  void succeed(Membership removed, long highest) {
+    lastExpiry = removed.lastExpiry;
+    timeline.forgetUpTo(highest);
+  }
+
+  public void whenRemoved(Runnable action) {
+    onRemoved = action;
+  }
+
+  /**
+   * Follows the stripe's removal. A node with a good lease saw each partition leave, so all that
+   * the lease vouched for stays true, and nobody need wait for this stripe again.
+   */
+  void remove() {
+    isReleased = lease.isValid();
+    if (isReleased) {
+      lease.makeEndless();
+    }
+    link.hangUpAll();
+    onRemoved.run();
+    stopped = true;
+    timeline.end();
+    stampWaits.advanced();
   }
 
   /** Has the next check-in join as a new node. */

@@ -7,12 +7,11 @@ import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.net.Address;
-import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -42,13 +41,19 @@ public final class Memberships {
   public final Stamps stamps;
 
   private final Factory factory;
-  private volatile Membership[] members;
-  private @Nullable Function<Membership, ToNode> receivers;
-  private boolean isDescribed;
-  private final long startNanos;
+  private final ListFollower follower = new ListFollower(this);
 
-  /** The id of the first stripe that this node checked in with, or 0. */
-  private long firstStripeId;
+  /** The stripes that count. */
+  private volatile Membership[] members;
+
+  /** Those, and then any that are only dialled so far, or have been removed. */
+  private volatile Membership[] byPlace;
+
+  private volatile int places = 1;
+  private volatile int founders = 1;
+  private @Nullable Function<Membership, ToNode> receivers;
+
+  private final long startNanos;
 
   private volatile long expiries;
 
@@ -61,6 +66,7 @@ public final class Memberships {
     this.stamps = stamps;
     this.factory = factory;
     this.members = new Membership[] {factory.create(0, seeds)};
+    this.byPlace = members;
     this.startNanos = nowNanos();
   }
 
@@ -77,21 +83,25 @@ public final class Memberships {
 
   /** Returns whether the rules for several stripes apply. Any thread may ask. */
   public boolean isStriped() {
-    return count() > 1;
+    return places > 1;
+  }
+
+  /** Returns the most stripes that the heap has ever had. Any thread may ask. */
+  public int places() {
+    return places;
   }
 
   public Membership get(int stripe) {
-    return members[stripe];
+    return byPlace[stripe];
   }
 
   /** Returns the membership of the stripe that owns an object or a lock. */
   public Membership of(long id) {
-    Membership[] known = members;
-    return known[Topology.stripeOf(id, known.length)];
+    return get(stripeOf(id));
   }
 
   public int stripeOf(long id) {
-    return Topology.stripeOf(id, count());
+    return Topology.stripeOf(id, founders);
   }
 
   public StripeLink linkOf(long id) {
@@ -123,45 +133,47 @@ public final class Memberships {
 
   /** Returns whether the speaker is now its stripe's active, with which the node must check in. */
   public boolean onRole(Membership from, Role role) {
-    from.link.compareHeaps(role);
-    Topology topology = role.topology();
-    if (!isDescribed) {
-      isDescribed = true;
-      if (topology.count() > 1) {
-        joinAll(topology);
-        return false;
-      }
-    }
-    if (topology.count() != count() || role.stripe() != from.stripe) {
-      from.link.hangUp(
-          ("serves stripe %d of %d, where this node expects stripe %d of %d. Give every server"
-                  + " the same list of stripes, and if the heap is a new one, restart this node")
-              .formatted(role.stripe(), topology.count(), from.stripe, count()));
-      return false;
-    }
-    // Each link refuses a change of its own stripe's id.
-    if (firstStripeId != 0 && role.heap() != 0 && StripeId.stripe(firstStripeId) != from.stripe) {
-      Optional<String> problem =
-          StripeId.mismatch(role.heap(), StripeId.sibling(firstStripeId, from.stripe));
-      if (problem.isPresent()) {
-        from.link.hangUp(problem.get());
-        return false;
-      }
-    }
-    boolean isActive = from.link.onRole(role);
-    firstStripeId = isActive && firstStripeId == 0 ? role.heap() : firstStripeId;
-    return isActive;
+    return follower.onRole(from, role);
   }
 
-  private void joinAll(Topology topology) {
-    Membership[] all = Arrays.copyOf(members, topology.count());
-    all[0].link.replaceServers(topology.servers(0));
-    for (int stripe = 1; stripe < all.length; stripe++) {
-      all[stripe] = factory.create(stripe, topology.servers(stripe));
-      all[stripe].takeIdLike(all[0]);
-      all[stripe].link.deliverTo(Objects.requireNonNull(receivers).apply(all[stripe]));
+  /** Begins to dial the next stripe, which does not count yet. */
+  void dial(int stripe, List<Address> servers) {
+    Membership added = factory.create(stripe, servers);
+    added.takeAfter(get(0));
+    if (stripe < byPlace.length) {
+      added.succeed(byPlace[stripe], stamps.highest());
     }
-    members = all;
+    added.link.deliverTo(Objects.requireNonNull(receivers).apply(added));
+    Membership[] all = Arrays.copyOf(byPlace, Math.max(byPlace.length, stripe + 1));
+    all[stripe] = added;
+    byPlace = all;
+  }
+
+  void countUpTo(int stripe) {
+    if (stripe >= count()) {
+      members = Arrays.copyOf(byPlace, stripe + 1);
+    }
+  }
+
+  /** Lets the last stripe go. Its bit may linger in threads' sets, so {@link #get} still has it. */
+  void remove(int stripe) {
+    members = Arrays.copyOf(byPlace, Math.min(count(), stripe));
+    get(stripe).remove();
+  }
+
+  void describeAs(StripeList list) {
+    boolean becomesStriped = list.isStriped() && !isStriped();
+    founders = list.founders();
+    places = list.places();
+    if (becomesStriped) {
+      stamps.raiseFloor(
+          stamps.highest()); // Until now, threads have kept their floors to themselves.
+    }
+  }
+
+  /** Hangs up on the stripes that do not count yet, as the node leaves. */
+  public void stopDialling() {
+    follower.uncounted().forEach(Membership::stop);
   }
 
   /** Returns a stamp that every stripe's stream has reached. */
@@ -204,6 +216,7 @@ public final class Memberships {
 
   /** Moves {@link #recentStampAt} on, once the renewals have shown every stripe the next stamp. */
   public void tick() {
+    follower.tick();
     if (isStriped() && (coming == null || coming.stamp() <= lowestThrough())) {
       reached = coming;
       coming = RenewalMark.of(stamps.renewed(), members);

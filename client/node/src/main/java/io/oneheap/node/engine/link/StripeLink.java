@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -251,6 +252,19 @@ public final class StripeLink {
     addresses.forEach(this::addServer);
   }
 
+  /** Stops dialling any of these addresses, and returns whether there was one. */
+  boolean dropServers(Set<Address> addresses) {
+    List<ServerConnection> dropped =
+        servers.stream().filter(server -> addresses.contains(server.address)).toList();
+    dropped.forEach(ServerConnection::hangUp);
+    return servers.removeAll(dropped);
+  }
+
+  /** Returns whether the connection that is being read is still open. */
+  boolean isListening() {
+    return Objects.requireNonNull(speaking).isOpen();
+  }
+
   /** Says what is known of each server, for an error message. */
   public String describe() {
     return servers.stream()
@@ -354,7 +368,7 @@ public final class StripeLink {
     }
   }
 
-  private void addServer(Address address) {
+  void addServer(Address address) {
     if (servers.stream().noneMatch(server -> server.address.equals(address))) {
       servers.add(new ServerConnection(address, this, network, clock, random));
     }

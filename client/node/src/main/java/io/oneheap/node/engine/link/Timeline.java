@@ -78,7 +78,17 @@ public final class Timeline {
 
   /** Notes that any object may change unheard. */
   public void unfollowed() {
-    forgottenPlace = 2 * through + 1;
+    forgetUpTo(through);
+  }
+
+  void forgetUpTo(long stamp) {
+    forgottenPlace = Math.max(forgottenPlace, 2 * stamp + 1);
+  }
+
+  /** Notes that nothing more will come. */
+  void end() {
+    unfollowed();
+    advance(Long.MAX_VALUE / 2);
   }
 
   /**

@@ -42,7 +42,9 @@ final class LatestStampQueries {
     ReadView view = strand.readView();
     if (view.seal.isWorthAsking(habits[first.type & (HABITS - 1)]) && sound(strand, 0)) {
       Moment answered = requireNonNull(view.sounding);
-      view.seal.heard(answered, answered.heard == memberships.everyStripe());
+      // A stripe that was added meanwhile had nothing when the rendering began.
+      int firstUnheard = Long.numberOfTrailingZeros(memberships.everyStripe() & ~answered.heard);
+      view.seal.heard(answered, firstUnheard >= answered.answeredAt.length);
     }
     return !view.seal.isOpening();
   }
@@ -86,6 +88,10 @@ final class LatestStampQueries {
       question.answeredAt[from.stripe] = from.time.last();
       stopAsking(question, from);
     }
+  }
+
+  void onRemoved(Membership member) {
+    List.copyOf(unanswered.values()).forEach(question -> stopAsking(question, member));
   }
 
   void tick() {

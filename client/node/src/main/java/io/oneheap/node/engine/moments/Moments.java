@@ -315,6 +315,12 @@ public final class Moments {
     }
   }
 
+  /** Nobody waits any longer for a removed stripe to open a moment. */
+  public void onRemoved(Membership stripe) {
+    latestStampQueries.onRemoved(stripe);
+    List.copyOf(asking.keySet()).forEach(number -> onOpened(stripe, number));
+  }
+
   public void onPastCopy(long number, long id, long stamp, int type, int hash, Input body) {
     Moment moment = asking.get(number);
     if (moment == null) {

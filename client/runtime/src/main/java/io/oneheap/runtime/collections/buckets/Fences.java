@@ -5,6 +5,7 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.net.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +16,8 @@ import java.util.stream.Stream;
 /**
  * The locks that keep a walk of one map from passing a key that is about to be saved. A class of
  * key has one on each stripe. A thread that adds a key reads the one on its bucket's stripe until
- * the key is saved, and a walk writes them all.
+ * the key is saved, and a walk writes them all. That includes those of the stripes that may be
+ * added while it runs.
  */
 final class Fences {
   /** A thread that holds one may be waiting for another, so a walk lets go now and then. */
@@ -35,13 +37,14 @@ final class Fences {
     return table.bucketOn(stripe, "the fence of " + way.className());
   }
 
-  private Stream<Handle> allOf(KeyPlacement way) {
-    return IntStream.range(0, node.stripes()).mapToObj(stripe -> of(way, stripe));
+  private Stream<Handle> firstOf(KeyPlacement way, int stripes) {
+    return IntStream.range(0, stripes).mapToObj(stripe -> of(way, stripe));
   }
 
   /** Tells whether the strand keeps every version from a walk, and so from a new key. */
   boolean isHeld(Strand strand, KeyPlacement way) {
-    return strand.holds.count() > 0 && allOf(way).anyMatch(fence -> strand.holds.on(fence) != null);
+    return strand.holds.count() > 0
+        && firstOf(way, node.stripes()).anyMatch(fence -> strand.holds.on(fence) != null);
   }
 
   /**
@@ -49,7 +52,10 @@ final class Fences {
    */
   void close(List<KeyPlacement> ways, Runnable walk) {
     List<Handle> fences =
-        ways.stream().flatMap(this::allOf).sorted(Comparator.comparingLong(Handle::id)).toList();
+        ways.stream()
+            .flatMap(way -> firstOf(way, Topology.MAX_STRIPES))
+            .sorted(Comparator.comparingLong(Handle::id))
+            .toList();
     boolean wasInterrupted = false;
     try {
       for (int tries = 0; tries < TRIES; tries++) {
@@ -75,6 +81,7 @@ final class Fences {
   private boolean tryToClose(List<Handle> fences, Runnable walk) throws InterruptedException {
     Strand strand = node.newStrand();
     List<Handle> held = new ArrayList<>(fences.size());
+    fences.forEach(fence -> node.request(fence, Mode.WRITE));
     try {
       for (Handle fence : fences) {
         if (!node.acquire(strand, fence, Mode.WRITE, TRY.toNanos())) {

@@ -5,6 +5,7 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.TypeTableFormat.Field;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
@@ -13,7 +14,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ final class KeyPlacement {
   private volatile boolean wasDisputed;
 
   /** The names of the marks, by stripe. */
-  private volatile List<String> marks = List.of();
+  private final Map<Integer, String> marks = new ConcurrentHashMap<>();
 
   private KeyPlacement(String className, String way) {
     this.className = className;
@@ -75,10 +76,14 @@ final class KeyPlacement {
     return wasDisputed;
   }
 
-  /** Tells each stripe of a dispute, since a node may be unable to hear of it from the table. */
+  /**
+   * Tells each stripe, present or to come, of a dispute, since a node may be unable to hear of it
+   * from the table.
+   */
   void markIfDisputed(Node node) {
     try {
-      for (String mark : wasDisputed ? marks(node) : List.<String>of()) {
+      for (int stripe = 0; wasDisputed && stripe < Topology.MAX_STRIPES; stripe++) {
+        String mark = markOn(node, stripe);
         node.apart(strand -> tableOfMarks(node).computeIfAbsent(strand, mark, any -> true));
       }
     } catch (BatchRefusedException full) {
@@ -88,20 +93,13 @@ final class KeyPlacement {
 
   /** Learns of any dispute that has been marked on a stripe. */
   void askStripe(Node node, Strand strand, int stripe) {
-    if (!wasDisputed && tableOfMarks(node).get(strand, marks(node).get(stripe)) != null) {
+    if (!wasDisputed && tableOfMarks(node).get(strand, markOn(node, stripe)) != null) {
       wasDisputed = true;
     }
   }
 
-  private List<String> marks(Node node) {
-    if (marks.isEmpty()) {
-      BucketTable table = tableOfMarks(node);
-      marks =
-          IntStream.range(0, node.stripes())
-              .mapToObj(stripe -> table.keyOn(stripe, className))
-              .toList();
-    }
-    return marks;
+  private String markOn(Node node, int stripe) {
+    return marks.computeIfAbsent(stripe, same -> tableOfMarks(node).keyOn(stripe, className));
   }
 
   private static BucketTable tableOfMarks(Node node) {

@@ -1,0 +1,75 @@
+package io.oneheap.stripe.settings;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.message.ListNews;
+import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
+import io.oneheap.protocol.net.Topology;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A server's list of stripes, from what its stripe has saved, its own id and its settings. */
+public final class KnownStripes {
+  private @Nullable StripeList saved;
+  private @Nullable Topology settings;
+  private @Nullable StripeList list;
+  private long ownId;
+
+  /**
+   * Precedes {@link #list}. A server on an empty disk learns its id later, and has 0 until then.
+   */
+  public void identify(long id, Topology given) {
+    ownId = id;
+    settings = given;
+    save(saved);
+  }
+
+  public void save(@Nullable StripeList next) {
+    saved = next;
+    if (settings == null) {
+      return;
+    } else if (next == null) {
+      list = StripeList.founding(ownId, settings);
+    } else if (next.ids().contains(ownId)) {
+      list = next.seenWith(settings);
+    } else {
+      list = StripeList.unknown(next.edition(), settings);
+    }
+  }
+
+  public long ownId() {
+    return ownId;
+  }
+
+  /** Returns the same object until the list changes. */
+  public StripeList list() {
+    return Objects.requireNonNull(list);
+  }
+
+  /** Returns null if the list has never been edited, as far as this stripe knows. */
+  public @Nullable StripeList saved() {
+    return saved;
+  }
+
+  /** Returns whether this stripe owns an object or a lock. */
+  public boolean owns(long id) {
+    return ownId >= 0 || StripeId.ownsAtFirst(ownId, Ids.partition(id));
+  }
+
+  /** Returns the set of the places that a later list gives to a stripe which is new to the heap. */
+  public long newPlacesIn(StripeList later) {
+    long places = 0;
+    for (long id : later.ids()) {
+      if (StripeId.isAdded(id) && (saved == null || !saved.ids().contains(id))) {
+        places |= 1L << StripeId.stripe(id);
+      }
+    }
+    return places;
+  }
+
+  /** Returns what to tell a server that has some edition. */
+  public ListNews newsFor(long edition, boolean releasesLast) {
+    long own = list().edition();
+    return new ListNews(own, releasesLast, edition < own ? saved : null);
+  }
+}

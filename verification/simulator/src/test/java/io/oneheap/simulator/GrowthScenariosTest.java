@@ -1,0 +1,119 @@
+package io.oneheap.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import io.oneheap.simulator.world.World;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.SimulatedOperator;
+import io.oneheap.simulator.faults.Resizer;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedServer;
+import java.util.List;
+/** Stripes come and go, and servers move, while nodes work. */
+class GrowthScenariosTest extends Story {
+  @Override
+  int spares() {
+    return 2;
+  }
+
+  @Test
+  void locksAndWaitersOutlastEveryChange() {
+    var holder = ran(a.thread().lock(one.lock()).write(one.field()));
+    var waiter = waitsFor(one, b.thread().increment(one.field()));
+    for (int count : List.of(2, 3, 2, 1)) {
+      var writer = b.thread().increment(two.field());
+      resizeTo(count);
+      succeeds(writer);
+      waitsFor(one, waiter);
+    }
+    succeeds(holder.unlock(one.lock()), waiter);
+    assertThat(a.incarnation() + b.incarnation()).isZero();
+    heapHas(one.field(), 2);
+    heapHas(two.field(), 4);
+  }
+
+  @Test
+  void onlyTheSecondStripeTakesANewView_andNodesThenHaveAFloor() {
+    succeeds(a.thread().increment(one.field()));
+    SimulatedServer active = sim.active();
+    long view = active.status().view();
+    long seen = a.core.memberships().stamps.highest();
+    resizeTo(2);
+    assertThat(a.core.memberships().stamps.floor()).isGreaterThanOrEqualTo(seen);
+    assertThat(sim.active()).isSameAs(active);
+    long stripedView = active.status().view();
+    assertThat(stripedView).isGreaterThan(view);
+
+    List.of(3, 2, 1).forEach(this::resizeTo);
+    assertThat(sim.active().status().view()).isEqualTo(stripedView);
+    assertThat(a.core.memberships().isStriped()).isTrue();
+  }
+
+  @Test
+  void aNodeDoesNotWaitForANewStripeThatItHasYetToReach() {
+    Faults.Fault cut = sim.faults.cutOff(a, 1);
+    new Resizer(sim, sim.faults).add();
+    sim.await("b to join", () -> b.hasLease(1));
+    assertThat(a.core.memberships().isStriped()).isTrue();
+    assertThat(a.core.hasLease()).isTrue();
+    cut.heal();
+    sim.await("a to join", () -> a.hasLease(1));
+  }
+
+  @Test
+  void aNodeThatMissesARemovalJoinsTheNextStripeInThatPlace() {
+    resizeTo(2);
+    Faults.Fault pause = sim.faults.pause(a);
+    sim.servers.forEach(server -> sim.faults.reset(a, server));
+    Resizer resizer = new Resizer(sim, sim.faults);
+    resizer.remove();
+    sim.poll("the removal", () -> sim.stripes.get(1).active().status().isRemoved());
+    sim.stripes.get(1).createAnew(99);
+    sim.awaitAllInStep();
+    resizer.add();
+    sim.await("b to join", () -> b.hasLease(1));
+    sim.world.runFor(4 * World.SECOND);
+    pause.heal();
+    sim.poll("a to join", a::hasLease);
+    succeeds(a.thread().increment(one.field()));
+  }
+
+  @Test
+  void aRemovalWaitsForEveryStripe_andThenEndsByItself() {
+    List.of(2, 3).forEach(this::resizeTo);
+    Faults.Fault outage = sim.faults.killStripe(1);
+    new Resizer(sim, sim.faults).remove();
+    sim.world.runFor(World.SECOND);
+    failOver();
+    assertThat(sim.list().count()).isEqualTo(3);
+    outage.heal();
+    sim.poll("the removal", () -> sim.list().count() == 2);
+  }
+
+  @Test
+  void nodesAndStripesFindAServerAtItsNewAddress() {
+    resizeTo(2);
+    SimulatedServer moved = sim.mirrors().get(1);
+    new Resizer(sim, sim.faults).move(moved);
+    sim.poll("the restart", () -> moved.address.port() == 7801);
+    sim.awaitAllInStep();
+    sim.world.runFor(World.SECOND);
+    SimulatedOperator.switchOver(sim, moved.index);
+    sim.poll("the switchover", () -> moved.status().isActive());
+    succeeds(a.thread().increment(one.field()));
+    resizeTo(1);
+  }
+
+  private void resizeTo(int count) {
+    Resizer resizer = new Resizer(sim, sim.faults);
+    if (count > sim.list().count()) {
+      resizer.add();
+    } else {
+      resizer.remove();
+    }
+    for (SimulatedNode node : List.of(a, b)) {
+      sim.poll(count + " stripes", () -> node.core.memberships().count() == count && node.hasLease());
+    }
+    aWhile();
+  }
+}
