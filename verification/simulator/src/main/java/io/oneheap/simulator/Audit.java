@@ -64,11 +64,11 @@ final class Audit {
   }
 
   /** A removed stripe is left as it was. */
-private List<SimulatedServer> servers() {
- return simulation.members().stream().flatMap(stripe -> stripe.servers.stream()).toList();
-}
+  private List<SimulatedServer> servers() {
+    return simulation.members().stream().flatMap(stripe -> stripe.servers.stream()).toList();
+  }
 
-private static boolean isServed(SimulatedNode node) {
+  private static boolean isServed(SimulatedNode node) {
     return node.hasLease() && node.hasFoundEveryActive() && !node.isLeaving();
   }
 

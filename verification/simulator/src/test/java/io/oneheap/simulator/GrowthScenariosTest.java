@@ -1,14 +1,16 @@
 package io.oneheap.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import io.oneheap.simulator.world.World;
-import io.oneheap.simulator.faults.Faults;
-import io.oneheap.simulator.faults.SimulatedOperator;
-import io.oneheap.simulator.faults.Resizer;
+
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.Resizer;
+import io.oneheap.simulator.faults.SimulatedOperator;
+import io.oneheap.simulator.world.World;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Stripes come and go, and servers move, while nodes work. */
 class GrowthScenariosTest extends Story {
   @Override
@@ -112,7 +114,8 @@ class GrowthScenariosTest extends Story {
       resizer.remove();
     }
     for (SimulatedNode node : List.of(a, b)) {
-      sim.poll(count + " stripes", () -> node.core.memberships().count() == count && node.hasLease());
+      sim.poll(
+          count + " stripes", () -> node.core.memberships().count() == count && node.hasLease());
     }
     aWhile();
   }

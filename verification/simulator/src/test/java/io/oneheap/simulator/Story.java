@@ -62,11 +62,11 @@ abstract class Story {
   }
 
   /** Returns how many stripes wait to be added. */
-int spares() {
- return 0;
-}
+  int spares() {
+    return 0;
+  }
 
-@AfterEach
+  @AfterEach
   void audit() {
     new Audit(sim).run(true);
   }

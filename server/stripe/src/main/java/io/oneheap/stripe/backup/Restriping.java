@@ -86,7 +86,8 @@ public final class Restriping {
 
   private Backup readStates(Path file) throws IOException {
     Backup head = BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
-    long inUse = sources.stream().mapToLong(SavedState::stripesInUse).reduce(0, (a, b) -> a | b);
+    long inUse =
+        sources.stream().mapToLong(each -> each.seenStripes().inUse()).reduce(0, (a, b) -> a | b);
     inUse = StripesInUse.isGuess(inUse) ? 0 : inUse; // An earlier release's backups all open.
     for (int stripe = 0; stripe < sources.size(); stripe++) {
       if (((inUse >>> stripe & 1) != 0 && sources.get(stripe).roster().isEmpty())
@@ -102,7 +103,8 @@ public final class Restriping {
   }
 
   private boolean isBehind(int stripe) {
-    return sources.stream().anyMatch(other -> !sources.get(stripe).includes(other.seenOf(stripe)));
+    return sources.stream()
+        .anyMatch(other -> !sources.get(stripe).includes(other.seenStripes().progressOf(stripe)));
   }
 
   private void read(Path file, BackupFile.Gauge gauge, Instant now, LostTokens tokens)

@@ -22,8 +22,6 @@ import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.KnownStripes;
 import io.oneheap.stripe.settings.ServerSettings;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -40,7 +38,7 @@ public final class SavedState implements Records.Visitor {
   private final LongPredicate owns;
   private final LongList foreseen = new LongArrayList();
   private final Lookahead lookahead = new Lookahead();
-  private final Int2ObjectMap<Progress> seen = new Int2ObjectAVLTreeMap<>();
+  private final SeenStripes seen = new SeenStripes();
   private final LockHistory lockHistory;
   private final KnownStripes knownStripes = new KnownStripes();
   private Roster roster = new Roster();
@@ -60,7 +58,6 @@ public final class SavedState implements Records.Visitor {
 
   private long eraName;
   private Grace grace = new Grace(0);
-  private long stripesInUse;
   private long leaseNanos = ServerSettings.LEASE_NANOS;
   private @Nullable StateObserver observer;
 
@@ -156,9 +153,8 @@ public final class SavedState implements Records.Visitor {
     return eras.progress(eraName, lastStamp);
   }
 
-  /** Returns the furthest that another stripe is known to have got. */
-  public Progress seenOf(int stripe) {
-    return seen.getOrDefault(stripe, Progress.NONE);
+  public SeenStripes seenStripes() {
+    return seen;
   }
 
   /** Returns what is left of the {@code RejoinGrace}, or up to a second more. */
@@ -178,9 +174,7 @@ public final class SavedState implements Records.Visitor {
     return firstMoment;
   }
 
-  /**
-   * Returns the heap's stripes. They may change within a view, but not whether they are striped.
-   */
+  /** The list may change within a view, but not whether it is striped. */
   public StripeList stripes() {
     return knownStripes.list();
   }
@@ -191,15 +185,8 @@ public final class SavedState implements Records.Visitor {
 
   @Override
   public void stripesEdited(StripeList list) {
-    long newPlaces = knownStripes.newPlacesIn(list);
-    stripesInUse &= ~newPlaces;
-    seen.keySet().removeIf((int stripe) -> (newPlaces >>> stripe & 1) != 0);
+    seen.forget(knownStripes.newPlacesIn(list));
     knownStripes.save(list);
-  }
-
-  /** Returns a bit for each other stripe that is known to have had a node. */
-  public long stripesInUse() {
-    return stripesInUse;
   }
 
   /** Returns the longest lease that a node may hold. */
@@ -431,8 +418,7 @@ public final class SavedState implements Records.Visitor {
 
   @Override
   public void recovered(long stripeId, long clockEra, long seenEra) {
-    stripesInUse = 0; // The operator has accepted that a stripe may have lost everything.
-    seen.clear();
+    seen.forget(Records.EVERY_STRIPE); // The operator has accepted that any may have lost all.
     grace = new Grace(grace.leftNanos());
     tokenEra(LostNumbers.eraAfter(tokenEra(), clockEra, clockEra, seenEra));
     StripeList list = knownStripes.saved();
@@ -507,12 +493,12 @@ public final class SavedState implements Records.Visitor {
 
   @Override
   public void inUse(long stripes) {
-    stripesInUse = stripes;
+    seen.inUse = stripes;
   }
 
   @Override
   public void seen(int stripe, Progress progress) {
-    seen.put(stripe, progress);
+    seen.progress.put(stripe, progress);
   }
 
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
@@ -522,7 +508,7 @@ public final class SavedState implements Records.Visitor {
     Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(eraName);
     clocks.writeVar(grace.leftNanos()).writeVar(leaseNanos).writeVar(ceiling);
     clocks.writeVar(cycle).writeVar(firstMoment).writeBoolean(skipsDoubtedBases);
-    clocks.writeFixed(stripesInUse);
+    clocks.writeFixed(seen.inUse);
     grace.writeRest(clocks);
     eras.write(clocks);
     timeline.write(chunks.begin(SnapshotChunks.TIMELINE));
@@ -533,8 +519,7 @@ public final class SavedState implements Records.Visitor {
     if (hasGivenTokens) {
       chunks.begin(SnapshotChunks.TOKENS_USED);
     }
-    Output others = chunks.begin(SnapshotChunks.SEEN);
-    seen.forEach((stripe, progress) -> progress.write(others.writeByte(stripe)));
+    seen.writeProgress(chunks.begin(SnapshotChunks.SEEN));
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
     answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
     parts.write(chunks);
@@ -562,8 +547,7 @@ public final class SavedState implements Records.Visitor {
     hasGivenTokens = false;
     knownStripes.save(null);
     grace = new Grace(0);
-    stripesInUse = 0;
-    seen.clear();
+    seen.forget(Records.EVERY_STRIPE);
     leaseNanos = ServerSettings.LEASE_NANOS;
   }
 
@@ -588,15 +572,11 @@ public final class SavedState implements Records.Visitor {
         firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
         skipsDoubtedBases =
             chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !owns.test(Ids.ROOTS);
-        stripesInUse = chunk.hasRemaining() ? chunk.readFixed() : 0;
+        seen.inUse = chunk.hasRemaining() ? chunk.readFixed() : 0;
         grace = Grace.readRest(graceNanos, chunk);
         eras.restore(chunk);
       }
-      case SnapshotChunks.SEEN -> {
-        while (chunk.hasRemaining()) {
-          seen(chunk.readByte(), Progress.read(chunk));
-        }
-      }
+      case SnapshotChunks.SEEN -> seen.restoreProgress(chunk);
       case SnapshotChunks.ROSTER -> {
         roster.restore(chunk);
         if (predatesInUse && !roster.isEmpty()) {

@@ -5,10 +5,8 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Hello;
-import io.oneheap.protocol.message.ListNews;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNodeCodec;
-import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
@@ -20,9 +18,7 @@ import io.oneheap.replication.base.ReplicaStatus;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.SavedState;
-import io.oneheap.stripe.link.AcceptedLinks;
 import io.oneheap.stripe.link.OtherStripes;
-import io.oneheap.stripe.link.Witnesses;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.SilenceTimer;
 import io.oneheap.stripe.member.Outboxes;
@@ -32,7 +28,6 @@ import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.session.ActiveView;
 import io.oneheap.stripe.session.NodeSession;
 import io.oneheap.stripe.session.OperatorSession;
-import io.oneheap.stripe.session.PeerSession;
 import io.oneheap.stripe.session.Timekeeper;
 import io.oneheap.stripe.settings.ActiveSpread;
 import io.oneheap.stripe.settings.Capacity;
@@ -45,7 +40,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -90,15 +84,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Meters meters;
   private final SavedState saved;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
-  private final AcceptedLinks links;
+  private final PeerGreetings peers;
   private final Placement placement;
-  private final Witnesses witnesses = new Witnesses();
   private final ArrivingFrames arriving = new ArrivingFrames();
   private final Replica replica;
   private @Nullable ActiveView active;
-  private OptionalLong announcedInUse = OptionalLong.empty();
-  private long announcedEra;
-  private boolean announcedRelease;
   private Supplier<List<String>> otherWarnings = List::of;
   private Role role;
   private long tickedAtNanos;
@@ -131,8 +121,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             host.random(),
             settings.replica(),
             new Machine());
-    this.links =
-        new AcceptedLinks(saved.knownStripes(), this::hello, this::greetedBy, this::peerSession);
+    this.peers = new PeerGreetings(saved, () -> role, () -> active, this::greetedBy);
     this.placement = new Placement(settings, saved.knownStripes(), host.disk().directory());
     placement.identify(replica.heap());
     this.role =
@@ -201,7 +190,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     } else if (caller != null && caller.operator != null) {
       caller.operator.closed();
     } else {
-      links.closed(connection);
+      peers.links.closed(connection);
     }
   }
 
@@ -211,8 +200,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     long elapsedNanos = Math.min(nowNanos - tickedAtNanos, MAX_TICK_NANOS);
     tickedAtNanos = nowNanos;
     tickCallers(elapsedNanos);
-    links.tick(elapsedNanos);
-    witnesses.tick(elapsedNanos);
+    peers.tick(elapsedNanos);
     replica.workload().count(counters.batches, counters.nodeBytesSent + counters.nodeBytesReceived);
     replica.tick();
     if (placement.lacksStripes()) {
@@ -235,9 +223,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     do {
       replica.flush();
     } while (active != null && active.settle());
-    if (witnesses.areAwaited() && replica.status().phase() == ReplicaStatus.Phase.MIRROR) {
-      witnesses.stopAwaiting(); // Its active has waited for them, so a failover need not.
-    }
+    peers.trustIfMirror(replica);
     announceRole();
     if (active != null) {
       active.afterFlush();
@@ -275,7 +261,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             settings.capacityBytes(),
             active == null ? 0 : active.grants()),
         counters.toStatus(),
-        lacksData(),
+        peers.lacksData(),
         warnings(log));
   }
 
@@ -324,7 +310,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     if (active != null && active.awaited() > 0) {
       warnings.add("Some locks wait for " + active.awaited() + " nodes to check in or expire.");
     }
-    if (lacksData()) {
+    if (peers.lacksData()) {
       warnings.add("This stripe " + ServerStatus.LACKS_DATA);
     }
     if (active != null) {
@@ -376,7 +362,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
         caller.operator.received(frame);
       } else {
         counters.peerBytesReceived += Connection.FRAME_HEADER_BYTES + frame.length;
-        links.received(connection, frame);
+        peers.links.received(connection, frame);
       }
     } catch (MalformedException e) {
       dismiss(connection, caller, e.getMessage());
@@ -416,18 +402,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     replica.workload().setComplaints(complaining, nodesHeard);
   }
 
-  private Hello hello(Hello caller) {
-    ListNews news = saved.knownStripes().newsFor(caller.news().edition(), releasesLast());
-    return new Hello(
-        role.heap(), role.view(), role.active(), 0, stripesInUse(), saved.progress(), news);
-  }
-
-  private boolean releasesLast() {
-    return active != null && active.edits.releasesLast();
-  }
-
   private void greetedBy(Hello caller) {
-    witnesses.heard(caller);
     StripeList newer = caller.news().list();
     if (newer != null && active != null) {
       active.edits.adopt(newer);
@@ -439,26 +414,10 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     announceRole();
   }
 
-  private boolean lacksData() {
-    return active != null
-        && (active.inUse.hasLostItsData()
-            || witnesses.count(saved.knownStripes(), seen -> !saved.includes(seen)) > 0);
-  }
-
   private @Nullable ActiveView forNodes() {
-    if (active != null && witnesses.haveHadTheirSay(saved.knownStripes(), placement.witnesses())) {
-      witnesses.stopAwaiting(); // A stripe that is added later has seen nothing.
-    }
-    boolean isTrusted = !witnesses.areAwaited() && !lacksData();
-    return isTrusted && active != null && active.inUse.mayServe() ? active : null;
-  }
-
-  private OptionalLong stripesInUse() {
-    return active == null ? OptionalLong.empty() : OptionalLong.of(active.inUse.known());
-  }
-
-  private @Nullable ToPeer peerSession(int stripe) {
-    return active == null ? null : new PeerSession(active, stripe);
+    return active != null && peers.isTrusted(placement.witnesses()) && active.inUse.mayServe()
+        ? active
+        : null;
   }
 
   private void placeReplica() {
@@ -498,16 +457,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private void announceRole() {
     followId();
     followStripes();
-    // The others hear of an era's first change at once, and of the rest with each hello.
-    long era = active == null ? 0 : saved.progress().era();
-    if (!announcedInUse.equals(stripesInUse())
-        || announcedEra != era
-        || announcedRelease != releasesLast()) {
-      announcedRelease = releasesLast();
-      announcedInUse = stripesInUse();
-      announcedEra = era;
-      links.roleChanged();
-    }
+    peers.announceChanges();
     boolean isActive = forNodes() != null;
     long view = active != null ? active.view() : replica.view();
     if (role.heap() == replica.heap() && role.view() == view && role.active() == isActive) {
@@ -518,7 +468,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   private void tellCallers(BiConsumer<NodeSession, Role> tell) {
-    links.roleChanged();
+    peers.links.roleChanged();
     for (Caller caller : callers.values()) {
       if (caller.node != null) {
         tell.accept(caller.node, role);

@@ -32,7 +32,7 @@ public final class Cycles {
 
   private final @Nullable CycleLeader leader;
   private int stripes;
-private int ticks;
+  private int ticks;
 
   /** The leader may still await the answer to this cycle's poll, if that could not be sent. */
   private long lastPolled;
@@ -51,10 +51,9 @@ private int ticks;
     this.log = log;
     this.others = others;
     this.self = settings.stripe();
- this.stripes = saved.stripes().count();
+    this.stripes = saved.stripes().count();
 
-    this.leader =
-        self == LEADER ? new CycleLeader(view, stripes, this::send) : null;
+    this.leader = self == LEADER ? new CycleLeader(view, stripes, this::send) : null;
     this.collector =
         new GarbageCollector(this, saved, log, others, members, furtherRoots, settings, counters);
     others.whenReached(stripe -> giveUp());
@@ -78,13 +77,13 @@ private int ticks;
 
   /** A cycle is among one list's stripes. */
   public void stripesChanged() {
- if (stripes != saved.stripes().count()) {
-  giveUp();
-  stripes = saved.stripes().count();
-  if (leader != null) {
-   leader.setStripes(stripes);
-  }
- }
+    if (stripes != saved.stripes().count()) {
+      giveUp();
+      stripes = saved.stripes().count();
+      if (leader != null) {
+        leader.setStripes(stripes);
+      }
+    }
   }
 
   void giveUp() {

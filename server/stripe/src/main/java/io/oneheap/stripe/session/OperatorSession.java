@@ -1,12 +1,12 @@
 package io.oneheap.stripe.session;
 
-import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Party;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.operator.Reply;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ToServer;

@@ -30,9 +30,9 @@ public final class StripesInUse {
 
   /** Starts from what is saved. Nothing that this has logged may be on its way. */
   void stripesChanged() {
-    logged = saved.stripesInUse();
+    logged = saved.seenStripes().inUse();
     for (int other = 0; saved.stripes().has(other); other++) {
-      loggedProgress[other] = saved.seenOf(other);
+      loggedProgress[other] = saved.seenStripes().progressOf(other);
       others.saw(other, loggedProgress[other]);
     }
   }
@@ -57,7 +57,7 @@ public final class StripesInUse {
 
   /** Returns a bit for each stripe that has had a node, by what is saved here. */
   public long known() {
-    return saved.stripesInUse() | (saved.roster().isEmpty() ? 0 : own);
+    return saved.seenStripes().inUse() | (saved.roster().isEmpty() ? 0 : own);
   }
 
   /**

@@ -150,22 +150,22 @@ class SavedStateTest {
   void theStripesInUseAreKeptUntilARecovery() {
     apply(state, out -> Records.inUse(out, 0b110));
     SavedState copy = restored(state.snapshot());
-    assertThat(copy.stripesInUse()).isEqualTo(0b110);
+    assertThat(copy.seenStripes().inUse()).isEqualTo(0b110);
 
     apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1, 0));
 
-    assertThat(copy.stripesInUse()).isZero();
+    assertThat(copy.seenStripes().inUse()).isZero();
   }
 
   @Test
   void anotherStripesProgressIsKeptUntilARecovery() {
     apply(state, out -> Records.seen(out, 2, new Progress(7, 9)));
     SavedState copy = restored(state.snapshot());
-    assertThat(copy.seenOf(2)).isEqualTo(new Progress(7, 9));
+    assertThat(copy.seenStripes().progressOf(2)).isEqualTo(new Progress(7, 9));
 
     apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1, 0));
 
-    assertThat(copy.seenOf(2)).isEqualTo(Progress.NONE);
+    assertThat(copy.seenStripes().progressOf(2)).isEqualTo(Progress.NONE);
   }
 
   @ParameterizedTest
@@ -175,13 +175,13 @@ class SavedStateTest {
     Records.join(join, 99, "early");
     join.array()[0] = format;
     state.apply(join.toInput(), null);
-    assertThat(state.stripesInUse()).isEqualTo(inUse);
+    assertThat(state.seenStripes().inUse()).isEqualTo(inUse);
 
     Output roster = new Output().writeByte(format).writeByte(SnapshotChunks.ROSTER);
     state.roster().write(() -> roster);
     state.reset();
     state.restore(roster.toInput());
-    assertThat(state.stripesInUse()).isEqualTo(inUse);
+    assertThat(state.seenStripes().inUse()).isEqualTo(inUse);
   }
 
   /** A cell of 64 bytes held a body of 32 in format 4. One of 96 holds 40 in format 5. */

@@ -22,6 +22,7 @@ public final class Actives implements Closeable {
   private final Security security;
   private final Duration limit;
   private final Map<Integer, OperatorLink> links = new HashMap<>();
+  private int founders;
 
   /**
    * Opens nothing yet.
@@ -46,7 +47,10 @@ public final class Actives implements Closeable {
 
   /** Asks the stripe that owns an object or a lock. */
   public <T> T askOwner(long id, Request<T> request) throws IOException {
-    return ask(Topology.stripeOf(id, stripes()), request);
+    if (founders == 0) {
+      founders = ask(serving().get(0), Request.status()).stripes().founders();
+    }
+    return ask(Topology.stripeOf(id, founders), request);
   }
 
   public <T> T ask(int stripe, Request<T> request) throws IOException {

@@ -40,7 +40,7 @@ public final class Census {
           "AcceptedLinks.callers",
           "AcceptedLinks.newestById",
           "Witnesses.seenById",
-          "SavedState.seen",
+          "SeenStripes.progress",
           "Reports.byStripe",
           "ForeignMarks.liveMaps",
           "SavedParts.commits",

@@ -195,18 +195,22 @@ public final class Excuses {
   }
 
   /** An added stripe serves nobody until it has reached all the others. */
-private boolean isJoining(SimulatedStripe stripe) {
- return stripe.index >= cluster.topology.count() && cluster.world.nowNanos() > 0 && cluster.members().contains(stripe) && stripe.active().status().contents().nodes() == 0;
-}
+  private boolean isJoining(SimulatedStripe stripe) {
+    return stripe.index >= cluster.topology.count()
+        && cluster.world.nowNanos() > 0
+        && cluster.members().contains(stripe)
+        && stripe.active().status().contents().nodes() == 0;
+  }
 
-private void sample() {
+  private void sample() {
     for (Trouble trouble : routes.values()) {
       trouble.nanos += trouble.faults > 0 ? SAMPLE_NANOS : 0;
     }
     for (SimulatedStripe stripe : cluster.stripes) {
       Trouble trouble = stripes.get(stripe.index);
       boolean isDown =
-          trouble.faults > 1 || isJoining(stripe)
+          trouble.faults > 1
+              || isJoining(stripe)
               || (trouble.faults == 1
                   && stripe.servers.stream().anyMatch(SimulatedServer::isOutOfStep));
       trouble.hasBeenDown |= isDown;

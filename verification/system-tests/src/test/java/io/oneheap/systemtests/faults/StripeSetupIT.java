@@ -46,7 +46,9 @@ class StripeSetupIT {
             Program.oneheap(folder, "server", "--dir", data, "--servers", address, "--index", "0")
                 .finish()
                 .err())
-        .contains("belongs to a heap of 2 stripes, and the settings list 1 stripe", "List the heap's own stripes");
+        .contains(
+            "belongs to a heap of 2 stripes, and the settings list 1 stripe",
+            "List the heap's own stripes");
     assertThatThrownBy(
             () -> LocalCluster.open(servers.directory(), ClusterSpec.defaults().withStripes(3)))
         .hasMessageContaining("restore --local --stripes 3");

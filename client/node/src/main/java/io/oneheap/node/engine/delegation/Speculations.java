@@ -155,9 +155,9 @@ public final class Speculations {
         return null;
       }
       checks.throwIfFailed(strand); // It may have lost a lock while it waited.
- if (memberships.isStriped()) {
- return Verdict.UNFIT; // The heap has grown since the run began.
-} else if (!areWholeObjectsUnchanged(run)) {
+      if (memberships.isStriped()) {
+        return Verdict.UNFIT; // The heap has grown since the run began.
+      } else if (!areWholeObjectsUnchanged(run)) {
         return refused(run);
       } else if (memberships.unchecked != 0 || !send(strand, run)) {
         drafting.undo(strand);

@@ -166,8 +166,8 @@ public final class Memberships {
     founders = list.founders();
     places = list.places();
     if (becomesStriped) {
-      stamps.raiseFloor(
-          stamps.highest()); // Until now, threads have kept their floors to themselves.
+      // Until now, threads have kept their floors to themselves.
+      stamps.raiseFloor(stamps.highest());
     }
   }
 
