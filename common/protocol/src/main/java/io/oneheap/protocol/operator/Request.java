@@ -121,7 +121,7 @@ public final class Request<T> {
     return new Request<>(begin(RAISE).writeVar(level), Release::readLevel);
   }
 
-  /** The result is the edition that is then saved. */
+  /** The result is the edition that is logged. The status shows when it is saved. */
   public static Request<Long> editStripes(StripeList next) {
     return new Request<>(next.write(begin(EDIT_STRIPES)), Input::readVar);
   }

@@ -1,11 +1,11 @@
 package io.oneheap.stripe.backup;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeId;
-import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.archive.Archive;
 import io.oneheap.replication.archive.Moment;
 import io.oneheap.replication.backup.BackupFile;
@@ -69,8 +69,7 @@ public final class Replay {
 
   private static SavedState emptyState(ObjectStore store, long stripeId) {
     store.clear();
-    LongPredicate owns =
-        id -> Topology.stripeOf(id, StripeId.count(stripeId)) == StripeId.stripe(stripeId);
+    LongPredicate owns = id -> StripeId.ownsAtFirst(stripeId, Ids.partition(id));
     return new SavedState(store, owns, new Counters(), WORKING_BYTES);
   }
 

@@ -13,6 +13,7 @@ import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.protocol.TypeTableGaps;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.batch.Room;
 import java.util.ArrayList;

@@ -164,13 +164,8 @@ public final class OperatorSession implements ToServer {
 
   @Override
   public void editStripes(StripeList next) {
-    Runnable answer = () -> connection.send(Reply.ofNumber(saved.stripes().edition()));
-    obeyAsActive(
-        active ->
-            active
-                .edits
-                .edit(next)
-                .ifPresentOrElse(this::refuse, () -> active.log.afterConfirmation(answer)));
+    Runnable answer = () -> connection.send(Reply.ofNumber(next.edition()));
+    obeyAsActive(active -> active.edits.edit(next).ifPresentOrElse(this::refuse, answer));
   }
 
   @Override

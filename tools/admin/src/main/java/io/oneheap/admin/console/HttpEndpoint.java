@@ -63,8 +63,8 @@ public final class HttpEndpoint implements AutoCloseable {
    * @param callers how many connections it keeps at most
    * @throws IOException if the address cannot be used; the message says why
    */
-public HttpEndpoint(Address listen, int callers, StripeServers stripe) throws IOException {
- this(listen, callers, stripe.security(), serverPages(stripe));
+  public HttpEndpoint(Address listen, int callers, StripeServers stripe) throws IOException {
+    this(listen, callers, stripe.security(), serverPages(stripe));
   }
 
   /** Starts to serve only the metrics of a backup that follows the heap. */
@@ -90,8 +90,7 @@ public HttpEndpoint(Address listen, int callers, StripeServers stripe) throws IO
     http.start();
   }
 
-  private static Map<String, Page> serverPages(
-      StripeServers stripe) {
+  private static Map<String, Page> serverPages(StripeServers stripe) {
     Map<String, Page> pages = new LinkedHashMap<>();
 
     pages.put("/", file("console.html", "text/html"));

@@ -41,7 +41,7 @@ public final class Resizer {
     StripeList list = cluster.list();
     SimulatedStripe spare = cluster.stripes.get(list.count());
     ServerStatus status = spare.active().status();
-    if (status.isActive() && status.awaitsAdding()) {
+    if (spare.active().isInStep() && status.isActive() && status.awaitsAdding()) {
       SimulatedOperator.edit(
           cluster, "adding a stripe", list.adding(status.heap(), status.servers()));
     } else if (status.isRemoved() && faults.areAllHealed()) {
