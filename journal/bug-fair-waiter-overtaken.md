@@ -49,3 +49,5 @@ Calls in 1.5 s by two nodes and one server, on three cores. Each is one cold run
 - If the paused node has the lobby's write grant, a writer waits there before it recalls anything. Other nodes that have the read grant go on reading meanwhile.
 
 **Tests:** `FairnessAndClocksIT`. All six new cases failed before the fix.
+At 290ec629, two short checks of the promises broke nothing: five faults on two stripes with part of the load, and three on four stripes with all of it.
+They judged only 375 pairs of waiters, and the bug had shown in 2 of 1,636. So the tests are the evidence for the fix.
