@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,6 +47,17 @@ public interface Heap {
    * may be any number of names. All the conditions of one name wake together.
    */
   Lock lock(String name);
+
+  /**
+   * Returns the shared semaphore of this name, which has {@code count} permits for all nodes. A
+   * permit belongs to the node that acquired it, and comes free when that node's lease ends. Its
+   * release then throws {@link LeaseExpiredException}, and releasing more than the node has
+   * acquired throws {@code IllegalStateException}. A node's first call sets the count for all, and
+   * so does one with another count than its last.
+   *
+   * @throws IllegalArgumentException if the name is empty, or the count is negative
+   */
+  Semaphore permits(String name, int count);
 
   /**
    * Returns the shared executor of this name, and has this node run its tasks from now on. A task

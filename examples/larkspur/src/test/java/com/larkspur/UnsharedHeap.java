@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,6 +45,11 @@ public final class UnsharedHeap implements Heap {
 
   @Override
   public <K, V> ConcurrentMap<K, V> cache(String name, Duration life, long maxEntries) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Semaphore permits(String name, int count) {
     throw new UnsupportedOperationException();
   }
 

@@ -107,6 +107,8 @@ public final class CoordinationCatalog implements Catalog {
   public @Nullable String remedyFor(Class<?> type) {
     if (type == NamedLock.class) {
       return "Store the lock's name, and pass that to Heap.lock on each node.";
+    } else if (type == LeasedSemaphore.class) {
+      return "Store the permits' name, and pass that to Heap.permits on each node.";
     } else if (KINDS.containsKey(type.getName())) {
       return "It was created outside the woven packages, where its use cannot be tracked. Create"
           + " it in your own code, or add its creator to the agent's packages.";

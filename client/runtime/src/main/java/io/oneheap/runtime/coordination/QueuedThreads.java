@@ -44,6 +44,9 @@ public final class QueuedThreads {
   }
 
   private static int queued(Semaphore semaphore, String method) {
+    if (semaphore instanceof LeasedSemaphore) {
+      throw LockCore.cannotCount(method);
+    }
     if (!(semaphore instanceof ShareableSemaphore ours)) {
       return semaphore.getQueueLength();
     } else if (ours.oneheapHandle() != null) {

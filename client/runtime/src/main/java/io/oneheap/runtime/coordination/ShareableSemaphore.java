@@ -55,7 +55,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
     return taken != null;
   }
 
-  private static void requireNotNegative(int count) {
+  static void requireNotNegative(int count) {
     if (count < 0) {
       throw new IllegalArgumentException("A negative number of permits: " + count);
     }

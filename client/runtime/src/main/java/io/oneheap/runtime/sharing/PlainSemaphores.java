@@ -3,6 +3,7 @@ package io.oneheap.runtime.sharing;
 import io.oneheap.node.section.UnsharedLocks;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
+import io.oneheap.runtime.spi.HeapBacked;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class PlainSemaphores {
 
   /** {@code method} is a cell that is true until such a method ends. */
   static void acquired(Semaphore semaphore, boolean @Nullable [] method) {
-    if (Shared.handleOf(semaphore) != null) {
+    if (semaphore instanceof HeapBacked || Shared.handleOf(semaphore) != null) {
       return;
     }
     Use use = useOf(semaphore);

@@ -86,9 +86,9 @@ class CoordinationTimings {
       } while (!atomic.compareAndSet(seen, seen + 1));
     }
 
-    void borrow() throws InterruptedException {
-      permits.acquire();
-      permits.release();
+    static void borrow(Semaphore from) throws InterruptedException {
+      from.acquire();
+      from.release();
     }
 
     void putAndTake() throws InterruptedException {
@@ -157,9 +157,15 @@ class CoordinationTimings {
         new Feature(
             "`ConcurrentHashMap.merge`, one key", true, it -> it.map.merge("key", 1L, Long::sum)),
         new Feature("`countDown`", true, it -> it.latch.countDown()),
-        new Feature("`acquire` and `release`, 4 permits", false, Things::borrow),
+        new Feature("`acquire` and `release`, 4 permits", false, it -> Things.borrow(it.permits)),
+        new Feature("The same with `heap.permits`", false, it -> Things.borrow(Leased.PERMITS)),
         new Feature("`put` and `take`", false, Things::putAndTake),
         new Feature("`poll` of an empty queue", false, it -> it.queues.get(0).poll()));
+  }
+
+  /** Only nodes load this. */
+  private static final class Leased {
+    static final Semaphore PERMITS = Heap.connect().permits("leased", 4);
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class WatchTimings {
   private static final int MANY = Integer.getInteger("watches", 10_000);
   private static final int ROUNDS = 5;
+  private static final int HOT_ROUNDS = 18;
   private static final int SAMPLES = 200;
 
   @RegisterExtension static final TestCluster CLUSTER = Stopwatch.cluster();
@@ -53,7 +54,7 @@ class WatchTimings {
     List<TestNode> writers = Stream.generate(() -> Stopwatch.node(CLUSTER)).limit(2).toList();
     List<TestNode> watchers = Stream.generate(() -> Stopwatch.node(CLUSTER)).limit(3).toList();
     watchedRate(writers, watchers, 20); // For the compilers.
-    for (int round = 0; round < ROUNDS; round++) {
+    for (int round = 0; round < HOT_ROUNDS; round++) {
       System.out.printf(
           "Changes a second: %,d unwatched, %,d with 3 watching nodes%n",
           rate(writers, 2), watchedRate(writers, watchers, 2));

@@ -1,0 +1,139 @@
+package io.oneheap.runtime.coordination;
+
+import static io.oneheap.runtime.coordination.ShareableSemaphore.requireNotNegative;
+import static java.util.Objects.requireNonNullElse;
+
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.host.TimedCalls;
+import io.oneheap.node.section.Strand;
+import io.oneheap.runtime.monitors.PermitLedger;
+import io.oneheap.runtime.monitors.Waiters;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Traps;
+import io.oneheap.runtime.spi.HeapBacked;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** What {@link io.oneheap.Heap#permits} returns. Threads wait by watching the ledger's object. */
+@SuppressWarnings("serial") // It belongs to one node, so serializing it throws.
+final class LeasedSemaphore extends Semaphore implements HeapBacked {
+  final PermitLedger ledger;
+
+  /** The count that this node last asked for, or -1. */
+  volatile int askedCount = -1;
+
+  private final String name;
+  private final WaitingLine line;
+
+  LeasedSemaphore(String name, Gauge stored) {
+    super(0);
+    this.name = name;
+    ledger = new PermitLedger(stored.settle(), name);
+    line = new WaitingLine(stored, false);
+  }
+
+  void setCount(int count) {
+    synchronized (line) { // Not on this, which is the program's to lock.
+      ledger.setCount(count);
+      askedCount = count;
+    }
+  }
+
+  /** A shipped or speculated section may be undone, and this may not. */
+  private static void begin(int permits) {
+    requireNotNegative(permits);
+    Traps.trap("uses heap.permits");
+  }
+
+  private boolean await(int permits, TimeLimit limit) throws InterruptedException {
+    begin(permits);
+    return line.await(() -> ledger.take(available -> permits), limit) != null;
+  }
+
+  @Override
+  public void acquire() throws InterruptedException {
+    acquire(1);
+  }
+
+  @Override
+  public void acquire(int permits) throws InterruptedException {
+    await(permits, TimeLimit.of(Waiters.FOREVER));
+  }
+
+  @Override
+  public void acquireUninterruptibly() {
+    acquireUninterruptibly(1);
+  }
+
+  @Override
+  public void acquireUninterruptibly(int permits) {
+    TimedCalls.despiteInterrupts(() -> await(permits, TimeLimit.NONE));
+  }
+
+  @Override
+  public boolean tryAcquire() {
+    return tryAcquire(1);
+  }
+
+  @Override
+  public boolean tryAcquire(int permits) {
+    begin(permits);
+    return ledger.take(available -> permits) != null;
+  }
+
+  @Override
+  public boolean tryAcquire(long time, TimeUnit unit) throws InterruptedException {
+    return tryAcquire(1, time, unit);
+  }
+
+  @Override
+  public boolean tryAcquire(int permits, long time, TimeUnit unit) throws InterruptedException {
+    return await(permits, TimeLimit.of(unit.toNanos(time)));
+  }
+
+  @Override
+  public void release() {
+    release(1);
+  }
+
+  @Override
+  public void release(int permits) {
+    begin(permits);
+    Node node = Shared.node();
+    Strand strand = node.strand();
+    boolean wereLive;
+    try {
+      if (strand.holdsWriteLock() && !strand.isAtomic() && !strand.isInSnapshot()) {
+        node.commitListeners.save(strand); // The next holder must see the thread's writes.
+      }
+    } finally {
+      wereLive = ledger.giveBack(permits);
+    }
+    if (!wereLive) {
+      throw node.fail(
+          strand,
+          new LeaseExpiredException(
+              "This node's lease ended while it held permits of \""
+                  + name
+                  + "\", so other nodes may have had them since. They need no further release."));
+    }
+  }
+
+  @Override
+  public int availablePermits() {
+    begin(0);
+    return ledger.available();
+  }
+
+  @Override
+  public int drainPermits() {
+    begin(0);
+    return requireNonNullElse(ledger.take(available -> Math.max(0, available)), 0);
+  }
+
+  @Override
+  public String toString() {
+    return "Heap.permits(" + name + ")";
+  }
+}

@@ -1,0 +1,182 @@
+package io.oneheap.systemtests.coordination;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.Heap;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.UnshareableException;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Permits last exactly as long as their node's lease. */
+class PermitsIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+  private static TestNode first;
+  private static TestNode second;
+
+  @BeforeAll
+  static void startNodes() {
+    first = CLUSTER.node();
+    second = CLUSTER.node();
+  }
+
+  @Test
+  void noMoreAreHeldThanTheCountThroughAFailover() {
+    first.run(heap -> heap.permits("busy", 4).acquire());
+    List<Pending<Void>> users =
+        IntStream.range(0, 8)
+            .mapToObj(i -> (i % 2 == 0 ? first : second).start(PermitsIT::useOften))
+            .toList();
+    first.run(PermitsIT::useOften);
+    CLUSTER.servers().active(0).kill();
+    second.run(PermitsIT::useOften);
+    users.forEach(Pending::get);
+    second.run(heap -> assertThat(heap.permits("busy", 4).availablePermits()).isEqualTo(3));
+    first.run(heap -> heap.permits("busy", 4).release());
+    second.run(heap -> assertThat(heap.permits("busy", 4).drainPermits()).isEqualTo(4));
+  }
+
+  private static void useOften(Heap heap) {
+    Semaphore permits = heap.permits("busy", 4);
+    AtomicInteger inside = heap.root("inside", AtomicInteger::new);
+    for (int i = 0; i < 20; i++) {
+      int count = 1 + i % 2;
+      permits.acquireUninterruptibly(count);
+      assertThat(inside.addAndGet(count)).isLessThanOrEqualTo(3);
+      assertThat(inside.addAndGet(-count)).isNotNegative();
+      permits.release(count);
+    }
+  }
+
+  @Test
+  void aKilledNodesPermitsGoToAWaiter_andALiveNodeKeepsItsOwn() {
+    TestNode doomed = CLUSTER.node();
+    doomed.run(heap -> heap.permits("checkout", 100).acquire(40));
+    first.run(heap -> heap.permits("checkout", 100).acquire(60));
+    second.run(
+        heap -> assertThat(heap.permits("checkout", 100).tryAcquire(50, MILLISECONDS)).isFalse());
+    doomed.process().kill();
+    second.run(
+        heap -> {
+          assertThat(heap.permits("checkout", 100).tryAcquire(40, 1, MINUTES)).isTrue();
+          assertThat(heap.permits("checkout", 100).tryAcquire()).isFalse();
+        });
+    first.run(heap -> heap.permits("checkout", 100).release(60));
+  }
+
+  @Test
+  void anExpiredNodeIsToldAtItsRelease_whichFreesNobodysPermit() {
+    first.run(heap -> heap.permits("frozen", 3).acquire(2));
+    first.process().freeze();
+    second.run(heap -> heap.permits("frozen", 3).acquire(2));
+    first.process().thaw();
+    first.run(PermitsIT::releaseLostPermit);
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("frozen", 3);
+          permits.acquire();
+          permits.release(); // This thread's own is a new one.
+          permits.acquire();
+        });
+    first.run(PermitsIT::releaseLostPermit);
+    second.run(heap -> assertThat(heap.permits("frozen", 3).availablePermits()).isZero());
+    first.run(heap -> heap.permits("frozen", 3).release());
+    second.run(heap -> assertThat(heap.permits("frozen", 3).availablePermits()).isOne());
+  }
+
+  private static void releaseLostPermit(Heap heap) {
+    assertThatThrownBy(() -> heap.permits("frozen", 3).release())
+        .isInstanceOf(LeaseExpiredException.class)
+        .hasMessageContaining("\"frozen\"");
+  }
+
+  @Test
+  void aNewCountHoldsForAllAndTakesNoPermitAway() {
+    first.run(heap -> heap.permits("resized", 5).acquire(4));
+    second.run(heap -> assertThat(heap.permits("resized", 2).drainPermits()).isZero());
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("resized", 5);
+          assertThat(permits.availablePermits()).isEqualTo(-2);
+          permits.release(4);
+          assertThat(permits.availablePermits()).isEqualTo(2);
+        });
+    Pending<Void> waiter = first.start(heap -> heap.permits("resized", 5).acquire(7));
+    second.run(heap -> heap.permits("resized", 7));
+    waiter.get();
+  }
+
+  @Test
+  void aReleaseSavesTheThreadsWrites_andNoAtomicBodyUndoesACall() {
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("writes", 1);
+          int[] cell = heap.root("cell", () -> new int[1]);
+          Runnable failing =
+              () -> {
+                permits.acquireUninterruptibly();
+                throw new ArithmeticException();
+              };
+          assertThatThrownBy(() -> heap.atomically(List.of(cell), failing))
+              .isInstanceOf(ArithmeticException.class);
+          assertThat(permits.availablePermits()).isZero();
+          heap.permits("read", 0);
+        });
+    Pending<Void> writer =
+        first.start(
+            heap -> {
+              int[] cell = heap.root("cell", () -> new int[1]);
+              synchronized (cell) {
+                cell[0] = 7;
+                heap.permits("writes", 1).release();
+                heap.permits("read", 0).acquire();
+              }
+            });
+    second.run(
+        heap -> {
+          heap.permits("writes", 1).acquire();
+          assertThat(heap.root("cell", () -> new int[1])[0]).isEqualTo(7);
+          heap.permits("read", 1);
+        });
+    writer.get();
+  }
+
+  @Test
+  void badCallsAreRefusedAndChangeNothing() {
+    first.run(heap -> heap.permits("bad", 2).acquire());
+    second.run(
+        heap -> {
+          Semaphore permits = heap.permits("bad", 2);
+          assertThatNullPointerException().isThrownBy(() -> heap.permits(null, 1));
+          assertThatIllegalArgumentException().isThrownBy(() -> heap.permits("", 1));
+          assertThatIllegalArgumentException().isThrownBy(() -> heap.permits("bad", -1));
+          assertThatIllegalArgumentException().isThrownBy(() -> permits.tryAcquire(-1));
+          assertThatIllegalArgumentException().isThrownBy(() -> permits.release(-1));
+          assertThatIllegalStateException()
+              .isThrownBy(permits::release)
+              .withMessageContaining("this node holds 0");
+          assertThatThrownBy(() -> heap.root("stored", () -> permits))
+              .isInstanceOf(UnshareableException.class)
+              .hasMessageContaining("Heap.permits");
+          assertThatThrownBy(() -> permits.getQueueLength())
+              .isInstanceOf(UnshareableException.class);
+          Thread.currentThread().interrupt();
+          assertThatThrownBy(permits::acquire).isInstanceOf(InterruptedException.class);
+          assertThat(permits.availablePermits()).isOne();
+        });
+  }
+}
