@@ -118,7 +118,7 @@ class RenderingsInFaultsIT {
     assertPrints(Way.ONCE_SHARED_COUNTER, "time 1: ");
   }
 
-  /** The known issue {@code fault-splits-streamed-rendering}. */
+  /** A limit: see docs/limits.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void oneThatWritesToAStreamShowsOneMoment() {
