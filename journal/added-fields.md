@@ -14,7 +14,7 @@ A primitive's slot is empty only if its maker lacked the field. A reference's is
 | A marker in each padded slot | Every write must look at the length. It also writes slots that other locks guard, so right programs would be refused for lost updates |
 | A marker for a stored null, in fields with an initializer (chosen) | Such a field is seldom null. The type table says which fields do this, so all versions agree, and what earlier releases stored reads as it did |
 
-Only the last was built. A read of a primitive gains one comparison, and a read of a null one look-up in the layout.
+Only the last was built. A read of a primitive gains one comparison, and a read of a null one look-up in the layout. Neither was timed.
 
 ## Finding the value
 

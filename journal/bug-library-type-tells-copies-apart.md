@@ -6,6 +6,7 @@
 - **Fix:** every comparison is woven, unless a side is an array, a `Class`, a `ClassLoader`, an `Enum` or a `Thread`. One with a library's type first tests a flag.
   `LibraryTypes` sets it once a class with a library's supertype has a copied constant, or has both a constant and a shared instance.
 - **Test:** `StaticValuesIT.aListedConstantIsOneUnderALibrarysOwnType`, and the one after it. Both failed before.
+- **Cost:** not settled. Gson round trips with nothing shared took 37.1, 22.6, 23.2 and 41.6 ms before, and 24.6, 22.7, 30.9 and 43.0 ms after, in turns on three cores of a machine with a load of about 100. An application's start was not timed.
 
 | Not chosen | Why |
 |---|---|
