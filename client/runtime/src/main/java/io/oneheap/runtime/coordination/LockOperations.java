@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ public final class LockOperations {
 
   public static Lock named(String name) {
     return new NamedLock(name);
+  }
+
+  /** Returns an object's monitor as an explicit lock. */
+  public static ReentrantLock of(Handle object) {
+    ShareableReentrantLock lock = new ShareableReentrantLock();
+    lock.oneheapHandle(object);
+    lock.core.oneheapHandle(object);
+    return lock;
   }
 
   /** Either half of a read-write lock stands for its write lock. */

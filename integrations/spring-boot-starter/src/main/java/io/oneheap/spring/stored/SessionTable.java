@@ -1,5 +1,6 @@
 package io.oneheap.spring.stored;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionTable {
   private final Heap heap;
+  private final FrameworkHooks hooks;
   private final LongSupplier clock;
   private final Map<String, StoredSession> byId;
   private final Map<String, Set<StoredSession>> byPrincipal;
@@ -27,13 +29,15 @@ public final class SessionTable {
 
   private final Timetable timetable;
 
-  public SessionTable(Heap heap, String prefix, LongSupplier clock) {
+  public SessionTable(Heap heap, FrameworkHooks hooks, String prefix, LongSupplier clock) {
     this.clock = clock;
     this.heap = heap;
+    this.hooks = hooks;
     this.byId = heap.root(prefix + "/ids", ConcurrentHashMap::new);
     this.byPrincipal = heap.root(prefix + "/principals", ConcurrentHashMap::new);
     this.ousted = heap.root(prefix + "/ousted", ConcurrentHashMap::new);
-    this.timetable = new Timetable(heap.root(prefix + "/timetable", ConcurrentHashMap::new), clock);
+    this.timetable =
+        new Timetable(heap.root(prefix + "/timetable", ConcurrentHashMap::new), hooks, clock);
   }
 
   public Timetable timetable() {
@@ -42,6 +46,11 @@ public final class SessionTable {
 
   public @Nullable StoredSession find(String id) {
     return byId.get(id);
+  }
+
+  /** Shares a new session where its id's entry will be, so that sessions spread as their ids do. */
+  public void place(StoredSession session) {
+    hooks.shareBeside(session, hooks.lockOfKey(byId, session.id()));
   }
 
   /** Call it after filing the session, so a node that dies in between leaves nothing for good. */
@@ -88,7 +97,7 @@ public final class SessionTable {
   public void changeTimeout(StoredSession session, Duration timeout) {
     if (session.timeout().toMillis() != timeout.toMillis()) {
       session.timeout(timeout, clock.getAsLong());
-      timetable.file(session, () -> {});
+      timetable.file(session);
     }
   }
 

@@ -2,6 +2,7 @@ package io.oneheap.spring.stored;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.FrameworkHooks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,15 @@ public final class Timetable {
   /** The newest page of each time. */
   private final Map<Long, Page> pages;
 
-  /** The page that this node is filling for each time. Not shared. */
-  private final Map<Long, Page> open = new ConcurrentHashMap<>();
+  /** The pages that this node is filling. Not shared. */
+  private final Map<Slot, Page> open = new ConcurrentHashMap<>();
 
+  private final FrameworkHooks hooks;
   private final LongSupplier clock;
   private final Lock turning = new ReentrantLock();
+
+  /** A page is on its sessions' stripe, since a batch over two would hold up the page's lock. */
+  private record Slot(long time, int stripe) {}
 
   static final class Page {
     private final @Nullable Page older;
@@ -43,13 +48,12 @@ public final class Timetable {
       this.older = older;
     }
 
-    synchronized boolean add(Entry entry, Runnable whenShared) {
+    synchronized boolean add(Entry entry) {
       if (closed || sessions.size() == PAGE_SIZE) {
         return false;
       }
       timeoutChanges.add(entry.timeoutChanges);
       sessions.add(entry.session);
-      whenShared.run();
       return true;
     }
 
@@ -80,27 +84,28 @@ public final class Timetable {
     }
   }
 
-  Timetable(Map<Long, Page> pages, LongSupplier clock) {
+  Timetable(Map<Long, Page> pages, FrameworkHooks hooks, LongSupplier clock) {
+    this.hooks = hooks;
     this.clock = clock;
     this.pages = pages;
   }
 
-  /** Runs {@code whenShared} once the session is shared, and before it is saved. */
-  public void file(StoredSession session, Runnable whenShared) {
-    file(new Entry(session, session.timeoutChanges()), session.deadlineMillis(), whenShared);
+  /** Files a shared session for its deadline. */
+  public void file(StoredSession session) {
+    file(new Entry(session, session.timeoutChanges()), session.deadlineMillis());
   }
 
   /** Files an entry for its session's deadline, or for soon if that has passed. */
   public void file(Entry entry) {
-    file(entry, entry.session.deadlineMillis(), () -> {});
+    file(entry, entry.session.deadlineMillis());
   }
 
   /** Files an entry that counts until the session has ended, whatever its timeout becomes. */
   public void fileSoon(StoredSession session) {
-    file(new Entry(session, Integer.MAX_VALUE), clock.getAsLong(), () -> {});
+    file(new Entry(session, Integer.MAX_VALUE), clock.getAsLong());
   }
 
-  private void file(Entry entry, long deadline, Runnable whenShared) {
+  private void file(Entry entry, long deadline) {
     if (deadline == StoredSession.NEVER) {
       return;
     }
@@ -109,27 +114,34 @@ public final class Timetable {
     long wait = Math.max(0, deadline - now);
     long step = Long.highestOneBit(Math.max(FINEST_MILLIS, wait / TIMES_IN_A_WAIT));
     long time = ((now + wait) / step + 1) * step;
-    Page page = open.get(time);
-    while (page == null || !page.add(entry, whenShared)) {
-      page = turn(time, page);
+    Slot slot = new Slot(time, hooks.stripeOf(entry.session));
+    Page page = open.get(slot);
+    while (page == null || !page.add(entry)) {
+      page = turn(slot, page, entry.session);
     }
   }
 
   /** Returns the page after {@code full}. */
-  private Page turn(long time, @Nullable Page full) {
+  private Page turn(Slot slot, @Nullable Page full, StoredSession first) {
     turning.lock();
     try {
-      Page page = open.get(time);
+      Page page = open.get(slot);
       if (page == null || page.equals(full)) {
-        page = requireNonNull(pages.compute(time, (same, older) -> new Page(older)));
+        page = requireNonNull(pages.compute(slot.time, (same, older) -> newPage(older, first)));
         long now = clock.getAsLong();
-        open.keySet().removeIf(each -> each < now);
-        open.put(time, page);
+        open.keySet().removeIf(each -> each.time < now);
+        open.put(slot, page);
       }
       return page;
     } finally {
       turning.unlock();
     }
+  }
+
+  private Page newPage(@Nullable Page older, StoredSession first) {
+    Page page = new Page(older);
+    hooks.shareBeside(page, first);
+    return page;
   }
 
   /** Returns the times that have come, earliest first. */

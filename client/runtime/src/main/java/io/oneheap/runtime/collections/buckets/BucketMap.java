@@ -302,7 +302,12 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   private Handle bucketFor(@Nullable Object key) {
     writer();
-    return node.handle(bucketToWrite(requireNonNull(key)));
+    return lockOf(requireNonNull(key));
+  }
+
+  /** Returns a key's bucket, which is also its lock. */
+  public Handle lockOf(Object key) {
+    return node.handle(bucketToWrite(key));
   }
 
   /** A change {@code isBlind} if it ignores the old value, and so may rest on an earlier read. */
