@@ -7,6 +7,7 @@ import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Reply.Reach;
 import io.oneheap.protocol.operator.ServerStatus;
@@ -145,8 +146,8 @@ final class Follower {
   private List<Reach> askActives(long stamp, Topology topology) {
     List<Reach> answers =
         askAll(feeds, feed -> feed.reach(stamp, copied.getOrDefault(feed.id, Progress.NONE)));
-    Topology now = answers.get(0).status().topology();
-    if (!now.equals(topology) || now.count() != feeds.size()) {
+    StripeList now = answers.get(0).status().stripes();
+    if (!now.topology().equals(topology) || !now.ids().equals(stripeIds())) {
       throw new ClusterException("The heap's servers have changed.");
     } else if (answers.stream().anyMatch(answer -> answer.status().lacksData())) {
       throw new ClusterException("A stripe " + ServerStatus.LACKS_DATA);
@@ -172,7 +173,7 @@ final class Follower {
     if (archive.add(rounds)) {
       listener.added(archive.latest().orElseThrow());
     }
-    snapshots.advance(feeds.stream().map(feed -> feed.id).toList());
+    snapshots.advance(stripeIds());
     LockSupport.parkNanos(begunNanos + MOMENT_EVERY.toNanos() - System.nanoTime());
   }
 
@@ -237,6 +238,10 @@ final class Follower {
               .formatted(StripeId.stripe(feed.id)));
       archive.startAt(feed.id, end);
     }
+  }
+
+  private List<Long> stripeIds() {
+    return feeds.stream().map(feed -> feed.id).toList();
   }
 
   private long position(StripeFeed feed) {
