@@ -35,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InitCommand.class,
       RotateCommand.class,
       ServerMain.class,
+      StripesCommand.class,
       SwitchoverCommand.class,
       UpgradeCommand.class,
       EvictCommand.class,

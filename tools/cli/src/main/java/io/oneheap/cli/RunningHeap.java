@@ -41,7 +41,7 @@ final class RunningHeap {
     this(cluster.servers(), cluster.security(Party.OPERATOR));
   }
 
-  private RunningHeap(List<Address> seeds, Security security) {
+  RunningHeap(List<Address> seeds, Security security) {
     this.seeds = seeds;
     this.security = security;
   }

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every server of a heap for its status, knowing at first only some of them. */
@@ -36,7 +38,9 @@ final class StripeSurvey {
     StripeSurvey survey = new StripeSurvey(security, limit);
     seeds.forEach(survey::begin);
     Optional<ServerStatus> first =
-        seeds.stream().map(seed -> survey.await(seed).status()).filter(s -> s != null).findFirst();
+        survey
+            .first(seeds, status -> status.stripes().isKnown())
+            .or(() -> survey.first(seeds, any -> true));
     // The seed may be the only name under which that server can be reached from here.
     first.ifPresent(
         status -> {
@@ -46,6 +50,13 @@ final class StripeSurvey {
     List<List<Address>> stripes = first.map(one -> one.topology().stripes()).orElse(List.of(seeds));
     stripes.forEach(servers -> servers.forEach(survey::begin));
     return stripes.stream().map(servers -> servers.stream().map(survey::await).toList()).toList();
+  }
+
+  private Optional<ServerStatus> first(List<Address> seeds, Predicate<ServerStatus> test) {
+    return seeds.stream()
+        .flatMap(seed -> Stream.ofNullable(await(seed).status()))
+        .filter(test)
+        .findFirst();
   }
 
   private void begin(Address server) {

@@ -19,10 +19,15 @@ public final class Await {
 
   /** Returns the first value that the probe finds, or nothing once the limit has passed. */
   public static <T> Optional<T> value(Duration limit, Supplier<Optional<T>> probe) {
+    return value(limit, POLL, probe);
+  }
+
+  /** The same, with so long a rest between two looks. */
+  public static <T> Optional<T> value(Duration limit, Duration rest, Supplier<Optional<T>> probe) {
     long deadlineNanos = System.nanoTime() + limit.toNanos();
     Optional<T> found = probe.get();
     while (found.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-      sleep(POLL);
+      sleep(rest);
       found = probe.get();
     }
     return found;

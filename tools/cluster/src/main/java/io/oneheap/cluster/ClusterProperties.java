@@ -6,15 +6,16 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.IntStream;
 
 /**
  * What a cluster's directory remembers between runs: its stripes, their size, and the first port.
+ *
+ * @param beganAlone whether it was created with one stripe, whose files then keep their short names
  */
-record ClusterProperties(int stripes, int size, int port) {
+record ClusterProperties(int stripes, int size, int port, boolean beganAlone) {
   private static final String FILE = "cluster.properties";
   private static final String VERSION = "1";
   private static final int FULL_SIZE = 3;
@@ -39,7 +40,7 @@ record ClusterProperties(int stripes, int size, int port) {
     int size = spec.size() == null ? FULL_SIZE : spec.size();
     int stripes = spec.stripes() == null ? 1 : spec.stripes();
     int port = spec.port() == null ? Ports.free(stripes * FULL_SIZE) : spec.port();
-    return new ClusterProperties(stripes, size, port);
+    return new ClusterProperties(stripes, size, port, stripes == 1);
   }
 
   static boolean existsIn(Path directory) {
@@ -54,29 +55,37 @@ record ClusterProperties(int stripes, int size, int port) {
       if (!VERSION.equals(saved.getProperty("version"))) {
         throw new ClusterException(file + " is damaged, or from another version of OneHeap");
       }
+      int stripes = Integer.parseInt(saved.getProperty("stripes", "1"));
       return new ClusterProperties(
-          Integer.parseInt(saved.getProperty("stripes", "1")),
+          stripes,
           Integer.parseInt(saved.getProperty("servers")),
-          Integer.parseInt(saved.getProperty("port")));
+          Integer.parseInt(saved.getProperty("port")),
+          Boolean.parseBoolean(saved.getProperty("began.alone", String.valueOf(stripes == 1))));
     } catch (IOException | IllegalArgumentException e) {
       throw new ClusterException("Could not read " + file, e);
     }
   }
 
   void write(Path directory) throws IOException {
-    Files.write(
+    Directories.replace(
         directory.resolve(FILE),
-        List.of("version=" + VERSION, "stripes=" + stripes, "servers=" + size, "port=" + port),
-        StandardOpenOption.CREATE_NEW,
-        StandardOpenOption.SYNC);
+        List.of(
+            "version=" + VERSION,
+            "stripes=" + stripes,
+            "servers=" + size,
+            "port=" + port,
+            "began.alone=" + beganAlone));
+  }
+
+  ClusterProperties withStripes(int count) {
+    return new ClusterProperties(count, size, port, beganAlone);
   }
 
   /** Fails if the caller asked for another layout than the directory has. */
   ClusterProperties matching(ClusterSpec spec, Path directory) {
     if (spec.stripes() != null && spec.stripes() != stripes) {
       throw new ClusterException(
-          ("The number of stripes in %s is %d. To change it, run `oneheap backup`, and then"
-                  + " `oneheap restore --local --stripes %d` into a new directory.")
+          "The number of stripes in %s is %d. To change it, run `oneheap resize --stripes %d`."
               .formatted(directory, stripes, spec.stripes()));
     }
     if ((spec.size() != null && spec.size() != size)

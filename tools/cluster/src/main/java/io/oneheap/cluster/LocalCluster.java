@@ -10,6 +10,7 @@ import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.replication.disk.FileDirectory;
+import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.replication.storage.Survivor;
 import io.oneheap.stripe.backup.LostTokens;
 import io.oneheap.transport.Security;
@@ -33,12 +34,16 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration SERVING_LIMIT = Duration.ofMinutes(2);
 
   private final Path directory;
+  private final ClusterProperties layout;
+  private final ClusterSpec spec;
   private final Topology advertised;
   private final LocalSecurity security;
   private final List<LocalServer> servers;
 
   private LocalCluster(Path directory, ClusterProperties layout, ClusterSpec spec) {
     this.directory = directory;
+    this.layout = layout;
+    this.spec = spec;
     this.advertised =
         spec.advertised() == null ? layout.topology() : layout.group(spec.advertised());
     this.security = new LocalSecurity(directory);
@@ -77,7 +82,7 @@ public final class LocalCluster implements AutoCloseable {
       try (FileChannel turn = FileChannel.open(real.resolve("cluster.lock"), CREATE, WRITE)) {
         turn.lock(); // Two launches at once would each start every server.
         LocalCluster cluster = existsIn(real) ? open(real, spec) : create(real, spec);
-        cluster.describe(spec);
+        cluster.describe();
         cluster.startAll();
         return cluster;
       }
@@ -136,7 +141,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Makes the credentials and the cluster's file, if they are wanted and missing. */
-  private void describe(ClusterSpec spec) {
+  private void describe() {
     boolean securing = spec.tls() && !security.isTls();
     if (securing) {
       if (servers.stream().anyMatch(LocalServer::isRunning)) {
@@ -147,6 +152,61 @@ public final class LocalCluster implements AutoCloseable {
     if (securing || !Files.exists(file())) {
       NewClusterFile.write(
           file(), advertised, security.isTls() ? NewClusterFile.CREDENTIALS : null, null);
+    }
+  }
+
+  /**
+   * Creates and starts the servers of more stripes, and returns the cluster that has them. The heap
+   * has yet to add them.
+   */
+  public LocalCluster withMoreStripes(int count) {
+    LocalCluster larger = new LocalCluster(directory, layout.withStripes(count), spec);
+    larger.servers.stream().skip(servers.size()).forEach(LocalServer::requireFreePort);
+    for (int stripe = stripes(); stripe < count; stripe++) {
+      ServerDisks.initAdded(server(0).data(), stripe);
+    }
+    larger.remember();
+    return launch(directory, spec);
+  }
+
+  /**
+   * Stops the last stripe's servers, deletes their data, and returns the cluster that is left. The
+   * heap must not have that stripe.
+   */
+  public LocalCluster withoutLastStripe() {
+    int last = stripes() - 1;
+    LocalCluster smaller = new LocalCluster(directory, layout.withStripes(last), spec);
+    servers(last).forEach(LocalServer::kill);
+    try {
+      Directories.replace(removalMark(last), List.of());
+    } catch (IOException e) {
+      throw new ClusterException("Could not write in " + directory, e);
+    }
+    smaller.remember();
+    smaller.finishRemoval();
+    return smaller;
+  }
+
+  /** Deletes the data of a removed stripe, if a crash kept {@link #withoutLastStripe} from that. */
+  public void finishRemoval() {
+    int next = stripes();
+    if (Files.exists(removalMark(next))) {
+      servers(0)
+          .forEach(one -> Directories.delete(StripeDirectories.of(one.data(), next, next + 1)));
+      Directories.delete(removalMark(next));
+    }
+  }
+
+  private Path removalMark(int stripe) {
+    return directory.resolve("stripe-" + stripe + ".removed");
+  }
+
+  private void remember() {
+    try {
+      NewClusterFile.relist(file(), advertised);
+      layout.write(directory);
+    } catch (IOException e) {
+      throw new ClusterException("Could not write in " + directory, e);
     }
   }
 

@@ -8,12 +8,14 @@ import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.settings.ServerJvm;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One server of a {@link LocalCluster}: its files, and its process if it has one. Thread-safe. */
 public final class LocalServer {
@@ -29,7 +31,6 @@ public final class LocalServer {
   private final Path data;
   private final ClusterSpec spec;
   private final LocalSecurity security;
-  private final Path directory;
   private final Path log;
   private final PidFile pidFile;
 
@@ -48,8 +49,8 @@ public final class LocalServer {
     this.advertised = advertised;
     this.spec = spec;
     this.data = clusterDirectory.resolve("server-" + place);
-    this.directory = StripeDirectories.of(data, stripe, layout.stripes());
-    String name = (layout.stripes() == 1 ? "" : "stripe-" + stripe + "-") + "server-" + place;
+    String name =
+        (layout.beganAlone() && stripe == 0 ? "" : "stripe-" + stripe + "-") + "server-" + place;
     this.log = clusterDirectory.resolve(name + ".log");
     this.pidFile = new PidFile(clusterDirectory.resolve(name + ".pid"));
   }
@@ -70,7 +71,7 @@ public final class LocalServer {
 
   /** The server's disk. */
   public Path directory() {
-    return directory;
+    return StripeDirectories.find(data, stripe, advertised.count());
   }
 
   public Path log() {
@@ -143,7 +144,17 @@ public final class LocalServer {
   /** Kills the server and erases its disk. When started again, it recovers from the others. */
   public synchronized void wipe() {
     kill();
-    Directories.delete(directory);
+    Path directory = directory();
+    if (StripeDirectories.within(directory).size() <= 1) {
+      Directories.delete(directory);
+      return;
+    }
+    // The stripes that were added lie among its files.
+    try (Stream<Path> entries = Files.list(directory)) {
+      entries.filter(Files::isRegularFile).forEach(Directories::delete);
+    } catch (IOException e) {
+      throw new ClusterException("Could not empty " + directory, e);
+    }
   }
 
   @Override

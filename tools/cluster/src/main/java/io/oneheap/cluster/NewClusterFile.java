@@ -1,6 +1,7 @@
 package io.oneheap.cluster;
 
 import io.oneheap.protocol.net.Topology;
+import io.oneheap.settings.SavedText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the first version of a cluster's file. From then on it is the user's. */
+/**
+ * Writes the first version of a cluster's file. From then on it is the user's, but for a local
+ * cluster's servers.
+ */
 public final class NewClusterFile {
   public static final String NAME = "oneheap.conf";
 
@@ -21,10 +25,7 @@ public final class NewClusterFile {
       Path file, Topology topology, @Nullable String credentials, @Nullable Path data) {
     List<String> lines = new ArrayList<>();
     lines.add("# Read by servers, nodes and commands. A relative path starts from this file.");
-    for (int stripe = 0; stripe < topology.count(); stripe++) {
-      String name = topology.count() == 1 ? "servers" : "stripe." + stripe + ".servers";
-      lines.add(name + " = " + LocalServer.join(topology.servers(stripe)));
-    }
+    lines.addAll(serverLines(topology));
     if (credentials != null) {
       lines.add("credentials = " + quoted(credentials));
     }
@@ -37,6 +38,24 @@ public final class NewClusterFile {
     } catch (IOException e) {
       throw new ClusterException("Could not write " + file, e);
     }
+  }
+
+  /** Replaces the lines that list the servers, and keeps all others. */
+  static void relist(Path file, Topology topology) throws IOException {
+    List<String> lines =
+        new ArrayList<>(SavedText.decode(Files.readAllBytes(file)).lines().toList());
+    lines.removeIf(line -> line.matches("\\s*(stripe\\.\\d+\\.)?servers\\s*[=:].*"));
+    lines.addAll(serverLines(topology));
+    Directories.replace(file, lines);
+  }
+
+  public static List<String> serverLines(Topology topology) {
+    List<String> lines = new ArrayList<>();
+    for (int stripe = 0; stripe < topology.count(); stripe++) {
+      String name = topology.count() == 1 ? "servers" : "stripe." + stripe + ".servers";
+      lines.add(name + " = " + LocalServer.join(topology.servers(stripe)));
+    }
+    return lines;
   }
 
   private static String quoted(String path) {

@@ -16,14 +16,17 @@ import io.oneheap.stripe.locks.Tokens;
 import io.oneheap.stripe.log.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -55,11 +58,46 @@ public final class ServerDisks {
           DataDirectory.createHeap(directory, newHeapId());
         }
       }
-      return restartFrom(directories(data, stripes), newHeapId(), id -> new Input[0])
+      long random = newHeapId();
+      return restartFrom(
+              directories(data, stripes),
+              stripe -> StripeId.of(random, stripe, stripes),
+              id -> new Input[0])
           .get(0)
           .newHeap();
     } catch (IOException e) {
       throw new ClusterException("Could not create a heap in " + data, e);
+    }
+  }
+
+  /**
+   * Creates a stripe that a running heap can add, for one server, which the other two will copy. It
+   * keeps one that an earlier call has made. Returns its directory.
+   */
+  public static Path initAdded(Path data, int stripe) {
+    Path path = StripeDirectories.of(data, stripe, stripe + 1);
+    if (StripeId.isAdded(StripeDirectories.idIn(path))) {
+      return path;
+    }
+    requireNoHeap(path);
+    Path draft = Path.of(path + ".draft");
+    Directories.delete(draft);
+    try {
+      if (FileDirectory.isInUse(path)) {
+        throw new ClusterException("A server already runs on " + path + ". Stop it first.");
+      }
+      try (FileDirectory directory = FileDirectory.open(draft)) {
+        DataDirectory.createHeap(directory, newHeapId());
+        DataDirectory.restartFromSurvivor(directory, StripeId.added(newHeapId(), stripe));
+      }
+      Files.deleteIfExists(path.resolve("lock"));
+      Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel names = FileChannel.open(data)) {
+        names.force(true);
+      }
+      return path;
+    } catch (IOException e) {
+      throw new ClusterException("Could not create a stripe in " + path, e);
     }
   }
 
@@ -70,7 +108,7 @@ public final class ServerDisks {
   }
 
   private static void requireNoHeap(Path data) {
-    if (StripeDirectories.holdAnyHeap(data)) {
+    if (!StripeDirectories.within(data).isEmpty()) {
       throw new ClusterException(data + " already holds a server's files. Use an empty directory.");
     }
   }
@@ -86,30 +124,20 @@ public final class ServerDisks {
       throw new ClusterException(data + " is not a server's directory.");
     }
     try {
-      int stripes = StripeId.count(idIn(found));
-      List<Path> paths = directories(data, stripes);
       RecoveryNote note = new RecoveryNote(data);
-      long first = idIn(found);
-      for (int stripe = 0; stripes > 1 && stripe < stripes; stripe++) {
-        Path path = paths.get(stripe);
-        long id = Files.isDirectory(path) ? idIn(path) : 0;
-        if (id != StripeId.sibling(id, stripe)
-            || !note.areOneHeap(StripeId.heap(first), StripeId.heap(id))) {
-          throw new ClusterException(
-              ("Nothing was changed: %s does not hold stripe %d of this heap. Gather one server's"
-                      + " stripe-N directory of each of the %d stripes in one data directory.")
-                  .formatted(path, stripe, stripes));
-        }
-      }
+      long heap = StripeId.heap(idIn(found));
+      List<Path> paths = heap == 0 ? List.of(found) : new GatheredStripes(note, heap).require();
       for (Path path : paths) {
         requireFitToSurvive(path, tokens);
       }
       long random = newHeapId();
-      if (stripes > 1) {
-        note.add(StripeId.heap(first), StripeId.of(random, 0, stripes));
+      if (paths.size() > 1) {
+        note.add(heap, StripeId.renewed(heap, random));
       }
       Instant now = Await.nextSecond();
-      List<Survivor> survivors = restartFrom(paths, random, id -> markOfRecovery(id, now, tokens));
+      IntToLongFunction ids =
+          stripe -> StripeId.renewed(StripeDirectories.idIn(paths.get(stripe)), random);
+      List<Survivor> survivors = restartFrom(paths, ids, id -> markOfRecovery(id, now, tokens));
       note.delete();
       return survivors;
     } catch (IOException e) {
@@ -138,11 +166,11 @@ public final class ServerDisks {
   }
 
   private static List<Survivor> restartFrom(
-      List<Path> stripes, long random, LongFunction<Input[]> records) throws IOException {
+      List<Path> stripes, IntToLongFunction ids, LongFunction<Input[]> records) throws IOException {
     List<Survivor> survivors = new ArrayList<>();
     for (Path path : stripes) {
       try (FileDirectory directory = FileDirectory.open(path)) {
-        long id = StripeId.of(random, survivors.size(), stripes.size());
+        long id = ids.applyAsLong(survivors.size());
         survivors.add(DataDirectory.restartFromSurvivor(directory, id, records.apply(id)));
       }
     }

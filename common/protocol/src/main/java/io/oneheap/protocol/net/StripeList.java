@@ -27,8 +27,6 @@ public record StripeList(
     int places,
     boolean isShrinking,
     List<Address> former) {
-  /** A moving partition needs one of the bits in a set of stripes. */
-  public static final int MOST_BY_GROWTH = Topology.MAX_STRIPES - 1;
 
   private static final int MAX_FORMER = 3 * Topology.MAX_STRIPES;
 

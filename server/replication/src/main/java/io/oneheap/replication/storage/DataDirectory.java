@@ -120,8 +120,14 @@ public final class DataDirectory {
   public static boolean holdsAny(
       Directory directory, DirectoryContents contents, Predicate<Input> test) throws IOException {
     boolean[] found = {false};
-    RecordReader reader =
-        new RecordReader(coming -> {}, (position, record) -> found[0] |= test.test(record));
+    forEachRecord(directory, contents, record -> found[0] |= test.test(record));
+    return found[0];
+  }
+
+  /** Reports each chunk of a survivor's snapshot, and then each record of its log. */
+  public static void forEachRecord(
+      Directory directory, DirectoryContents contents, Consumer<Input> to) throws IOException {
+    RecordReader reader = new RecordReader(coming -> {}, (position, record) -> to.accept(record));
     read(directory, contents.snapshot(), reader::read);
     long end = contents.history().end().position();
     for (long at = contents.snapshot().point().position(); at < end; ) {
@@ -129,7 +135,6 @@ public final class DataDirectory {
       blocks.forEach(reader::read);
       at = blocks.get(blocks.size() - 1).end();
     }
-    return found[0];
   }
 
   /** Returns the id of the stripe that the directory belongs to, or 0. */

@@ -55,9 +55,14 @@ public record Identity(
 
   /** Reads the newer intact slot of a file of the given size. */
   static Identity read(Directory directory, long fileBytes) throws IOException {
+    int length = (int) Math.min(2 * SLOT_BYTES, fileBytes);
+    return length == 0 ? NONE : parse(Bytes.read(directory, FILE, 0, length));
+  }
+
+  static Identity parse(byte[] file) throws IOException {
     List<byte[]> slots = new ArrayList<>();
-    for (int at = 0; at <= SLOT_BYTES && at < fileBytes; at += SLOT_BYTES) {
-      byte[] slot = Bytes.read(directory, FILE, at, (int) Math.min(SLOT_BYTES, fileBytes - at));
+    for (int at = 0; at <= SLOT_BYTES && at < file.length; at += SLOT_BYTES) {
+      byte[] slot = Arrays.copyOfRange(file, at, Math.min(at + SLOT_BYTES, file.length));
       if (Preamble.check(slot, FILE)
           && slot.length >= HEAD_BYTES
           && Bytes.isSealed(Arrays.copyOf(slot, HEAD_BYTES))) {

@@ -23,12 +23,16 @@ public record Survivor(
     boolean wasCatchingUp) {
   /** Says what is kept and what may be lost, for an operator. */
   public String report() {
-    return ("Heap %016x is now heap %016x. It keeps this server's log up to position %d, of view %d;"
+    String renamed =
+        StripeId.isAdded(oldHeap)
+            ? "This added stripe has a new id too"
+            : "Heap %016x is now heap %016x"
+                .formatted(StripeId.heap(oldHeap), StripeId.heap(newHeap));
+    return ("%s. It keeps this server's log up to position %d, of view %d;"
             + " the last %d bytes may hold changes that were never acknowledged.%s Any change that"
             + " the other two servers saved without this one is lost. Start them with empty"
             + " directories, and restart every node.")
-        .formatted(
-            StripeId.heap(oldHeap), StripeId.heap(newHeap), end, view, end - saved, damage());
+        .formatted(renamed, end, view, end - saved, damage());
   }
 
   private String damage() {

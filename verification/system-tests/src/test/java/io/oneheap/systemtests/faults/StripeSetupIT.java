@@ -51,7 +51,7 @@ class StripeSetupIT {
             "List the heap's own stripes");
     assertThatThrownBy(
             () -> LocalCluster.open(servers.directory(), ClusterSpec.defaults().withStripes(3)))
-        .hasMessageContaining("restore --local --stripes 3");
+        .hasMessageContaining("resize --stripes 3");
 
     assertThat(servers.restartFrom(0)).hasSize(2);
     servers.startAll();

@@ -1,0 +1,80 @@
+package io.oneheap.cluster;
+
+import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
+import io.oneheap.replication.disk.FileDirectory;
+import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.replication.storage.StripeDirectories;
+import io.oneheap.stripe.log.Records;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds one directory of each of a heap's stripes within a data directory, for a recovery. */
+final class GatheredStripes {
+  private final RecoveryNote note;
+  private final long heap;
+  private @Nullable StripeList newest;
+
+  /** {@code heap} is the id that any of the directories gives the heap. */
+  GatheredStripes(RecoveryNote note, long heap) {
+    this.note = note;
+    this.heap = heap;
+  }
+
+  /** Returns the directories in order, or says which is missing. */
+  List<Path> require() throws IOException {
+    for (Path path : StripeDirectories.within(note.data())) {
+      readLists(path);
+    }
+    int stripes = newest == null ? StripeId.count(heap) : newest.count();
+    List<Path> paths = new ArrayList<>();
+    for (int stripe = 0; stripe < Math.max(1, stripes); stripe++) {
+      Path path = StripeDirectories.find(note.data(), stripe, stripes);
+      if (!belongs(StripeDirectories.idIn(path), stripe)) {
+        throw new ClusterException(
+            ("Nothing was changed: %s does not hold stripe %d of this heap. Gather one server's"
+                    + " stripe-N directory of each of the %d stripes in one data directory.")
+                .formatted(path, stripe, stripes));
+      }
+      paths.add(path);
+    }
+    return paths;
+  }
+
+  private void readLists(Path path) throws IOException {
+    List<StripeList> lists = new ArrayList<>();
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      DataDirectory.forEachRecord(
+          directory,
+          DataDirectory.requireFitToSurvive(directory),
+          record -> Stream.ofNullable(Records.stripesIn(record)).forEach(lists::add));
+    }
+    long id = StripeDirectories.idIn(path);
+    for (StripeList list : lists) {
+      // It may be from before an earlier recovery.
+      boolean isOurs = isOurs(list.heap()) || isOurs(list.recovered(id).heap());
+      if (isOurs && (newest == null || list.edition() > newest.edition())) {
+        newest = list;
+      }
+    }
+  }
+
+  private boolean belongs(long id, int stripe) throws IOException {
+    long listed = newest == null ? StripeId.sibling(heap, stripe) : newest.id(stripe);
+    if (id == 0
+        || StripeId.stripe(id) != stripe
+        || StripeId.isAdded(id) != StripeId.isAdded(listed)) {
+      return false;
+    }
+    return id == listed
+        || isOurs(StripeId.isAdded(id) ? StripeId.renewed(heap, id) : StripeId.heap(id));
+  }
+
+  private boolean isOurs(long otherHeap) throws IOException {
+    return note.areOneHeap(heap, otherHeap);
+  }
+}
