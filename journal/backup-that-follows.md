@@ -49,6 +49,7 @@ Since moments give the consistency, snapshots need none. Each stripe's is taken 
 All on three cores of a machine at a load of about 45. [The manual](../docs/standby.md#speed) has the times.
 
 - Three stripes, transfers over several and garbage cycles, with three actives and three followers killed and two servers frozen: all 461 moments that were restored and audited were right.
+- From one stripe to two and back under the same load, with no partition moved: all 138 moments were right. The lag reached 2.3 s, through the switchover and the new stripe's first snapshot.
 - In six alternating pairs of 5 s, 512 threads saved 30,500 to 36,600 batches a second with the follower, and 29,800 to 37,300 with it paused. The p99 was 49 to 62 ms, and 46 to 65. So any cost is within the noise.
 - The follower took 12 s of processor in 188 s, for 1.9 GB.
 - **150,000 acquisitions a second was not reached,** since those cores could not make that load. A save took about 90 bytes of log, so that would be 14 MB a second. Loading wrote 19, with a lag under 0.5 s.
