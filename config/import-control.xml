@@ -182,49 +182,52 @@
       <allow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
     </subpackage>
     <subpackage name="settings">
-      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="metrics">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="log">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|link|member|commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="link">
-      <disallow regex="true" pkg=".*\.stripe\.(member|commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="member">
-      <disallow regex="true" pkg=".*\.stripe\.(commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="commit">
-      <disallow regex="true" pkg=".*\.stripe\.(member|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(member|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="copies">
-      <disallow regex="true" pkg=".*\.stripe\.(locks|resolver|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="locks">
-      <disallow regex="true" pkg=".*\.stripe\.(resolver|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="resolver">
-      <disallow regex="true" pkg=".*\.stripe\.(delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="delegation">
-      <disallow regex="true" pkg=".*\.stripe\.(moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="moments">
-      <disallow regex="true" pkg=".*\.stripe\.(delegation|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(delegation|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="garbage">
-      <disallow regex="true" pkg=".*\.stripe\.(delegation|moments|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(delegation|moments|moves|session|core)"/>
+    </subpackage>
+    <subpackage name="moves">
+      <disallow regex="true" pkg=".*\.stripe\.(session|core)"/>
     </subpackage>
     <subpackage name="session">
       <disallow pkg="io.oneheap.stripe.core"/>
     </subpackage>
   </subpackage>
-  <!-- client < inspect < console -->
+  <!-- client < inspect, moves < console -->
   <subpackage name="admin">
     <subpackage name="client">
-      <disallow regex="true" pkg=".*\.admin\.(inspect|console)"/>
+      <disallow regex="true" pkg=".*\.admin\.(inspect|moves|console)"/>
     </subpackage>
     <subpackage name="inspect">
       <disallow pkg="io.oneheap.admin.console"/>

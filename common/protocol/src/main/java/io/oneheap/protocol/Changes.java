@@ -1,5 +1,7 @@
 package io.oneheap.protocol;
 
+import java.util.function.LongPredicate;
+
 /**
  * The encoding of a batch's changes: for each object, once, its id and then its steps in order.
  *
@@ -76,6 +78,43 @@ public final class Changes {
   /** Reads changes that have been checked, without consuming them. New bodies cost nothing. */
   public static void reread(Input changes, Visitor visitor) {
     read(changes.duplicate(), visitor, false);
+  }
+
+  /**
+   * Returns the part of some checked changes that concerns certain objects, without consuming them.
+   */
+  public static Input select(Input changes, LongPredicate isWanted) {
+    Input in = changes.duplicate();
+    Output selected = new Output();
+    Visitor copier =
+        new Visitor() {
+          private long id;
+          private int start;
+
+          @Override
+          public void begin(long object) {
+            id = object;
+            start = in.position();
+          }
+
+          @Override
+          public void create(int type, int hash, Input body) {}
+
+          @Override
+          public void set(int slot, Input value) {}
+
+          @Override
+          public void splice(int index, int removed, int inserted) {}
+
+          @Override
+          public void end() {
+            if (isWanted.test(id)) {
+              selected.writeVar(id).writeBytes(in.array(), start, in.position() - start);
+            }
+          }
+        };
+    read(in, copier, false);
+    return selected.toInput();
   }
 
   private static void read(Input in, Visitor visitor, boolean checksBodies) {

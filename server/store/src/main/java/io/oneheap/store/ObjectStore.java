@@ -7,6 +7,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
@@ -62,6 +63,7 @@ public final class ObjectStore {
   private final Marking marking;
   private final MentionedIds mentions;
   private final Past past;
+  private final Transit transit;
   private final MapIndex maps = new MapIndex();
   private final SlotOffsets slotOffsets = new SlotOffsets();
   private final Output readBuffer = new Output();
@@ -101,6 +103,7 @@ public final class ObjectStore {
     marking = new Marking(cells, maps, slabs);
     mentions = new MentionedIds(cells, verdict, this::isElsewhere);
     past = new Past(cells, slabs, pastBytes);
+    transit = new Transit(this, cells, maps);
   }
 
   /** Makes an empty store with the least room for its past. */
@@ -124,6 +127,10 @@ public final class ObjectStore {
 
   public Past past() {
     return past;
+  }
+
+  public Transit transit() {
+    return transit;
   }
 
   /** Returns an empty forecast of this store's growth, which may fall short by some bytes. */
@@ -276,7 +283,7 @@ public final class ObjectStore {
     }
   }
 
-  private void remove(Cell cell) {
+  void remove(Cell cell) {
     long id = cell.id();
     snapshot.preserve(cell);
     maps.update(id, mapsOf(id, cell), LongList.of());
@@ -284,10 +291,10 @@ public final class ObjectStore {
     cells.remove(cell);
   }
 
-  /** Finds an object for a reader, who must not see one that is condemned. */
+  /** Finds an object for a reader, who must not see one that is condemned or in transit. */
   private @Nullable Cell shown(long id) {
     Cell cell = cells.find(id);
-    return cell == null || verdict.hides(cell) ? null : cell;
+    return cell == null || verdict.hides(cell) || transit.hidden().hold(id) ? null : cell;
   }
 
   private LongList mapsOf(long id, @Nullable Cell cell) {
@@ -468,7 +475,7 @@ public final class ObjectStore {
     ObjectSnapshot.read(chunk, this::restore);
   }
 
-  private void restore(long id, StoredVersion version, CommonLocks locks, Fate fate) {
+  void restore(long id, StoredVersion version, CommonLocks locks, Fate fate) {
     if (cells.find(id) != null) {
       throw new MalformedException("a snapshot holds object " + id + " twice");
     }
@@ -491,5 +498,6 @@ public final class ObjectStore {
     verdict.clear();
     marking.clear();
     past.clear();
+    transit.hide(Partitions.NONE);
   }
 }

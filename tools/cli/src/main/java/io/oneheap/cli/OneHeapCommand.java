@@ -37,6 +37,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ServerMain.class,
       StripesCommand.class,
       SwitchoverCommand.class,
+      MoveCommand.Evenly.class,
+      MoveCommand.Chosen.class,
       UpgradeCommand.class,
       EvictCommand.class,
       BackupCommand.class,

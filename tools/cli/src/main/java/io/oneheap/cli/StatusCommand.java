@@ -3,12 +3,18 @@ package io.oneheap.cli;
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
 import io.oneheap.cli.StripeSurvey.Answer;
+import io.oneheap.cluster.ClusterException;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.operator.Holdings;
+import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.server.ClusterOptions;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,11 +39,12 @@ final class StatusCommand extends Subcommand {
     List<Object> stripes = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     for (int stripe = 0; stripe < heap.stripes(); stripe++) {
+      Optional<Holdings> holdings = holdings(heap, stripe);
       if (json) {
-        stripes.add(toJson(heap.answers(stripe)));
+        stripes.add(toJson(heap.answers(stripe), holdings));
       } else {
         if (heap.stripes() > 1) {
-          print("Stripe " + stripe);
+          print("Stripe " + stripe + holdings.map(StatusCommand::summaryOf).orElse(""));
         }
         heap.answers(stripe).forEach(this::describe);
       }
@@ -53,8 +60,35 @@ final class StatusCommand extends Subcommand {
     return problems.isEmpty();
   }
 
-  private static Map<String, List<JsonObject>> toJson(List<Answer> stripe) {
-    return Map.of("servers", stripe.stream().map(StatusCommand::toJson).toList());
+  private static Optional<Holdings> holdings(RunningHeap heap, int stripe) {
+    try {
+      return heap.findActive(stripe)
+          .map(active -> heap.order(active, link -> link.ask(Request.holdings())));
+    } catch (ClusterException e) {
+      return Optional.empty(); // It has stopped being the active just now.
+    }
+  }
+
+  private static String summaryOf(Holdings held) {
+    String owns = " has %d of %d partitions".formatted(held.owned().size(), Ids.PARTITIONS);
+    return held.delay().isEmpty() ? owns : owns + ", and " + moveOf(held);
+  }
+
+  private static String moveOf(Holdings held) {
+    Holdings.Move move = held.move();
+    return move == null || move.state() != Holdings.State.RUNNING
+        ? held.delay()
+        : held.delay() + ": " + move.progress();
+  }
+
+  private static Map<String, Object> toJson(List<Answer> stripe, Optional<Holdings> holdings) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("servers", stripe.stream().map(StatusCommand::toJson).toList());
+    holdings.ifPresent(held -> fields.put("partitions", held.owned().size()));
+    holdings
+        .filter(held -> !held.delay().isEmpty())
+        .ifPresent(held -> fields.put("move", moveOf(held)));
+    return fields;
   }
 
   private void describe(Answer answer) {

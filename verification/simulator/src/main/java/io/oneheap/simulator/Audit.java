@@ -6,6 +6,7 @@ import io.oneheap.simulator.cluster.Census;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedServer;
 import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.faults.Mover;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.FakeProcess;
@@ -57,6 +58,7 @@ final class Audit {
   }
 
   private boolean haveOneList() {
+    Mover.drainLast(simulation);
     StripeList list = simulation.list();
     return !list.isShrinking()
         && servers().stream()

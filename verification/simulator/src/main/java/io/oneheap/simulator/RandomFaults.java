@@ -7,6 +7,7 @@ import io.oneheap.simulator.cluster.SimulatedServer;
 import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.cluster.Wire;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.Mover;
 import io.oneheap.simulator.faults.Resizer;
 import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.world.FakeDirectory;
@@ -37,6 +38,10 @@ final class RandomFaults {
       List.of(
           "part part prepared prepared outcome decided seen reach ask voted settled verdict"
               .split(" ", -1));
+  private static final List<String> MOVE_CUES =
+      List.of(
+          "carry holdCalls holdBatches batchesEnded finish ready ended moved believes"
+              .split(" ", -1));
   private static final List<String> DISK_CUES =
       Arrays.stream(Disk.Lane.values()).map(Disk.Lane::name).toList();
 
@@ -53,7 +58,7 @@ final class RandomFaults {
   private final Runnable normalNetwork;
   private final List<Blow> blows = new ArrayList<>();
   private final Map<SimulatedServer, FakeDirectory> backups = new HashMap<>();
-  private final long meanGapNanos;
+  private long meanGapNanos;
   private final long aimedOfFour;
   private final long rushNanos;
   private final Map<SimulatedStripe, SimulatedServer> lastDamaged = new HashMap<>();
@@ -116,6 +121,28 @@ final class RandomFaults {
     if (simulation.stripes.size() > simulation.topology.count()) {
       planResizing();
     }
+  }
+
+  /** Orders one move after another. Threads are busy as each ends, and some faults aim at that. */
+  void addMoves() {
+    meanGapNanos *= 3; // Or few moves would get as far as their end.
+    planMoves();
+  }
+
+  private void planMoves() {
+    later(
+        world.between(0, 300 * World.MILLISECOND),
+        () -> {
+          if (!relented) {
+            workload.rush(rushNanos);
+            Mover.moveAtRandom(simulation);
+            simulation.cues.atNext("holdCalls", host -> later(0, () -> workload.rush(rushNanos)));
+            if (world.oneIn(6)) {
+              aim(world.pick(MOVE_CUES), world.pick(blows));
+            }
+            planMoves();
+          }
+        });
   }
 
   private void planResizing() {

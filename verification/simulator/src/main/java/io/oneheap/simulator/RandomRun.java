@@ -20,6 +20,9 @@ final class RandomRun {
   /** From this seed on, every heap gains and loses stripes. Below it, every seventh does. */
   static final long FIRST_ALWAYS_RESIZED = 2 * FIRST_WITH_DATES;
 
+  /** From this seed on partitions move, and only every other heap gains and loses stripes. */
+  static final long FIRST_WITH_MOVES = 3 * FIRST_WITH_DATES;
+
   private static final Instant DATE = Instant.parse("2030-01-01T00:00:00Z");
 
   private RandomRun() {}
@@ -28,9 +31,12 @@ final class RandomRun {
   static SortedMap<String, Long> run(long seed, int stripes, @Nullable Consumer<String> lines) {
     World world = new World(seed);
     boolean hasGarden = world.oneIn(stripes == 1 ? 2 : 3);
-    int spares = seed % 7 == 6 || seed >= FIRST_ALWAYS_RESIZED ? 2 : 0;
+    boolean hasMoves = seed >= FIRST_WITH_MOVES;
+    boolean isResized =
+        hasMoves ? stripes == 1 || world.oneIn(2) : seed % 7 == 6 || seed >= FIRST_ALWAYS_RESIZED;
+    int spares = isResized ? 2 : 0;
     Simulation simulation =
-        new Simulation(world, drawSetup(world, stripes, hasGarden), spares, lines);
+        new Simulation(world, drawSetup(world, stripes, hasGarden, hasMoves), spares, lines);
     simulation.trace.note("", "seeds", seed, simulation.setup);
     simulation.tryLanes(world.pick(List.of(0.0, 0.5, 0.9, 1.0, 1.0)), seed);
     long delayNanos = world.pick(List.of(100, 500, 2000)) * World.MICROSECOND;
@@ -70,6 +76,9 @@ final class RandomRun {
         "the nodes", () -> simulation.nodes.stream().noneMatch(node -> node.threads.isEmpty()));
     workload.rush(20 * World.MILLISECOND);
     RandomFaults nemesis = new RandomFaults(simulation, workload, normalNetwork);
+    if (hasMoves) {
+      nemesis.addMoves();
+    }
     world.runFor(world.between(World.SECOND, 8 * World.SECOND));
     if (!world.oneIn(4)) {
       nemesis.relent();
@@ -86,10 +95,27 @@ final class RandomRun {
     return simulation.trace.counts();
   }
 
-  private static Setup drawSetup(World world, int stripes, boolean hasGarden) {
-    long tickNanos = drawTick(world, stripes, hasGarden);
+  /**
+   * Uses several partitions of each stripe, so that a move takes some objects and leaves others.
+   */
+  private static Placement drawPartitions(World world, int stripes) {
+    Placement placement = Placement.inTurn(stripes);
+    boolean keepsGroups = world.oneIn(2);
+    for (int index = 0; index < 4; index++) {
+      int home = (int) world.between(0, 7);
+      for (String kind : List.of("lock", "detail", "list", "bucket")) {
+        placement = placement.with(kind + index, keepsGroups ? home : (int) world.between(0, 7));
+      }
+    }
+    return placement;
+  }
+
+  private static Setup drawSetup(World world, int stripes, boolean hasGarden, boolean hasMoves) {
+    long tickNanos = drawTick(world, stripes, hasGarden || hasMoves);
     return new Setup(
-        Placement.scattered(stripes, world.oneIn(2) ? 0 : world.random().nextLong()),
+        hasMoves
+            ? drawPartitions(world, stripes)
+            : Placement.scattered(stripes, world.oneIn(2) ? 0 : world.random().nextLong()),
         (int) world.between(1, 4),
         (int) world.between(1, 3),
         world.oneIn(2) ? Setup.MAX_DRIFT : 0,
@@ -98,7 +124,7 @@ final class RandomRun {
         world.oneIn(4) ? world.between(0, 1500) : Setup.ROOMY,
         Setup.replica(
             world.pick(List.of(2 << 10, 16 << 10)), world.pick(List.of(1 << 10, 8 << 10, 1 << 20))),
-        hasGarden ? drawBriskCollection(world, tickNanos) : drawGrace(world));
+        hasGarden ? drawBriskCollection(world, tickNanos) : drawGrace(world, hasMoves));
   }
 
   /** Idle servers' timers would be most of a run's cost, so they often run late, as under load. */
@@ -110,7 +136,7 @@ final class RandomRun {
   }
 
   /** A stripe forgets an expired node after the grace, and the audit has to wait for that. */
-  private static GarbageSettings drawGrace(World world) {
+  private static GarbageSettings drawGrace(World world, boolean hasMoves) {
     GarbageSettings usual = GarbageSettings.DEFAULTS;
     long graceNanos = world.oneIn(8) ? usual.graceNanos() : world.between(0, 4 * World.SECOND);
     return new GarbageSettings(
@@ -118,7 +144,7 @@ final class RandomRun {
         usual.restNanos(),
         usual.restPerWork(),
         graceNanos,
-        usual.momentNanos());
+        hasMoves ? world.pick(List.of(50, 200)) * World.MILLISECOND : usual.momentNanos());
   }
 
   /** Many cycles fit in a run with these. */

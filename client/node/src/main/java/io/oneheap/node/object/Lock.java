@@ -34,7 +34,7 @@ public final class Lock extends LockWord {
   private static final Mode[] MODES = Mode.values();
 
   public final Handle handle;
-  public final byte stripe;
+  public byte stripe;
   public long token;
 
   /** Its place in the node's list of locks. */

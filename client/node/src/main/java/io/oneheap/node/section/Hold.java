@@ -56,14 +56,20 @@ public final class Hold {
    */
   public List<Lock> standsFor = List.of();
 
-  /** The set of the stripes of those locks and of its own. */
-  long stripes;
-
   public Hold(Lock lock, Mode mode, long sinceNanos) {
     this.lock = lock;
-    this.stripes = 1L << lock.stripe;
+
     this.mode = mode;
     this.sinceNanos = sinceNanos;
+  }
+
+  /** Returns the set of the stripes that have its lock now, or one that it stands for. */
+  long stripes() {
+    long stripes = 1L << lock.stripe;
+    for (int i = 0; i < standsFor.size(); i++) {
+      stripes |= 1L << standsFor.get(i).stripe;
+    }
+    return stripes;
   }
 
   /** Returns from when others could know of it. A part that is the block's last hides nothing. */

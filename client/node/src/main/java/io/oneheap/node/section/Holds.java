@@ -82,9 +82,23 @@ public final class Holds {
   public long heldStripes() {
     long held = 0;
     for (int i = 0; i < count && held != stripes; i++) {
-      held |= get(i).stripes;
+      held |= get(i).stripes();
     }
     return held;
+  }
+
+  /** Does {@link #heldStripes} for a strand that may have yet to {@link #followMoves}. */
+  public long findStripes() {
+    long held = 0;
+    for (int i = 0; i < count; i++) {
+      held |= get(i).stripes();
+    }
+    return held;
+  }
+
+  /** Adds the stripes that its locks have moved to. The old ones have vouched for its reads. */
+  void followMoves() {
+    stripes |= findStripes();
   }
 
   /** Returns a view, for the strand's own calls and for those of its tasks. */
@@ -141,7 +155,7 @@ public final class Holds {
   }
 
   public void add(Hold hold) {
-    stripes = stripes() | hold.stripes;
+    stripes = stripes() | hold.stripes();
     if (!hasRoom()) {
       holds = Arrays.copyOf(holds, 2 * count);
     }
@@ -153,8 +167,7 @@ public final class Holds {
   public void standFor(Handle own, List<Handle> others) {
     Hold hold = require(own);
     hold.standsFor = others.stream().map(other -> other.lock).filter(Objects::nonNull).toList();
-    hold.standsFor.forEach(lock -> hold.stripes |= 1L << lock.stripe);
-    stripes |= hold.stripes;
+    stripes |= hold.stripes();
   }
 
   public void downgrade(Hold hold) {

@@ -251,6 +251,7 @@ public final class ReadView {
     boolean hasUnsharedLock = reads.early.locks.any();
     // The handle's stamp is loaded after the copy, and so is that copy's or a later one.
     if (source == null
+        || handle.stripe != owner.stripe // It has just moved.
         || (hasUnsharedLock && !isWhole)
         || !admits(owner.stripe, handle.since, through)) {
       return null;

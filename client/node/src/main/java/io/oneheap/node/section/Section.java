@@ -19,8 +19,8 @@ public final class Section {
   /** Those of the atomic body that is running. */
   public final List<LastCheck> lastChecks = new ArrayList<>(0);
 
-  /** The node's count of expiries when the section was last known to have all its locks. */
-  public long expiries;
+  /** The node's epoch of expiries and moves, when the section last checked its locks. */
+  public long epoch;
 
   /** Once set, everything up to and including the section's last release throws this. */
   public @Nullable Supplier<HeapException> failure;

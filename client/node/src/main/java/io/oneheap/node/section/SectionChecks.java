@@ -65,8 +65,9 @@ public final class SectionChecks {
    * section that has failed for another reason still has its locks.
    */
   public boolean isStillHeld(Strand strand, Handle lock) {
+    followMoves(strand);
     long stripe = memberships.of(lock.id()).bit();
-    if (!memberships.hasExpiredSince(strand.section.expiries, stripe & strand.holds.stripes())
+    if (!memberships.hasExpiredSince(strand.section.epoch, stripe & strand.holds.stripes())
         && memberships.hasLeases(stripe)) {
       return true;
     }
@@ -74,15 +75,22 @@ public final class SectionChecks {
     return false;
   }
 
+  private void followMoves(Strand strand) {
+    if (strand.section.epoch != memberships.epoch()) {
+      strand.holds.followMoves();
+    }
+  }
+
   public void throwIfFailed(Strand strand) {
+    followMoves(strand);
     if (strand.section.failure != null) {
       throw fail(strand, strand.section.failure);
     } else if (memberships.isLeaving()) {
       throw fail(strand, Failures.unavailable(why()));
-    } else if (memberships.hasExpiredSince(strand.section.expiries, strand.holds.stripes())) {
+    } else if (memberships.hasExpiredSince(strand.section.epoch, strand.holds.stripes())) {
       throw fail(strand, Failures.EXPIRED);
     }
-    strand.section.expiries = memberships.expiries();
+    strand.section.epoch = memberships.epoch();
     Supplier<HeapException> inherited = strand.dependencies.failure();
     if (inherited != null) {
       throw fail(strand, dependencyFailed(inherited));

@@ -12,6 +12,7 @@ final class Tags {
   static final int MOMENT = 0x50;
   static final int GARBAGE = 0x60;
   static final int WATCH = 0x90;
+  static final int MOVE = 0xD0;
 
   private Tags() {}
 

@@ -17,4 +17,5 @@ public interface ToNode
         WatchMessages.ToNode,
         DelegationMessages.ToNode,
         MomentMessages.ToNode,
-        GarbageMessages.ToNode {}
+        GarbageMessages.ToNode,
+        MoveMessages.ToNode {}

@@ -13,7 +13,8 @@ public final class ToNodeCodec extends FrameWriter
         WatchCodec.ToNodeWriter,
         DelegationCodec.ToNodeWriter,
         MomentCodec.ToNodeWriter,
-        GarbageCodec.ToNodeWriter {
+        GarbageCodec.ToNodeWriter,
+        MoveCodec.ToNodeWriter {
   public ToNodeCodec(Connection connection) {
     super(connection);
   }
@@ -30,6 +31,7 @@ public final class ToNodeCodec extends FrameWriter
       case Tags.DELEGATION -> DelegationCodec.readToNode(tag, in, to);
       case Tags.MOMENT -> MomentCodec.readToNode(tag, in, to);
       case Tags.GARBAGE -> GarbageCodec.readToNode(tag, in, to);
+      case Tags.MOVE -> MoveCodec.readToNode(tag, in, to);
       default -> throw Tags.unknown(tag);
     }
   }

@@ -6,4 +6,6 @@ package io.oneheap.protocol.message;
  */
 public interface ToPeer extends OutcomeMessages {
   CycleMessages cycles();
+
+  MoveMessages.ToPeer moves();
 }

@@ -10,7 +10,7 @@ import java.util.OptionalLong;
  * a frame to itself.
  */
 public final class ToPeerCodec extends FrameWriter
-    implements ToPeer, OutcomeCodec.Writer, CycleCodec.Writer {
+    implements ToPeer, OutcomeCodec.Writer, CycleCodec.Writer, MoveCodec.ToPeerWriter {
   private static final int HELLO = Tags.SESSION + 1;
 
   public ToPeerCodec(Connection connection) {
@@ -22,12 +22,18 @@ public final class ToPeerCodec extends FrameWriter
     return this;
   }
 
+  @Override
+  public MoveMessages.ToPeer moves() {
+    return this;
+  }
+
   /** Reads one message and passes it on. */
   public static void read(Input in, ToPeer to) {
     int tag = in.readByte();
     switch (Tags.feature(tag)) {
       case Tags.COMMIT -> OutcomeCodec.read(tag, in, to);
       case Tags.GARBAGE -> CycleCodec.read(tag, in, to.cycles());
+      case Tags.MOVE -> MoveCodec.readToPeer(tag, in, to.moves());
       default -> throw Tags.unknown(tag);
     }
   }

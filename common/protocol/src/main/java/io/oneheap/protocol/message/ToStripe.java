@@ -15,4 +15,5 @@ public interface ToStripe
         WatchMessages.ToStripe,
         DelegationMessages.ToStripe,
         MomentMessages.ToStripe,
-        GarbageMessages.ToStripe {}
+        GarbageMessages.ToStripe,
+        MoveMessages.ToStripe {}

@@ -13,7 +13,8 @@ public final class ToStripeCodec extends FrameWriter
         WatchCodec.ToStripeWriter,
         DelegationCodec.ToStripeWriter,
         MomentCodec.ToStripeWriter,
-        GarbageCodec.ToStripeWriter {
+        GarbageCodec.ToStripeWriter,
+        MoveCodec.ToStripeWriter {
   public ToStripeCodec(Connection connection) {
     super(connection);
   }
@@ -30,6 +31,7 @@ public final class ToStripeCodec extends FrameWriter
       case Tags.DELEGATION -> DelegationCodec.readToStripe(tag, in, to);
       case Tags.MOMENT -> MomentCodec.readToStripe(tag, in, to);
       case Tags.GARBAGE -> GarbageCodec.readToStripe(tag, in, to);
+      case Tags.MOVE -> MoveCodec.readToStripe(tag, in, to);
       default -> throw Tags.unknown(tag);
     }
   }

@@ -5,9 +5,11 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeList;
+import io.oneheap.protocol.net.Topology;
 import java.util.List;
 import java.util.function.Function;
 
@@ -35,6 +37,8 @@ public final class Request<T> {
   private static final int RELEASE = 65;
   private static final int RAISE = 66;
   private static final int EDIT_STRIPES = 80;
+  private static final int HOLDINGS = 110;
+  private static final int MOVE = 111;
 
   private final Output message;
   private final Function<Input, T> reader;
@@ -126,6 +130,16 @@ public final class Request<T> {
     return new Request<>(next.write(begin(EDIT_STRIPES)), Input::readVar);
   }
 
+  public static Request<Holdings> holdings() {
+    return new Request<>(begin(HOLDINGS), Holdings::read);
+  }
+
+  /** The result is the move's number. */
+  public static Request<Long> move(Partitions partitions, int target, long bytesPerSecond) {
+    return new Request<>(
+        partitions.write(begin(MOVE)).writeVar(target).writeVar(bytesPerSecond), Input::readVar);
+  }
+
   /**
    * Passes a request to a server. Throws {@link MalformedException} if it is unknown or garbled.
    */
@@ -149,6 +163,8 @@ public final class Request<T> {
       case EDIT_STRIPES -> to.editStripes(StripeList.read(in));
       case EVICT -> to.evict(in.readText());
       case RAISE -> to.raise(Release.readLevel(in));
+      case HOLDINGS -> to.holdings();
+      case MOVE -> to.move(Partitions.read(in), in.readInt(Topology.MAX_STRIPES - 1), in.readVar());
       default -> throw new MalformedException("an operator's request is unknown");
     }
   }

@@ -1,5 +1,6 @@
 package io.oneheap.protocol.operator;
 
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeList;
 
@@ -31,6 +32,9 @@ public interface ToServer {
 
   /** Asks the active which nodes have a grant of a lock. */
   void grantees(long lock);
+
+  /** Asks the active about its partitions, and any move. */
+  void holdings();
 
   /** Asks the active for a position that covers everything acknowledged so far, in any view. */
   void mark();
@@ -76,4 +80,7 @@ public interface ToServer {
 
   /** Has the active raise its stripe's level, if all its nodes speak that. */
   void raise(int level);
+
+  /** Has the active begin to move some of its partitions. The move outlives the connection. */
+  void move(Partitions partitions, int target, long bytesPerSecond);
 }

@@ -149,6 +149,12 @@ public final class Verdict {
     }
   }
 
+  /** Hears that a cell goes for another reason than a verdict. */
+  public void forget(Cell cell) {
+    doubted -= cell.isDoubted() ? 1 : 0;
+    passed &= doubted > 0;
+  }
+
   public void restore(Cell cell, Fate fate) {
     setDoubt(cell, fate != Fate.LIVE);
     passed |= fate == Fate.CONDEMNED;

@@ -1,5 +1,6 @@
 package io.oneheap.store.index;
 
+import io.oneheap.protocol.Partitions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Map;
@@ -18,7 +19,8 @@ public final class SortedIds {
     blocks.put(FIRST, new LongArrayList(1));
   }
 
-  public void add(long id) {
+  /** Returns whether the id is new. */
+  public boolean add(long id) {
     LongArrayList block = blockFor(id).getValue();
     int found = search(block, id);
     if (found < 0) {
@@ -30,6 +32,7 @@ public final class SortedIds {
       block.size(half);
       block.trim();
     }
+    return found < 0;
   }
 
   void remove(long id) {
@@ -59,6 +62,32 @@ public final class SortedIds {
       }
     }
     return ids.toLongArray();
+  }
+
+  /** Does {@link #above(long, int)}, but passes over some partitions. */
+  long[] above(long after, int limit, Partitions skipped) {
+    LongArrayList ids = new LongArrayList();
+    for (LongArrayList block : blocks.tailMap(blockFor(after).getKey()).values()) {
+      for (int i = 0; i < block.size() && ids.size() < limit; i++) {
+        if (block.getLong(i) > after && !skipped.hold(block.getLong(i))) {
+          ids.add(block.getLong(i));
+        }
+      }
+      if (ids.size() == limit) {
+        break;
+      }
+    }
+    return ids.toLongArray();
+  }
+
+  long countIn(Partitions partitions) {
+    long count = 0;
+    for (LongArrayList block : blocks.values()) {
+      for (int i = 0; i < block.size(); i++) {
+        count += partitions.hold(block.getLong(i)) ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   private Map.Entry<Long, LongArrayList> blockFor(long id) {

@@ -1,5 +1,6 @@
 package io.oneheap.store.memory;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
 import io.oneheap.store.index.IdTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -55,6 +56,7 @@ public final class Cells {
 
   private long count;
   private long usedBytes;
+  private final long[] bytesByPartition = new long[Ids.PARTITIONS];
 
   public Cells(Slabs slabs) {
     this.slabs = slabs;
@@ -94,6 +96,11 @@ public final class Cells {
 
   public long usedBytes() {
     return usedBytes;
+  }
+
+  /** Returns one partition's share of {@link #usedBytes()}. */
+  public long usedBytes(int partition) {
+    return bytesByPartition[partition];
   }
 
   public @Nullable Cell find(long id) {
@@ -164,7 +171,9 @@ public final class Cells {
     cell.setGarbage(0, false);
     record(cell, sizeClass);
     count++;
-    usedBytes += costBytes(bodyBytes);
+    int cost = costBytes(bodyBytes);
+    usedBytes += cost;
+    bytesByPartition[Ids.partition(id)] += cost;
     return cell;
   }
 
@@ -187,7 +196,9 @@ public final class Cells {
 
   private void free(Cell cell) {
     count--;
-    usedBytes -= costBytes(cell.size());
+    int cost = costBytes(cell.size());
+    usedBytes -= cost;
+    bytesByPartition[Ids.partition(cell.id())] -= cost;
     int sizeClass = sizeClass(cell.size());
     Cell last = at(sizeClass, countIn(sizeClass) - 1);
     if (last.start() != cell.start()) {
@@ -211,6 +222,7 @@ public final class Cells {
     table.clear();
     count = 0;
     usedBytes = 0;
+    Arrays.fill(bytesByPartition, 0);
   }
 
   private Region region(int sizeClass) {

@@ -3,6 +3,7 @@ package io.oneheap.store.past;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.Slabs;
@@ -26,6 +27,7 @@ public final class Past {
   private long stamp;
 
   private boolean started;
+  private Partitions hidden = Partitions.NONE;
 
   private long oldestRead = Long.MAX_VALUE;
 
@@ -64,13 +66,18 @@ public final class Past {
         moment,
         change -> {
           long bucket = change.readVar();
-          long gain = change.readSigned();
+          long gain = hidden.hold(bucket) ? 0 : change.readSigned();
           gained[0] += gain;
           if (gain < 0) {
             shrunk.add(bucket);
           }
         });
     return gained[0];
+  }
+
+  /** Leaves these partitions' buckets, and no others, out of {@link #entriesGained}. */
+  public void hide(Partitions partitions) {
+    hidden = partitions;
   }
 
   /** Returns the oldest stamp that was read at since the last call, or the greatest number. */

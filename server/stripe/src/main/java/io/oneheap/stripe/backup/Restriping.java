@@ -1,11 +1,13 @@
 package io.oneheap.stripe.backup;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Release;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.BackupFile;
@@ -47,6 +49,7 @@ public final class Restriping {
   private final List<SavedState> sources = new ArrayList<>();
 
   private final List<Target> targets;
+  private Tenures tenures = Tenures.FIRST;
 
   private Restriping(List<Consumer<Input>> stripes) {
     this.targets = stripes.stream().map(Target::new).toList();
@@ -88,6 +91,9 @@ public final class Restriping {
     Backup head = BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
     long inUse =
         sources.stream().mapToLong(each -> each.seenStripes().inUse()).reduce(0, (a, b) -> a | b);
+    tenures =
+        sources.stream().map(each -> each.partitions().tenures()).reduce(tenures, Tenures::merge);
+
     inUse = StripesInUse.isGuess(inUse) ? 0 : inUse; // An earlier release's backups all open.
     for (int stripe = 0; stripe < sources.size(); stripe++) {
       if (((inUse >>> stripe & 1) != 0 && sources.get(stripe).roster().isEmpty())
@@ -153,9 +159,21 @@ public final class Restriping {
     if (objects != null) {
       ObjectSnapshot.read(
           objects,
-          (id, version, locks, fate) -> sort(sources.get(stripe), id, version, locks, fate));
+          (id, version, locks, fate) -> {
+            if (isOwner(stripe, id)) {
+              sort(sources.get(stripe), id, version, locks, fate);
+            }
+          });
     }
     return true;
+  }
+
+  /** In the midst of a move two stripes have an object. The target's is whole before it counts. */
+  private boolean isOwner(int stripe, long id) {
+    int partition = Ids.partition(id);
+    return tenures.hasMoved(partition)
+        ? tenures.movedTo(partition) == stripe
+        : !sources.get(stripe).store().transit().hidden().hold(id);
   }
 
   private void sort(

@@ -66,7 +66,7 @@ public final class BatchLogger {
     this.clock = clock;
     this.log = log;
     this.settings = settings;
-    this.own = new Ownership(saved.knownStripes());
+    this.own = new Ownership(saved.stripes().isStriped(), saved.partitions()::owns);
     this.check = check;
     this.beforeLogging = beforeLogging;
     this.openParts = new OpenParts(saved.parts());

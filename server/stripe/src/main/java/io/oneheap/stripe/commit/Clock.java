@@ -138,6 +138,10 @@ public final class Clock {
     return Math.min(complete, saved.stampBound());
   }
 
+  public boolean isStriped() {
+    return isStriped;
+  }
+
   public long highestShown() {
     return highestShown;
   }

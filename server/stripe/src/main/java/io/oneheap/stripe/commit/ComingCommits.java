@@ -5,6 +5,8 @@ import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.stripe.log.PartId;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +36,30 @@ final class ComingCommits {
         .filter(part -> part.loggedCommit != 0)
         .distinct()
         .forEach(part -> coming.add(stampOf(part), part.batch.premises(), part.batch.changes()));
-    return saved
-        .lockHistory()
-        .underOtherLocks(
-            premises,
-            coming,
-            id -> Math.max(saved.store().stamp(id), stampOf(saved.parts().changing(id))),
-            saved.store()::locks);
+    LongUnaryOperator lastChange =
+        id -> Math.max(saved.store().stamp(id), stampOf(saved.parts().changing(id)));
+    List<Unseen> byHistory =
+        saved.lockHistory().underOtherLocks(premises, coming, lastChange, saved.store()::locks);
+    Stream<Unseen> beyondHistory =
+        premises.unseen().stream()
+            .filter(
+                change ->
+                    isFromBeforeItsMove(change)
+                        && lastChange.applyAsLong(change.id()) > change.afterStamp())
+            .filter(
+                change ->
+                    !saved
+                        .store()
+                        .locks(change.id())
+                        .cover(change.id(), change.afterStamp(), change.locks()));
+    return Stream.concat(byHistory.stream(), beyondHistory).distinct().toList();
+  }
+
+  /**
+   * The history here lacks what the object's last stripe did, so only its common locks can tell.
+   */
+  private boolean isFromBeforeItsMove(Unseen change) {
+    return change.afterStamp() < saved.partitions().pastFrom(change.id());
   }
 
   private static long stampOf(@Nullable PreparedPart part) {

@@ -8,11 +8,12 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.protocol.TypeTableGaps;
 import io.oneheap.protocol.Values;
-import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.batch.Room;
@@ -50,14 +51,16 @@ public final class LostNumbers {
     return Math.max(byClocks, seen + VIEWS); // A paused holder may have a token that nobody saw.
   }
 
-  /** Moves a stripe's counter for ids, and the type table if it has that, past what is lost. */
-  static void skip(ObjectStore store, long stripeId, long stamp) {
-    int stripe = StripeId.stripe(stripeId);
+  /**
+   * Moves the counters for ids and the type table past what is lost, if they are in these
+   * partitions. A stripe has others' counters only once partitions have moved.
+   */
+  static void skip(ObjectStore store, Partitions owned, Tenures tenures, int stripe, long stamp) {
     Output changes = new Output();
-    if (StripeId.ownsAtFirst(stripeId, stripe)) {
-      skipSerials(store, stripe, changes);
-    }
-    if (StripeId.ownsAtFirst(stripeId, Ids.partition(Ids.TYPE_TABLE))) {
+    owned.stream()
+        .filter(counter -> tenures.hasMoves() ? counter < Topology.MAX_STRIPES : counter == stripe)
+        .forEach(counter -> skipSerials(store, counter, changes));
+    if (owned.hold(Ids.TYPE_TABLE)) {
       skipTypes(slotsOf(store, Ids.TYPE_TABLE), changes);
     }
     apply(store, changes, stamp);

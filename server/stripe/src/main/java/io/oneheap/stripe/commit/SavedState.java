@@ -1,14 +1,14 @@
 package io.oneheap.stripe.commit;
 
 import io.oneheap.protocol.Answers;
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
-import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Release;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Progress;
@@ -35,30 +35,31 @@ import org.jspecify.annotations.Nullable;
 public final class SavedState implements Records.Visitor {
   private final ObjectStore store;
   private final Counters counters;
-  private final LongPredicate owns;
+  final LongPredicate ownedAtFirst;
   private final LongList foreseen = new LongArrayList();
   private final Lookahead lookahead = new Lookahead();
-  private final SeenStripes seen = new SeenStripes();
+  final SeenStripes seen = new SeenStripes();
   private final LockHistory lockHistory;
   private final KnownStripes knownStripes = new KnownStripes();
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
   private SavedParts parts = new SavedParts(roster);
-  private Eras eras = new Eras();
+  private SavedPartitions partitions;
+  Eras eras = new Eras();
   private Timeline timeline = new Timeline();
   private boolean hasGivenTokens;
-  private long lastStamp;
-  private long ceiling;
-  private int level = Release.FIRST_LEVEL;
-  private long cycle;
-  private long firstMoment;
+  long lastStamp;
+  long ceiling;
+  int level = Release.FIRST_LEVEL;
+  long cycle;
+  long firstMoment;
 
   /** Whether an earlier release's promise stands, under which its active checked fewer bases. */
-  private boolean skipsDoubtedBases;
+  boolean skipsDoubtedBases;
 
-  private long eraName;
-  private Grace grace = new Grace(0);
-  private long leaseNanos = ServerSettings.LEASE_NANOS;
+  long eraName;
+  Grace grace = new Grace(0);
+  long leaseNanos = ServerSettings.LEASE_NANOS;
   private @Nullable StateObserver observer;
 
   /** With plenty of Java heap. */
@@ -67,16 +68,17 @@ public final class SavedState implements Records.Visitor {
   }
 
   /**
-   * {@code owns} tells this stripe's objects from those of the others. {@code workingBytes} is the
-   * Java heap for work in progress.
+   * {@code owns} tells this stripe's objects from those of the others, until they move. {@code
+   * workingBytes} is the Java heap for work in progress.
    */
   public SavedState(ObjectStore store, LongPredicate owns, Counters counters, long workingBytes) {
     this.lockHistory = new LockHistory(workingBytes);
     this.store = store;
     this.counters = counters;
-    this.owns = owns;
+    this.ownedAtFirst = owns;
+    this.partitions = new SavedPartitions(store, lockHistory, owns);
     // Another stripe may already show a reference to what an undecided part creates here.
-    store.setElsewhere(id -> !owns.test(id) || parts.changing(id) != null);
+    store.setElsewhere(id -> !partitions.owns(id) || parts.changing(id) != null);
     startPastAfter(0);
   }
 
@@ -94,6 +96,15 @@ public final class SavedState implements Records.Visitor {
 
   public SavedParts parts() {
     return parts;
+  }
+
+  public SavedPartitions partitions() {
+    return partitions;
+  }
+
+  /** Returns which stripe owns an object or a lock, as far as this one knows. */
+  public int stripeOf(long id) {
+    return partitions.tenures().stripeOf(id, stripes().founders());
   }
 
   /** Returns the stamp for a saved answer. Its caller counts every later change as unseen. */
@@ -425,8 +436,31 @@ public final class SavedState implements Records.Visitor {
     knownStripes.save(list == null ? null : list.recovered(stripeId));
     if (list == null ? StripeId.count(stripeId) > 1 : list.isStriped()) {
       lastStamp = stampBound() + 1;
-      LostNumbers.skip(store, stripeId, lastStamp);
+      partitions.recovered();
+      LostNumbers.skip(
+          store, partitions.owned(), partitions.tenures(), StripeId.stripe(stripeId), lastStamp);
     }
+  }
+
+  @Override
+  public void tenures(int self, long stamp, Tenures table) {
+    Partitions gained = partitions.adopt(self, stamp, table);
+    if (stamp == 0) {
+      return;
+    }
+    lastStamp = stamp;
+    firstMoment = Math.max(firstMoment, partitions.pastFrom());
+    if (partitions.isRecovered()) {
+      LostNumbers.skip(store, gained, table, self, stamp);
+    }
+    if (observer != null) {
+      observer.handedOver(gained);
+    }
+  }
+
+  @Override
+  public void move(Input record) {
+    partitions.apply(record);
   }
 
   @Override
@@ -501,32 +535,8 @@ public final class SavedState implements Records.Visitor {
     seen.progress.put(stripe, progress);
   }
 
-  /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   public StateMachine.Snapshot snapshot() {
-    SnapshotChunks chunks = new SnapshotChunks(store);
-    chunks.begin(SnapshotChunks.LEVEL).writeVar(level);
-    Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(eraName);
-    clocks.writeVar(grace.leftNanos()).writeVar(leaseNanos).writeVar(ceiling);
-    clocks.writeVar(cycle).writeVar(firstMoment).writeBoolean(skipsDoubtedBases);
-    clocks.writeFixed(seen.inUse);
-    grace.writeRest(clocks);
-    eras.write(clocks);
-    timeline.write(chunks.begin(SnapshotChunks.TIMELINE));
-    StripeList list = knownStripes.saved();
-    if (list != null) {
-      list.write(chunks.begin(SnapshotChunks.STRIPES));
-    }
-    if (hasGivenTokens) {
-      chunks.begin(SnapshotChunks.TOKENS_USED);
-    }
-    seen.writeProgress(chunks.begin(SnapshotChunks.SEEN));
-    roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
-    answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
-    parts.write(chunks);
-    roster.writeTrails(chunks.beginMany(SnapshotChunks.TRAILS));
-    lockHistory.chunks().forEach(chunk -> chunks.later(SnapshotChunks.LOCK_HISTORY, chunk));
-    store.beginSnapshot();
-    return chunks;
+    return StateSnapshots.take(this);
   }
 
   public void reset() {
@@ -534,6 +544,7 @@ public final class SavedState implements Records.Visitor {
     roster = new Roster();
     answers = new SavedAnswers(roster);
     parts = new SavedParts(roster);
+    partitions = new SavedPartitions(store, lockHistory, ownedAtFirst);
     lastStamp = 0;
     ceiling = 0;
     level = Release.FIRST_LEVEL;
@@ -551,47 +562,12 @@ public final class SavedState implements Records.Visitor {
     leaseNanos = ServerSettings.LEASE_NANOS;
   }
 
-  private void startPastAfter(long stamp) {
+  void startPastAfter(long stamp) {
     lockHistory.startAfter(stamp);
     store.past().startAfter(stamp);
   }
 
   public void restore(Input chunk) {
-    boolean predatesInUse = Records.predatesInUse(chunk);
-    int kind = Records.readKind(chunk);
-    switch (kind) {
-      case SnapshotChunks.LEVEL -> level(Release.readLevel(chunk));
-      case SnapshotChunks.CLOCKS -> {
-        lastStamp = chunk.readVar();
-        startPastAfter(lastStamp);
-        eraName = chunk.readVar();
-        long graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
-        leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;
-        ceiling = chunk.hasRemaining() ? chunk.readVar() : 0;
-        cycle = chunk.hasRemaining() ? chunk.readVar() : 0;
-        firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
-        skipsDoubtedBases =
-            chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !owns.test(Ids.ROOTS);
-        seen.inUse = chunk.hasRemaining() ? chunk.readFixed() : 0;
-        grace = Grace.readRest(graceNanos, chunk);
-        eras.restore(chunk);
-      }
-      case SnapshotChunks.SEEN -> seen.restoreProgress(chunk);
-      case SnapshotChunks.ROSTER -> {
-        roster.restore(chunk);
-        if (predatesInUse && !roster.isEmpty()) {
-          inUse(Records.EVERY_STRIPE);
-        }
-      }
-      case SnapshotChunks.STRIPES -> stripesEdited(StripeList.read(chunk));
-      case SnapshotChunks.TIMELINE -> timeline.restore(chunk);
-      case SnapshotChunks.TOKENS_USED -> tokensUsed();
-      case SnapshotChunks.ANSWERS -> calls(chunk);
-      case SnapshotChunks.PARTS -> parts.restore(chunk);
-      case SnapshotChunks.TRAILS -> roster.restoreTrails(chunk);
-      case SnapshotChunks.LOCK_HISTORY -> lockHistory.restore(chunk);
-      case SnapshotChunks.OBJECTS -> store.restore(chunk);
-      default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);
-    }
+    StateSnapshots.restore(this, chunk);
   }
 }

@@ -1,6 +1,7 @@
 package io.oneheap.stripe.commit;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Records;
@@ -33,6 +34,9 @@ public interface StateObserver {
   void tokenEra(long name);
 
   void freed(LongList ids);
+
+  /** The stripe has given partitions away, or has gained these. */
+  void handedOver(Partitions gained);
 
   void answered(long caller, long number, Input parcel);
 }

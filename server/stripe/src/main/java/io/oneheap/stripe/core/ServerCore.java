@@ -341,7 +341,13 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       case NODE -> {
         caller.node =
             new NodeSession(
-                connection, greeting.release(), outboxes, notices, () -> role, this::forNodes);
+                connection,
+                greeting.release(),
+                outboxes,
+                notices,
+                () -> role,
+                () -> saved.partitions().tenures(),
+                this::forNodes);
         caller.node.roleChanged(role);
       }
       case SERVER -> caller.peer = PeerLink.accept(connection, replica, counters);

@@ -10,6 +10,7 @@ import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.Collection;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class Cycles {
   private final @Nullable CycleLeader leader;
   private int stripes;
   private int ticks;
+  private BooleanSupplier isBusy = () -> false;
 
   /** The leader may still await the answer to this cycle's poll, if that could not be sent. */
   private long lastPolled;
@@ -84,6 +86,26 @@ public final class Cycles {
         leader.setStripes(stripes);
       }
     }
+  }
+
+  /** Has the stripe join no cycle, so that none can run, while something holds. */
+  public void pauseWhile(BooleanSupplier condition) {
+    isBusy = condition;
+  }
+
+  /** Gives up the present cycle, since that now holds. */
+  public void pause() {
+    collector.voidDoubts();
+    giveUp();
+  }
+
+  /** After {@link #pause}, returns whether the stripe has carried out any verdict that binds it. */
+  public boolean isPaused() {
+    return collector.isIdle();
+  }
+
+  boolean mayJoin() {
+    return !isBusy.getAsBoolean();
   }
 
   void giveUp() {

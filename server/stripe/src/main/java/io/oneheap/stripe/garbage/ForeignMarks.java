@@ -4,8 +4,8 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.store.garbage.Marking;
 import io.oneheap.stripe.commit.SavedParts;
+import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.link.OtherStripes;
-import io.oneheap.stripe.settings.KnownStripes;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,7 +24,7 @@ final class ForeignMarks implements Marking.Elsewhere {
   private final long cycle;
   private final Marking marking;
   private final OtherStripes others;
-  private final KnownStripes stripes;
+  private final SavedState saved;
   private final Topology topology;
   private final int[] otherStripes;
   private final int pieceIds;
@@ -43,16 +43,12 @@ final class ForeignMarks implements Marking.Elsewhere {
   private int unanswered;
 
   ForeignMarks(
-      long cycle,
-      Marking marking,
-      OtherStripes others,
-      ServerSettings settings,
-      KnownStripes stripes) {
+      long cycle, Marking marking, OtherStripes others, ServerSettings settings, SavedState saved) {
     this.cycle = cycle;
     this.marking = marking;
     this.others = others;
-    this.stripes = stripes;
-    this.topology = stripes.list().topology();
+    this.saved = saved;
+    this.topology = saved.stripes().topology();
     this.otherStripes =
         IntStream.range(0, topology.count()).filter(each -> each != settings.stripe()).toArray();
     this.pieceIds = settings.garbage().stepsPerSlice();
@@ -68,7 +64,7 @@ final class ForeignMarks implements Marking.Elsewhere {
 
   @Override
   public boolean has(long id) {
-    return !stripes.owns(id);
+    return !saved.partitions().owns(id);
   }
 
   @Override
@@ -76,7 +72,7 @@ final class ForeignMarks implements Marking.Elsewhere {
     int place = (int) HashCommon.mix(id) & (RECENT_IDS - 1);
     if (recent[place] != id) {
       recent[place] = id;
-      int owner = Topology.stripeOf(id, stripes.list().founders());
+      int owner = saved.stripeOf(id);
       unsent[owner].add(id);
       if (maySend && unsent[owner].size() >= pieceIds) {
         flush(owner);
@@ -130,7 +126,7 @@ final class ForeignMarks implements Marking.Elsewhere {
     for (int left = pieceIds; left > 0 && lastMap != Long.MAX_VALUE; left--) {
       lastMap = marking.nextMap(lastMap);
       if (lastMap != Long.MAX_VALUE && Ids.isMortal(lastMap) && !liveMaps.contains(lastMap)) {
-        maps[Topology.stripeOf(lastMap, stripes.list().founders())].add(lastMap);
+        maps[saved.stripeOf(lastMap)].add(lastMap);
       }
     }
     for (int stripe : otherStripes) {

@@ -225,6 +225,11 @@ public final class GarbageCollector {
     grace.restart(false);
   }
 
+  /** Objects are about to move, and their doubts will not go with them. */
+  void voidDoubts() {
+    grace.setDoubtsStand(false);
+  }
+
   /** The view has ended. */
   public void abandon() {
     marking.abandon();
@@ -289,7 +294,7 @@ public final class GarbageCollector {
     return saved.stripes().count() == 1;
   }
 
-  private boolean isIdle() {
+  boolean isIdle() {
     return freeing == null && promised == 0 && awaitsLog == 0;
   }
 
@@ -307,7 +312,7 @@ public final class GarbageCollector {
   }
 
   private boolean answerIfReady() {
-    boolean ready = step == Step.READY && isIdle();
+    boolean ready = step == Step.READY && isIdle() && cycles.mayJoin();
     if (ready) {
       answer();
     }
@@ -315,7 +320,7 @@ public final class GarbageCollector {
   }
 
   private void begin() {
-    foreign = new ForeignMarks(cycle, marking, others, settings, saved.knownStripes());
+    foreign = new ForeignMarks(cycle, marking, others, settings, saved);
     pace.began(store.usedBytes(), saved.lastStamp());
     if (isResumed) {
       pace.resumed(saved.firstMoment());

@@ -3,6 +3,7 @@ package io.oneheap.stripe.locks;
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Want;
 import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.commit.Clock;
@@ -77,6 +78,9 @@ public final class LockTable {
    */
   private @Nullable LongSet vouchedFor = new LongOpenHashSet();
 
+  /** The partitions whose locks such a node may have. */
+  private Partitions undeclared = Partitions.ALL;
+
   private boolean waitsForCeiling;
 
   public LockTable(
@@ -110,6 +114,18 @@ public final class LockTable {
     vouchedFor = null;
     stamps.raiseAll(clock.highestKnown());
     serveAll();
+  }
+
+  /** Partitions have moved here. Nodes declare their grants there as they next check in. */
+  public void awaitCheckIns(Partitions gained) {
+    undeclared = vouchedFor == null ? gained : undeclared.plus(gained);
+    vouchedFor = new LongOpenHashSet();
+    stamps.raiseAll(clock.highestKnown());
+  }
+
+  /** Returns whether an expired node is still listed as the holder of some lock. */
+  public boolean isReclaiming() {
+    return !toReclaim.isEmpty();
   }
 
   /** Makes the grants that waited for a ceiling, once that is saved. */
@@ -437,7 +453,7 @@ public final class LockTable {
     return !holders.isHeldAgainst(node, lock, mode)
         && !ridingReturns.containsKey(lock)
         && !parts.holdsUp(lock)
-        && (vouchedFor == null || vouchedFor.contains(lock));
+        && (vouchedFor == null || vouchedFor.contains(lock) || !undeclared.hold(lock));
   }
 
   private void grant(NodeLocks node, long lock, Mode mode, List<Want> wants) {

@@ -18,6 +18,7 @@ public final class Tokens {
   private final LongConsumer logEra;
   private long era;
   private long count;
+  private long opened;
 
   /** The era is the view's first record, so it is saved before any node is welcomed. */
   public Tokens(LongConsumer logEra, Instant now, long savedEra) {
@@ -41,14 +42,24 @@ public final class Tokens {
 
   public long next() {
     if (++count == 1L << (COUNT_BITS - 1)) {
-      open(era + 1);
+      open(Math.max(era, opened) + 1);
     }
     Invariants.check(era > 0 && count >> COUNT_BITS == 0, "a token lies within a saved era");
     return era << COUNT_BITS | count;
   }
 
+  /**
+   * Puts the tokens above all of another stripe's in one token's era, once the log gets this far.
+   */
+  public void riseAbove(long token) {
+    if (opened <= eraOf(token)) {
+      open(eraOf(token) + 1);
+    }
+  }
+
   private void open(long next) {
     Invariants.check(next <= Grant.MAX_TOKEN >> COUNT_BITS, "an era fits in a token");
+    opened = next;
     logEra.accept(next);
   }
 }

@@ -7,6 +7,7 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Release;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.StripeList;
 import io.oneheap.store.batch.Room;
@@ -24,7 +25,7 @@ public final class Records {
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
    * 4 added past eras, the history of locks, the stripes in use and their progress, standing
    * doubts, blocked batches and the mark of a recovery. Format 5 added each object's identity hash
-   * and common locks, the servers' uptimes, the use of tokens, speculations, and the list of
+   * and common locks, the servers' uptimes, the use of tokens, speculations, moves, and the list of
    * stripes.
    */
   private static final int OLDEST_VERSION = 1;
@@ -66,6 +67,8 @@ public final class Records {
   public static final int TOKENS_USED = 32;
 
   private static final int SPECULATION = 33;
+  private static final int TENURES = 40;
+  private static final int MOVE = 41;
 
   private Records() {}
 
@@ -199,6 +202,11 @@ public final class Records {
     void uptime(long timeline, long boot, long leadMillis);
 
     void calls(Input record);
+
+    /** See {@link Records#tenures}. */
+    void tenures(int self, long stamp, Tenures table);
+
+    void move(Input record);
   }
 
   static void noOp(Output out) {
@@ -338,6 +346,21 @@ public final class Records {
     return begin(out, CALLS);
   }
 
+  /**
+   * Replaces the table of moved partitions.
+   *
+   * @param self this stripe's index
+   * @param stamp 0 unless the stripe gives or takes partitions by it
+   */
+  public static void tenures(Output out, int self, long stamp, Tenures table) {
+    table.write(begin(out, TENURES).writeByte(self).writeVar(stamp));
+  }
+
+  /** Starts a record that {@code SavedPartitions} writes and reads. */
+  public static Output move(Output out) {
+    return begin(out, MOVE);
+  }
+
   public static void read(Input in, Visitor to) {
     boolean predatesInUse = predatesInUse(in);
     Room whenFull = whenFull(in);
@@ -380,6 +403,8 @@ public final class Records {
       case TOKENS_USED -> to.tokensUsed();
       case UPTIME -> to.uptime(in.readFixed(), in.readFixed(), in.readSigned());
       case CALLS -> to.calls(in);
+      case TENURES -> to.tenures(in.readByte(), in.readVar(), Tenures.read(in));
+      case MOVE -> to.move(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }
   }

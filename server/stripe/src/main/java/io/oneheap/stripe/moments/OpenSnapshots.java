@@ -124,6 +124,10 @@ public final class OpenSnapshots {
     kept.forEach(each -> action.accept(each.version().body()));
   }
 
+  long oldestStamp() {
+    return oldestStamp;
+  }
+
   /** Returns whether a snapshot is open at a stamp. Its forks ask under numbers of their own. */
   boolean has(long stamp) {
     return open.containsValue(new Span(stamp, stamp));

@@ -37,6 +37,7 @@ public final class PastReader {
   private final LongUnaryOperator oneLeaseBefore;
 
   private final LongPredicate isAboutToGo;
+  private long oldestAsked = Long.MAX_VALUE;
 
   public PastReader(
       SavedState saved,
@@ -172,7 +173,17 @@ public final class PastReader {
     return version;
   }
 
+  /**
+   * Returns the oldest stamp of an open snapshot, or of a moment that was read since the last call.
+   */
+  public long takeOldestInUse() {
+    long oldest = Math.min(oldestAsked, snapshots.oldestStamp());
+    oldestAsked = Long.MAX_VALUE;
+    return oldest;
+  }
+
   private boolean isKept(long stamp) {
+    oldestAsked = Math.min(oldestAsked, stamp);
     return stamp >= saved.lastStamp()
         || (stamp >= saved.firstMoment() && store.past().reachesBackTo(stamp));
   }

@@ -3,6 +3,7 @@ package io.oneheap.stripe.session;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.store.ObjectStore;
@@ -34,6 +35,8 @@ import io.oneheap.stripe.metrics.Meters;
 import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.moments.OpenSnapshots;
 import io.oneheap.stripe.moments.PastReader;
+import io.oneheap.stripe.moves.Features;
+import io.oneheap.stripe.moves.Moves;
 import io.oneheap.stripe.resolver.Resolver;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.Ownership;
@@ -42,6 +45,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -78,6 +82,7 @@ public final class ActiveView implements StateObserver {
   final Admissions admissions;
   final NodeSurvey survey;
   final StripeLevel level;
+  final Moves moves;
 
   private final long view;
   private final SavedState saved;
@@ -104,7 +109,7 @@ public final class ActiveView implements StateObserver {
     this.others = others;
     this.meters = meters;
     this.isStriped = saved.stripes().isStriped();
-    this.own = new Ownership(saved.knownStripes());
+    this.own = new Ownership(saved.stripes().isStriped(), saved.partitions()::owns);
     this.notices = notices;
     Long2ObjectMap<MemberNode> members = new Long2ObjectLinkedOpenHashMap<>();
     this.tokens =
@@ -151,8 +156,24 @@ public final class ActiveView implements StateObserver {
     this.survey = new NodeSurvey(view, admissions.all(), locks);
     this.level = new StripeLevel(log, admissions.all(), saved.level());
     this.inUse = new StripesInUse(saved, log, others, settings.stripe());
-    this.edits = new StripeEdits(saved, log, others, collector, settings.stripe());
+    this.moves = new Moves(featuresFor(settings, members.values()));
+    this.edits = new StripeEdits(saved, log, others, collector, moves, settings.stripe());
     meters.activated();
+  }
+
+  private Features featuresFor(ServerSettings settings, Collection<MemberNode> members) {
+    return new Features(
+        settings,
+        saved,
+        log,
+        clock,
+        tokens,
+        others,
+        locks,
+        moments,
+        cycles,
+        members,
+        admissions::detachAll);
   }
 
   public long view() {
@@ -194,6 +215,7 @@ public final class ActiveView implements StateObserver {
     copies.tick();
     calls.tick(renewableNanos);
     cycles.tick(renewableNanos);
+    moves.tick(elapsedNanos);
   }
 
   /** The pass has read all its events, and the log is about to be flushed. */
@@ -214,6 +236,7 @@ public final class ActiveView implements StateObserver {
     copies.sendRefreshes();
     copies.watchers.answer();
     streams.endPass();
+    moves.afterPass();
     others.flush();
   }
 
@@ -263,6 +286,7 @@ public final class ActiveView implements StateObserver {
     NodeStream stream = writer.member.stream();
     Refusal refusal = outcome.refusal();
     copies.changed(batch.changes(), outcome, stream);
+    moves.changed(batch.stamp(), batch.premises(), batch.changes(), outcome);
     if (stream != null && refusal == null) {
       stream.tellSaved(batch.number(), batch.stamp());
     } else if (stream != null && refusal != null) {
@@ -290,6 +314,7 @@ public final class ActiveView implements StateObserver {
       copies.outdateWritten(stream, reads);
     }
     copies.changed(changes, outcome, stream);
+    moves.changed(batch.stamp(), batch.premises(), changes, outcome);
     if (stream != null) {
       if (refusal == null) {
         stream.tellSaved(batch.number(), batch.stamp());
@@ -326,6 +351,7 @@ public final class ActiveView implements StateObserver {
   public void decided(PreparedPart part, long stamp, ObjectStore.Outcome outcome) {
     NodeStream stream = admissions.streamTo(part.id.incarnation());
     copies.changed(part.batch.changes(), outcome, stream);
+    moves.changed(stamp, part.batch.premises(), part.batch.changes(), outcome);
     if (stream != null) {
       stream.outbox.now().decided(part.id.number(), stamp);
       stream.tellThrough();
@@ -362,6 +388,11 @@ public final class ActiveView implements StateObserver {
   @Override
   public void freed(LongList ids) {
     copies.freed(ids);
+  }
+
+  @Override
+  public void handedOver(Partitions gained) {
+    admissions.handedOver(gained);
   }
 
   private boolean isStandingDoubt(long id) {

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.stripe.commit.BatchWindow;
@@ -11,7 +12,9 @@ import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.metrics.ThrottledLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ final class Admissions {
 
   private final Long2ObjectMap<AdmittedNode> nodes = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final List<NodeSession> detached = new ArrayList<>(0);
   private int lastMemberNumber;
   private int awaited;
 
@@ -190,6 +194,33 @@ final class Admissions {
     active.locks.endCheckIn(node.locks);
     stopAwaiting(node);
     session.welcomed();
+  }
+
+  /**
+   * Partitions are about to change hands. Each connection counts as lost, and only awaits the news.
+   */
+  void detachAll() {
+    for (AdmittedNode node : nodes.values()) {
+      if (node.session != null) {
+        detached.add(node.session);
+        node.session.detach();
+        disconnected(node);
+      }
+    }
+  }
+
+  /** That is saved. As after a failover, any node may have a lock that has come here. */
+  void handedOver(Partitions gained) {
+    detached.forEach(session -> session.endWith(to -> to.moved(saved.partitions().tenures())));
+    detached.clear();
+    if (!gained.isEmpty()) {
+      nodes.values().forEach(node -> node.awaited = true);
+      awaited = nodes.size();
+      active.locks.awaitCheckIns(gained);
+      if (awaited == 0) {
+        active.locks.allCheckedIn();
+      }
+    }
   }
 
   /** An era has begun in the middle of this view. */

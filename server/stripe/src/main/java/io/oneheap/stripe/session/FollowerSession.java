@@ -39,7 +39,9 @@ final class FollowerSession {
    * way that stamps do not show. The follower cuts the logs nowhere near such a record.
    */
   private long turningPoints() {
-    return saved.store().verdict().passes() + saved.stripes().edition();
+    return saved.store().verdict().passes()
+        + saved.partitions().handovers()
+        + saved.stripes().edition();
   }
 
   void copyLog(long heap, long follower, long from, long to) {

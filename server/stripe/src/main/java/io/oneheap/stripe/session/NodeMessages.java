@@ -13,6 +13,7 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToStripe;
@@ -393,6 +394,23 @@ final class NodeMessages implements ToStripe {
   public void leave() {
     AdmittedNode leaver = session.welcomedNode();
     active().admissions.expire(leaver, "left");
+  }
+
+  @Override
+  public void believes(Tenures tenures) {
+    session.believed = tenures;
+  }
+
+  @Override
+  public void callsEnded(long tenure) {
+    NodeStream stream = session.stream();
+    active().moves.callsEnded(stream, tenure);
+  }
+
+  @Override
+  public void batchesEnded(long tenure) {
+    NodeStream stream = session.stream();
+    active().moves.batchesEnded(stream, tenure);
   }
 
   private Ownership own() {

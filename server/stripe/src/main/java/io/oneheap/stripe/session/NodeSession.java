@@ -4,6 +4,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Release;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
@@ -45,6 +46,8 @@ public final class NodeSession {
   private enum Phase {
     /** It has not checked in, and only pings. */
     QUIET,
+    /** Its check-in waits unread, while the stripe saves which partitions it owns. */
+    AWAITING_TENURES,
     CHECKING_IN,
     /** The check-in is complete but not saved. Whatever follows it waits unread. */
     AWAITING_WELCOME,
@@ -59,10 +62,14 @@ public final class NodeSession {
 
   final Release release;
 
+  /** The moves that the node knows of, as it checks in. */
+  Tenures believed = Tenures.FIRST;
+
   private final Connection connection;
   private final Outbox outbox;
   private final ThrottledLog notices;
   private final Supplier<Role> role;
+  private final Supplier<Tenures> tenures;
   private final Supplier<@Nullable ActiveView> currentActive;
   private final NodeMessages messages = new NodeMessages(this);
   private final ArrayDeque<Input> unread = new ArrayDeque<>();
@@ -85,12 +92,14 @@ public final class NodeSession {
       Outboxes outboxes,
       ThrottledLog notices,
       Supplier<Role> role,
+      Supplier<Tenures> tenures,
       Supplier<@Nullable ActiveView> currentActive) {
     this.connection = connection;
     this.release = release;
     this.outbox = outboxes.open(connection, () -> disconnect("it does not read what it is sent"));
     this.notices = notices;
     this.role = role;
+    this.tenures = tenures;
     this.currentActive = currentActive;
   }
 
@@ -152,7 +161,9 @@ public final class NodeSession {
 
   private void read() {
     try {
-      while (phase != Phase.AWAITING_WELCOME && !unread.isEmpty()) {
+      while (phase != Phase.AWAITING_WELCOME
+          && phase != Phase.AWAITING_TENURES
+          && !unread.isEmpty()) {
         Input frame = unread.getFirst();
         if (frame.hasRemaining()) {
           ToStripeCodec.read(frame, messages);
@@ -172,9 +183,9 @@ public final class NodeSession {
   /** Tells the node of a new role. A connection checks in with one view, and ends with it. */
   public void roleChanged(Role changed) {
     if (phase == Phase.QUIET) {
-      outbox.now().role(changed);
+      tellRole(outbox.now(), changed);
     } else if (phase == Phase.WELCOMED) {
-      endWith(node -> node.role(changed));
+      endWith(node -> tellRole(node, changed));
     } else {
       close();
     }
@@ -183,8 +194,15 @@ public final class NodeSession {
   /** Tells the node of a role in which only the list of stripes is new. */
   public void stripesChanged(Role changed) {
     if (phase != Phase.CLOSED) {
-      outbox.now().role(changed);
+      tellRole(outbox.now(), changed);
     }
+  }
+
+  private void tellRole(ToNode node, Role present) {
+    if (tenures.get().hasMoves()) {
+      node.tenures(tenures.get());
+    }
+    node.role(present);
   }
 
   /** Goes on reading, once the welcome is sent. */
@@ -197,6 +215,12 @@ public final class NodeSession {
   void ignore() {
     phase = Phase.ENDING;
     unread.clear();
+  }
+
+  /** Does {@link #ignore}, for a connection that no longer stands for its node. */
+  void detach() {
+    ignore();
+    admitted = null;
   }
 
   void endWith(Consumer<ToNode> lastWords) {
@@ -246,12 +270,27 @@ public final class NodeSession {
     expect(phase == Phase.QUIET, "a second check-in");
     active = currentActive.get();
     if (active == null || checkIn.view() != active.view()) {
-      endWith(node -> node.role(role.get()));
+      endWith(node -> tellRole(node, role.get()));
+      return;
+    } else if (active.moves.delaysCheckIn(believed)) {
+      phase = Phase.AWAITING_TENURES;
+      active.log.afterConfirmation(() -> resume(checkIn));
+      return;
+    } else if (!active.moves.agreesWith(believed)) {
+      endWith(node -> node.moved(tenures.get()));
       return;
     }
     phase = Phase.CHECKING_IN;
     sinceAnswer.heard();
     admitted = active.admissions.checkIn(this, checkIn);
+  }
+
+  private void resume(CheckIn checkIn) {
+    if (phase == Phase.AWAITING_TENURES) {
+      phase = Phase.QUIET;
+      checkIn(checkIn);
+      read();
+    }
   }
 
   void checkedIn() {

@@ -3,6 +3,7 @@ package io.oneheap.stripe.session;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Party;
@@ -18,6 +19,7 @@ import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.stripe.commit.Incarnation;
 import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.moves.Moves;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalInt;
@@ -182,6 +184,32 @@ public final class OperatorSession implements ToServer {
                 .level
                 .raise(level)
                 .ifPresentOrElse(this::refuse, () -> active.log.afterConfirmation(answer)));
+  }
+
+  @Override
+  public void holdings() {
+    ActiveView active = currentActive.get();
+    if (active == null) {
+      refuse("It is not the active.");
+    } else {
+      answer(active.moves.report()::write);
+    }
+  }
+
+  @Override
+  public void move(Partitions partitions, int target, long bytesPerSecond) {
+    obeyAsActive(
+        active ->
+            active.log.afterConfirmation(
+                () -> beginMove(active.moves, partitions, target, bytesPerSecond)));
+  }
+
+  private void beginMove(Moves moves, Partitions partitions, int target, long bytesPerSecond) {
+    moves
+        .objectionTo(partitions, target, bytesPerSecond)
+        .ifPresentOrElse(
+            this::refuse,
+            () -> connection.send(Reply.ofNumber(moves.begin(partitions, target, bytesPerSecond))));
   }
 
   /** Returns whether there was one in force. */

@@ -2,6 +2,7 @@ package io.oneheap.stripe.session;
 
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.message.CycleMessages;
+import io.oneheap.protocol.message.MoveMessages;
 import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.stripe.log.PartId;
 
@@ -32,5 +33,10 @@ public record PeerSession(ActiveView active, int from) implements ToPeer {
   @Override
   public CycleMessages cycles() {
     return active.cycles.from(from);
+  }
+
+  @Override
+  public MoveMessages.ToPeer moves() {
+    return active.moves.from(from);
   }
 }

@@ -7,6 +7,7 @@ import io.oneheap.stripe.garbage.GarbageCollector;
 import io.oneheap.stripe.link.OtherStripes;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.moves.Moves;
 import java.util.Optional;
 
 /**
@@ -24,6 +25,7 @@ public final class StripeEdits {
   private final Appender log;
   private final OtherStripes others;
   private final GarbageCollector collector;
+  private final Moves moves;
   private final int self;
   private long logged;
   private boolean isConfirming;
@@ -32,11 +34,17 @@ public final class StripeEdits {
   private long released;
 
   StripeEdits(
-      SavedState saved, Appender log, OtherStripes others, GarbageCollector collector, int self) {
+      SavedState saved,
+      Appender log,
+      OtherStripes others,
+      GarbageCollector collector,
+      Moves moves,
+      int self) {
     this.saved = saved;
     this.log = log;
     this.others = others;
     this.collector = collector;
+    this.moves = moves;
     this.self = self;
     this.logged = saved.stripes().edition();
     others.whenToldOfNewerList(this::adopt);
@@ -114,8 +122,7 @@ public final class StripeEdits {
 
   private boolean isDoneWithLast() {
     int last = saved.stripes().count() - 1;
-    boolean isEmpty =
-        self == last ? StripeId.isAdded(saved.knownStripes().ownId()) : others.releasesLast(last);
+    boolean isEmpty = self == last ? moves.haveLeftNothing() : others.releasesLast(last);
     return isEmpty && !saved.parts().anyNeeds(last);
   }
 

@@ -3,23 +3,24 @@ package io.oneheap.stripe.settings;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Want;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Checks that a node's message names only this stripe's objects and locks. Answering for another
  * stripe would give a lock a second holder, or show an object as collected.
  */
 public final class Ownership {
-  private final KnownStripes stripes;
+  private final LongPredicate owns;
   private final boolean ownsAll;
 
-  public Ownership(KnownStripes stripes) {
-    this.stripes = stripes;
-    this.ownsAll = !stripes.list().isStriped();
+  public Ownership(boolean isStriped, LongPredicate owns) {
+    this.owns = owns;
+    this.ownsAll = !isStriped;
   }
 
   /** Returns the id, or throws {@link MalformedException}. So do the others. */
   public long check(long id) {
-    if (!ownsAll && !stripes.owns(id)) {
+    if (!ownsAll && !owns.test(id)) {
       throw new MalformedException("it names " + id + ", which belongs to another stripe");
     }
     return id;

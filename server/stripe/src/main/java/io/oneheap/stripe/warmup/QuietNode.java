@@ -1,6 +1,7 @@
 package io.oneheap.stripe.warmup;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.message.ToNode;
 
 /** Ignores the messages that a {@link SyntheticNode} has no use for. */
@@ -61,4 +62,19 @@ abstract class QuietNode implements ToNode {
 
   @Override
   public void momentLost(long moment) {}
+
+  @Override
+  public void tenures(Tenures tenures) {}
+
+  @Override
+  public void holdCalls(long tenure) {}
+
+  @Override
+  public void holdBatches(long tenure, int target) {}
+
+  @Override
+  public void goOn() {}
+
+  @Override
+  public void moved(Tenures tenures) {}
 }

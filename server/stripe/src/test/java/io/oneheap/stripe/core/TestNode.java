@@ -14,6 +14,7 @@ import io.oneheap.protocol.Patches;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ActiveClock;
@@ -434,6 +435,21 @@ final class TestNode implements Connection.Listener, ToNode {
   public void decidedLate(long incarnation, long number, long stamp) {
     heard.add("decided late " + number + " at " + stamp);
   }
+
+  @Override
+  public void tenures(Tenures tenures) {}
+
+  @Override
+  public void holdCalls(long tenure) {}
+
+  @Override
+  public void holdBatches(long tenure, int target) {}
+
+  @Override
+  public void goOn() {}
+
+  @Override
+  public void moved(Tenures tenures) {}
 
   /** Returns the premises of a batch that depends on another, or with 0 on none. */
   static Premises after(long batch) {

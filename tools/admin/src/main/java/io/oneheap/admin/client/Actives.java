@@ -1,7 +1,8 @@
 package io.oneheap.admin.client;
 
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.net.Address;
-import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.transport.Security;
 import java.io.Closeable;
@@ -22,7 +23,8 @@ public final class Actives implements Closeable {
   private final Security security;
   private final Duration limit;
   private final Map<Integer, OperatorLink> links = new HashMap<>();
-  private int founders;
+
+  private final Map<Integer, Partitions> owned = new HashMap<>();
 
   /**
    * Opens nothing yet.
@@ -47,10 +49,29 @@ public final class Actives implements Closeable {
 
   /** Asks the stripe that owns an object or a lock. */
   public <T> T askOwner(long id, Request<T> request) throws IOException {
-    if (founders == 0) {
-      founders = ask(serving().get(0), Request.status()).stripes().founders();
+
+    if (stripes() == 1) {
+      return ask(0, request);
     }
-    return ask(Topology.stripeOf(id, founders), request);
+    for (int stripe : serving()) {
+      if (ownedBy(stripe).hold(id)) {
+        return ask(stripe, request);
+      }
+    }
+    int absent = addresses.indexOf(Optional.<Address>empty());
+    if (absent < 0) {
+      throw new IOException("Partition " + Ids.partition(id) + " is moving. Try again.");
+    }
+    return ask(absent, request);
+  }
+
+  private Partitions ownedBy(int stripe) throws IOException {
+    Partitions known = owned.get(stripe);
+    if (known == null) {
+      known = ask(stripe, Request.holdings()).owned();
+      owned.put(stripe, known);
+    }
+    return known;
   }
 
   public <T> T ask(int stripe, Request<T> request) throws IOException {

@@ -40,7 +40,8 @@ public enum Scenario {
   STRIPE_DOWN,
   NODE_CUT_FROM_STRIPE,
   PARTS_LOST,
-  STRIPES_CUT_APART;
+  STRIPES_CUT_APART,
+  PARTITIONS_MOVED;
 
   private static final int PAST_LEASE_MILLIS = 4500;
   private static final Duration PAST_HAND_OVER = Duration.ofSeconds(6);
@@ -113,6 +114,7 @@ public enum Scenario {
       case NODE_CUT_FROM_STRIPE -> cutNodeFromStripe(strike);
       case PARTS_LOST -> loseParts(strike);
       case STRIPES_CUT_APART -> cutStripesApart(strike);
+      case PARTITIONS_MOVED -> strike.migration().thereAndBack();
     }
   }
 

@@ -246,6 +246,12 @@ final class Strike {
     stage.links.reset(seat.end());
   }
 
+  Migration migration() {
+    Migration migration = new Migration(this, stage.cluster());
+    steps.add(migration.toString());
+    return migration;
+  }
+
   void healAndThaw() {
     steps.add("heal");
     undoCutsAndFreezes();

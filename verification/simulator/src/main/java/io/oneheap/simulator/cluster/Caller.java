@@ -166,8 +166,7 @@ public final class Caller {
 
   private void entered(long lock, Mode mode) {
     cluster.trace.note(name, "thread takes", lock, mode);
-    SimulatedStripe stripe = cluster.stripeOf(lock);
-    stripe.checkServersWereThere(name);
+    node.believedOwnerOf(lock).checkServersWereThere(name);
     lockedAtNanos = cluster.world.nowNanos();
     if (call != null) {
       call.renews();
@@ -175,8 +174,7 @@ public final class Caller {
     if (held.isEmpty()) {
       incarnation = node.incarnation();
     }
-    Claims.Hold hold =
-        new Claims.Hold(name, node, stripe.index, node.incarnation(stripe.index), lock, mode);
+    Claims.Hold hold = new Claims.Hold(name, node, node.losses.of(lock), lock, mode);
     held.add(new Held(hold, readView.writes()));
     cluster.claims.enter(hold);
     readView.acquired(lock, node.behindLocks.getOrDefault(lock, List.of()));
@@ -414,7 +412,7 @@ public final class Caller {
     }
     // An object that was never shared needs no server.
     if (knowsTheTime && !cluster.layout.isNew(version.cell)) {
-      cluster.stripeOf(version.cell.object).checkServersWereThere(name);
+      node.believedOwnerOf(version.cell.object).checkServersWereThere(name);
     }
   }
 

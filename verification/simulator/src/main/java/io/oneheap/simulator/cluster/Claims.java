@@ -14,15 +14,18 @@ import java.util.Objects;
  * rest of its section: its node has no lease, or not the one that the section began with.
  */
 final class Claims {
-  /** A thread inside a lock, and its node's incarnation on that lock's stripe. */
-  record Hold(
-      String thread, SimulatedNode node, int stripe, int incarnation, long lock, Mode mode) {
+  /** A thread inside a lock, and how often its node had lost that lock by then. */
+  record Hold(String thread, SimulatedNode node, int losses, long lock, Mode mode) {
+    int stripe() {
+      return node.believedOwnerOf(lock).index;
+    }
+
     boolean hasExpired() {
-      return node.incarnation(stripe) != incarnation;
+      return node.losses.of(lock) != losses;
     }
 
     boolean isLive() {
-      return !hasExpired() && node.hasLease(stripe);
+      return !hasExpired() && node.mayUseGrantOf(lock);
     }
   }
 

@@ -21,10 +21,12 @@ final class MomentReads {
   private final Map<LockedCell, LockedCell.Version> versions = new LinkedHashMap<>();
   private final List<Scan> scans = new ArrayList<>();
   private final List<KnownBatch> overlays = new ArrayList<>();
+  private final long sinceNanos;
   private boolean lost;
 
   MomentReads(SimulatedCluster cluster, SimulatedNode node) {
     this.cluster = cluster;
+    this.sinceNanos = cluster.world.nowNanos();
     this.node = node;
     this.openedNanos = cluster.world.nowNanos();
   }
@@ -36,6 +38,9 @@ final class MomentReads {
   boolean mayBeLost() {
     return cluster.trace.count("snapshots loaded") > 0
         || cluster.trace.count("server condemns") > 0
+        || (cluster.trace.count("partitions move") > 0
+            && cluster.world.nowNanos() - sinceNanos
+                > cluster.setup.garbage().momentNanos() * 9 / 10)
         || cluster.trace.count("verdicts prepared") > 0
         || cluster.trace.count("steps with standing doubts") > 0;
   }

@@ -5,6 +5,7 @@ import io.oneheap.protocol.net.Topology;
 import io.oneheap.simulator.model.BatchHistory;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.model.LockedCell;
+import io.oneheap.simulator.model.Owners;
 import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.trace.ServerLog;
 import io.oneheap.simulator.trace.Trace;
@@ -32,6 +33,7 @@ public class SimulatedCluster {
   public final World world;
   public final Trace trace;
   public final FakeNetwork network;
+  public final Owners owners;
   public final BatchHistory history;
   public final HeapLayout layout;
   public final Excuses excuses;
@@ -64,7 +66,8 @@ public class SimulatedCluster {
     ServerLog.sendTo(trace);
     lockUses = new LockUses();
     network = new FakeNetwork(world);
-    history = new BatchHistory(world, setup.placement());
+    owners = new Owners(setup.stripes());
+    history = new BatchHistory(world, owners);
     layout = new HeapLayout(history.origin, setup.placement(), setup.groups(), setup.buckets());
     topology =
         new Topology(
@@ -103,7 +106,7 @@ public class SimulatedCluster {
 
   /** Returns the stripe that owns an object or a lock. */
   public SimulatedStripe stripeOf(long id) {
-    return stripes.get(topology.stripeOf(id));
+    return stripes.get(owners.of(id));
   }
 
   /** Has threads try a lane in only this share of their calls. */

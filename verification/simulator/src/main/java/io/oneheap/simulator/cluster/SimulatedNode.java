@@ -6,6 +6,7 @@ import io.oneheap.node.engine.core.NodeSettings;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.net.Address;
@@ -69,6 +70,7 @@ public final class SimulatedNode {
   private final long[] views;
   private final long[] lapsedAtNanos;
 
+  final GrantLosses losses;
   private int dials;
   private boolean leaving;
   private long blindUntilNanos;
@@ -78,6 +80,7 @@ public final class SimulatedNode {
     this.cluster = cluster;
     this.cacheBytes = cacheBytes;
     this.process = new FakeProcess(cluster.world, host, cluster.setup.drift());
+    this.losses = new GrantLosses(cluster.topology.count());
     this.checkedInOn = new Wire[cluster.stripes.size()];
     this.views = new long[cluster.stripes.size()];
     this.lapsedAtNanos = new long[cluster.stripes.size()];
@@ -217,9 +220,12 @@ public final class SimulatedNode {
     return !hasLease(stripe) || lapsedAtNanos[stripe] >= sinceNanos;
   }
 
-  /** Returns how often the node has heard that it has expired, from any stripe. */
+  /**
+   * Returns how often the node has heard that it has expired, from any stripe, or has missed a
+   * move.
+   */
   public int incarnation() {
-    int sum = 0;
+    int sum = losses.missedMoves();
     for (int each : incarnations) {
       sum += each;
     }
@@ -271,6 +277,7 @@ public final class SimulatedNode {
         views[wire.stripe] = view;
         forgetGrants(wire.stripe);
       }
+      case "batchesEnded" -> losses.agreedTo(message.id());
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
       case "batch" -> batchListener.accept(message.arguments());
       case "giveBack" -> grants.put(message.id(), (Mode) message.arguments().get(2));
@@ -281,6 +288,7 @@ public final class SimulatedNode {
   void hears(Wire wire, Wire.Message message) {
     switch (message.kind()) {
       case "refused" -> storedGarbage |= message.arguments().contains(Refusal.COLLECTED);
+      case "welcome" -> losses.welcomed(wire.stripe);
       case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
       case "renewed" -> {
         if (!hasLease(wire.stripe)) {
@@ -292,6 +300,7 @@ public final class SimulatedNode {
           receivedAtNanos.put((Long) message.arguments().get(1), cluster.world.nowNanos());
       case "expired" -> {
         incarnations[wire.stripe]++;
+        losses.expired(wire.stripe);
         forgetGrants(wire.stripe);
         cluster.excuses.checkExpiry(this, wire.stripe);
       }
@@ -302,24 +311,39 @@ public final class SimulatedNode {
     }
   }
 
+  void afterFrame() {
+    Partitions lost = losses.learn(core.memberships().tenures());
+    if (!lost.isEmpty()) {
+      grants.keySet().removeIf(lost::hold);
+    }
+  }
+
   private void forgetGrants(int stripe) {
-    grants.keySet().removeIf(lock -> cluster.topology.stripeOf(lock) == stripe);
+    grants.keySet().removeIf(lock -> core.memberships().stripeOf(lock) == stripe);
   }
 
   /** Finds a clash of grants at once, even if no thread would have used them together. */
   private void granted(long lock, Mode mode) {
-    int stripe = cluster.topology.stripeOf(lock);
+
     grants.put(lock, mode);
     for (SimulatedNode other : cluster.nodes) {
       boolean clash =
           other != this && !mode.leaves().covers(other.grants.getOrDefault(lock, Mode.NONE));
       Promise.ONE_WRITER.check(
-          !clash || !hasLease(stripe) || !other.hasLease(stripe),
+          !clash || !mayUseGrantOf(lock) || !other.mayUseGrantOf(lock),
           "%s is granted lock %d, which %s has",
           this,
           lock,
           other);
     }
+  }
+
+  SimulatedStripe believedOwnerOf(long id) {
+    return cluster.stripes.get(core.memberships().stripeOf(id));
+  }
+
+  boolean mayUseGrantOf(long lock) {
+    return hasLease(core.memberships().stripeOf(lock));
   }
 
   /** Returns whether the connection was still open. */

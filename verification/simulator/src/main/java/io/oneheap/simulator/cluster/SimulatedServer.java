@@ -1,7 +1,9 @@
 package io.oneheap.simulator.cluster;
 
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.simulator.world.FakeDisk;
@@ -11,6 +13,7 @@ import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.core.Host;
 import io.oneheap.stripe.core.ServerCore;
+import io.oneheap.stripe.moves.Moves;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +43,7 @@ public final class SimulatedServer {
   private @Nullable ServerCore core;
   private @Nullable ObjectStore store;
   private long stoppedAtNanos;
+  private Tenures noted = Tenures.FIRST;
 
   SimulatedServer(SimulatedCluster cluster, SimulatedStripe stripe, int index) {
     this.stripe = stripe;
@@ -108,7 +112,12 @@ public final class SimulatedServer {
       core = started;
       store = (ObjectStore) Census.valueOf("store", Census.valueOf("saved", started));
       cluster.network.listen(next, address, started);
-      next.afterEachPass(started::flush);
+      SavedState saved = (SavedState) Census.valueOf("saved", started);
+      next.afterEachPass(
+          () -> {
+            started.flush();
+            noteMoves(saved.partitions().tenures());
+          });
       next.every(cluster.setup.tickNanos(), () -> tick(started));
       cluster.trace.note(this, "server starts");
     } catch (IOException e) {
@@ -186,6 +195,18 @@ public final class SimulatedServer {
   private void tick(ServerCore running) {
     running.tick();
     cluster.cues.reach(Cues.TICK, host());
+  }
+
+  private void noteMoves(Tenures applied) {
+    if (applied != noted && cluster.owners.learn(applied, cluster.world.nowNanos())) {
+      cluster.trace.note(this, "partitions move");
+    }
+    noted = applied;
+  }
+
+  /** Returns what it would tell an operator. It must be the active. */
+  public Holdings holdings() {
+    return ((Moves) Census.valueOf("moves", Census.valueOf("active", core()))).report();
   }
 
   private void retryAfter(FakeProcess failed) {

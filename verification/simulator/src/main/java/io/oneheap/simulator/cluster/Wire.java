@@ -2,6 +2,7 @@ package io.oneheap.simulator.cluster;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.CycleMessages;
+import io.oneheap.protocol.message.MoveMessages;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.message.ToPeer;
@@ -66,9 +67,15 @@ public final class Wire implements Connection, Connection.Listener {
     private final Object receiver =
         Proxy.newProxyInstance(
             Wire.class.getClassLoader(),
-            new Class<?>[] {ToNode.class, ToStripe.class, ToPeer.class, CycleMessages.class},
+            new Class<?>[] {
+              ToNode.class,
+              ToStripe.class,
+              ToPeer.class,
+              CycleMessages.class,
+              MoveMessages.ToPeer.class
+            },
             (proxy, method, arguments) -> {
-              if (method.getReturnType() == CycleMessages.class) {
+              if (method.getReturnType().isInstance(proxy)) {
                 return proxy;
               }
               messages.add(
@@ -99,7 +106,8 @@ public final class Wire implements Connection, Connection.Listener {
   }
 
   /** These would bury the rest of a trace. */
-  private static final Set<String> UPKEEP = Set.of("ping", "pong", "role", "renew", "renewed");
+  private static final Set<String> UPKEEP =
+      Set.of("ping", "pong", "role", "tenures", "renew", "renewed");
 
   final int stripe;
   public final Valve toServer = new Valve();
@@ -203,6 +211,7 @@ public final class Wire implements Connection, Connection.Listener {
       note(messages);
       messages.forEach(message -> node.hears(this, message));
       listener.received(this, frame);
+      node.afterFrame();
       node.core.flush();
     }
   }

@@ -1,6 +1,7 @@
 package io.oneheap.simulator.faults;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.StripeList;
@@ -43,6 +44,15 @@ public final class SimulatedOperator implements Connection.Listener {
 
   static void edit(SimulatedCluster cluster, String what, StripeList next) {
     new SimulatedOperator(cluster, what, Request.editStripes(next)).dial(cluster.stripes.get(0));
+  }
+
+  public static void move(
+      SimulatedCluster cluster,
+      SimulatedStripe source,
+      Partitions partitions,
+      int target,
+      long rate) {
+    new SimulatedOperator(cluster, "move", Request.move(partitions, target, rate)).dial(source);
   }
 
   private void dial(SimulatedStripe stripe) {

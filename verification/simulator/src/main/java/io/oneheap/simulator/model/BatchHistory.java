@@ -16,13 +16,13 @@ public final class BatchHistory {
   public final KnownBatch origin = new KnownBatch(0);
 
   private final World world;
-  private final Placement placement;
+  private final Owners owners;
   private final Map<String, KnownBatch> batches = new HashMap<>(Map.of(origin.marker, origin));
   private final Map<Long, Floor> floorsOfLocks = new HashMap<>();
   private long instants;
 
-  public BatchHistory(World world, Placement placement) {
-    this.placement = placement;
+  public BatchHistory(World world, Owners owners) {
+    this.owners = owners;
     this.world = world;
     origin.fate = KnownBatch.Fate.SAVED;
   }
@@ -80,9 +80,9 @@ public final class BatchHistory {
   }
 
   private void checkForced(KnownBatch batch, long object, String thread) {
-    int stripe = placement.stripeOf(object);
+    int stripe = owners.of(object);
     Promise.SAVED_ON_TWO_DISKS.check(
-        batch.disksOn(stripe) >= 2,
+        owners.everOf(object).anyMatch(owner -> batch.disksOn(owner) >= 2),
         "%s relies on %s, which %d servers of stripe %d have forced",
         thread,
         batch,

@@ -1,6 +1,5 @@
 package io.oneheap.simulator.model;
 
-import io.oneheap.protocol.net.Topology;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -25,10 +24,6 @@ public record Placement(int stripes, long scatter, Map<String, Integer> chosen) 
     Map<String, Integer> more = new TreeMap<>(chosen);
     more.put(object, stripe);
     return new Placement(stripes, scatter, more);
-  }
-
-  public int stripeOf(long id) {
-    return Topology.stripeOf(id, stripes);
   }
 
   int place(String kind, int index) {

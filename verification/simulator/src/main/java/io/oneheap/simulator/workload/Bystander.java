@@ -14,10 +14,9 @@ import java.util.function.BooleanSupplier;
 public final class Bystander extends Worker {
   private static final long LIMIT_NANOS = 2 * World.SECOND;
 
-  /** A new active may wait a lease for nodes that are missing. */
+  /** A new active, or a new owner, may wait a lease for nodes that are missing. */
   private static final long AFTERMATH_NANOS = 4 * World.SECOND;
 
-  private final int stripe;
   private final long bucket;
   private final BooleanSupplier stopped;
   private int sections;
@@ -26,7 +25,7 @@ public final class Bystander extends Worker {
   public Bystander(SimulatedCluster cluster, SimulatedNode node, BooleanSupplier stopped) {
     super(cluster, node);
     this.stopped = stopped;
-    this.stripe = cluster.drawStripe().index % cluster.topology.count();
+    int stripe = cluster.drawStripe().index % cluster.topology.count();
     this.bucket = Ids.bucket(world.between(1 << 10, 1 << 20) << 40 | stripe);
     steps.drive(() -> 0, this::rest);
   }
@@ -40,7 +39,7 @@ public final class Bystander extends Worker {
   }
 
   private void work() {
-    if (stopped.getAsBoolean() || (sections == 0 && !node.hasLease(stripe))) {
+    if (stopped.getAsBoolean() || (sections == 0 && !node.hasLease(cluster.owners.of(bucket)))) {
       return;
     }
     int section = sections;
@@ -65,8 +64,10 @@ public final class Bystander extends Worker {
   }
 
   private void checkServed(boolean served, long sinceNanos, String otherwise) {
+    int stripe = cluster.owners.of(bucket);
     Promise.PROGRESS.check(
         served
+            || cluster.owners.hasMovedSince(bucket, sinceNanos - AFTERMATH_NANOS)
             || !node.isAlive()
             || node.isLeaving()
             || cluster.excuses.hasHadTrouble(node, stripe, sinceNanos - AFTERMATH_NANOS),

@@ -5,6 +5,7 @@ import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.cache.Copies;
 import io.oneheap.node.engine.conflicts.Conflicts;
 import io.oneheap.node.engine.conflicts.RecentChanges;
+import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Creation;
@@ -73,6 +74,16 @@ public final class Batches {
 
   public long published() {
     return published;
+  }
+
+  /**
+   * Returns whether every batch that a stripe takes part in is settled, and no stripe has more to
+   * say of it.
+   */
+  public boolean areOverOn(Membership stripe) {
+    return windows.get(stripe.stripe).isEmpty()
+        && !spanning.involve(stripe)
+        && !turnedAway.involve(stripe);
   }
 
   /** Returns whether each draft's base is known; if not, the strand is woken when it may be. */
@@ -159,14 +170,20 @@ public final class Batches {
     if (!memberships.isStriped()) {
       return 1;
     }
-    long stripes = strand.holds.heldStripes();
+    long stripes = heldStripesOf(strand);
     for (Strand parent : strand.parents.strands()) {
-      stripes |= parent.holds.heldStripes();
+      stripes |= heldStripesOf(parent);
     }
     for (Origin.Holding held : callers == null ? List.<Origin.Holding>of() : callers.locks()) {
       stripes |= memberships.of(held.lock()).bit();
     }
     return stripes;
+  }
+
+  private long heldStripesOf(Strand strand) {
+    return strand.section.epoch == memberships.epoch()
+        ? strand.holds.heldStripes()
+        : strand.holds.findStripes();
   }
 
   /** Returns the locks of a strand, and of those whose task it runs. */
@@ -190,7 +207,8 @@ public final class Batches {
       return false;
     }
     // The caller has checked the leases of the strand's own locks.
-    return windows.haveRoom(stripes, strand)
+    return (stripes & memberships.resting) == 0
+        && windows.haveRoom(stripes, strand)
         && memberships.hasLeases(stripes & ~strand.holds.stripes());
   }
 

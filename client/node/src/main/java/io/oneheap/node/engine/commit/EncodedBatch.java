@@ -60,6 +60,7 @@ public final class EncodedBatch {
 
   private final Memberships memberships;
   private final List<Base> bases;
+  private final long epoch;
 
   // Most batches create nothing and store no reference, and so have none of these.
   private List<Handle> creations = List.of();
@@ -75,6 +76,7 @@ public final class EncodedBatch {
     this.strand = strand;
     this.callers = callers;
     this.memberships = memberships;
+    this.epoch = memberships.epoch();
     for (long left = lockStripes; left != 0; left &= left - 1) {
       shareOf(Long.numberOfTrailingZeros(left));
     }
@@ -113,7 +115,8 @@ public final class EncodedBatch {
         return false;
       }
     }
-    return strand.dependencies == Dependencies.NONE
+    return epoch == memberships.epoch()
+        && strand.dependencies == Dependencies.NONE
         && (isTooLarge() || Conflicts.areBasesOf(strand, bases));
   }
 

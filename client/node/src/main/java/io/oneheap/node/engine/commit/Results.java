@@ -87,6 +87,11 @@ public final class Results {
     Change change = new Change(batch.settledAt, batch);
     for (int i = 0; i < share.edited.size(); i++) {
       Handle handle = share.edited.get(i);
+      if (memberships.stripeOf(handle.id()) != share.stripe) {
+        // It moved while the node was away, and its new owner's copy may have the edit already.
+        recent.outdating(handle);
+        copies.onInvalidate(handle.id());
+      }
       Edit edit = copies.removeOverlay(handle, batch);
       recent.saved(handle, edit, change);
       copies.saved(handle, edit, batch.stamp, readers);

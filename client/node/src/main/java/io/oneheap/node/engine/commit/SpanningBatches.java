@@ -105,6 +105,10 @@ public final class SpanningBatches {
     return stalls.hasLasted(sinceNanos) && memberships.nowNanos() - sinceNanos >= LEAST_RETRY_NANOS;
   }
 
+  boolean involve(Membership stripe) {
+    return open.stream().anyMatch(each -> (each.stripes & stripe.bit()) != 0);
+  }
+
   void remove(SpanningBatch spanning) {
     open.remove(spanning);
   }

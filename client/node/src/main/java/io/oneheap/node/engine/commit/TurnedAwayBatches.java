@@ -68,6 +68,10 @@ public final class TurnedAwayBatches {
     waiting.add(next);
   }
 
+  boolean involve(Membership stripe) {
+    return waiting.stream().anyMatch(each -> each.sent.batch.stripe == stripe.stripe);
+  }
+
   public void tick() {
     for (Waiting each : waiting) {
       each.pauseTicks = Math.max(0, each.pauseTicks - 1);

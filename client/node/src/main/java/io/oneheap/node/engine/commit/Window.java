@@ -109,6 +109,10 @@ public final class Window {
     }
   }
 
+  boolean isEmpty() {
+    return unanswered.isEmpty() && parts.isEmpty() && formerParts.isEmpty();
+  }
+
   boolean isBusy() {
     return unanswered.size() > BUSY_BATCHES;
   }

@@ -25,7 +25,7 @@ public final class FinalReads {
   public boolean isServing(Strand strand, Handle handle) {
     Memberships stripes = node.memberships;
     return strand.section.failure == null
-        && !stripes.hasExpiredSince(strand.section.expiries, strand.holds.stripes())
+        && !stripes.hasExpiredSince(strand.section.epoch, strand.holds.stripes())
         && stripes.areServing(strand.holds.stripes() | stripes.of(handle.id()).bit());
   }
 

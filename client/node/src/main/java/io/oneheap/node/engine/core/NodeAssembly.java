@@ -88,6 +88,7 @@ final class NodeAssembly {
   final Offers offers;
   final Speculations speculations;
   final InnerLocks innerLocks;
+  final Handovers handovers;
   private final TaskOrder taskOrder;
   final DraftWaits draftWaits;
   private final LongSupplier clock;
@@ -153,6 +154,7 @@ final class NodeAssembly {
     offers = newOffers(needs);
     speculations =
         new Speculations(memberships, checks, stalls, cache, copies, batches, drafting, sections);
+    handovers = new Handovers(this);
   }
 
   private Offers newOffers(CallNeeds needs) {
@@ -275,6 +277,12 @@ final class NodeAssembly {
       changes.advance();
     }
     return idle;
+  }
+
+  void unfollowAll(Membership owner) {
+    recent.outdatingAll(owner);
+    copies.unfollowAll(owner);
+    changes.advance();
   }
 
   void hideCopiesIfLapsed(Membership membership) {

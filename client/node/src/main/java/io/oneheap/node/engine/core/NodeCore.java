@@ -545,6 +545,7 @@ public final class NodeCore {
 
   /** The first half of a flush. It serves the calls that are due, and bounds the cache. */
   public void tidy() {
+    node.handovers.advance();
     node.executors.advanceDue();
     node.grants.guesses.endOverdueWaits();
     node.cache.trim(node::letGo);

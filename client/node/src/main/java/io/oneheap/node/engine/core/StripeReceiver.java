@@ -10,6 +10,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
@@ -22,18 +23,27 @@ final class StripeReceiver implements ToNode {
   private final StripeLink link;
   private final Window window;
 
+  /** What has come just ahead of the role that is being read. */
+  private Tenures withRole = Tenures.FIRST;
+
   StripeReceiver(NodeAssembly node, Membership membership) {
     this.node = node;
     this.membership = membership;
     this.link = membership.link;
     this.window = node.windows.open(membership);
-    link.whenActiveIsLost(() -> node.copies.hideAll(membership));
+    link.whenActiveIsLost(
+        () -> {
+          node.copies.hideAll(membership);
+          node.handovers.onConnectionLost(membership);
+        });
     membership.whenRemoved(this::removed);
   }
 
   @Override
   public void role(Role role) {
-    if (!node.memberships.onRole(membership, role)) {
+    Tenures heard = withRole;
+    withRole = Tenures.FIRST;
+    if (!node.memberships.onRole(membership, role, () -> node.handovers.learn(heard))) {
       return;
     }
     if (node.memberships.isStriped()) {
@@ -41,6 +51,7 @@ final class StripeReceiver implements ToNode {
     }
     membership.checkIn(
         role.view(),
+        node.memberships.tenures(),
         stripe -> {
           node.grants.claimAll(membership, stripe);
           window.resendAll(stripe);
@@ -78,7 +89,8 @@ final class StripeReceiver implements ToNode {
   public void welcome(long lastBatch, long leaseNanos, long through, ActiveClock clock) {
     link.expectActive();
     membership.onWelcome(leaseNanos, clock);
-    unfollowAll();
+    node.handovers.goOn(membership);
+    node.unfollowAll(membership);
     through(through);
     window.onWelcome(lastBatch, through);
     node.watches.onWelcome(membership);
@@ -112,6 +124,7 @@ final class StripeReceiver implements ToNode {
     if (membership.hasJoined() && !membership.lease.isValid()) {
       loseAll(FORGOTTEN, membership.timeline.through());
     }
+    node.unfollowAll(membership);
     window.onRemoved();
     node.calls.onRemoved(membership);
     node.scans.onRemoved(membership);
@@ -124,7 +137,8 @@ final class StripeReceiver implements ToNode {
   private void loseAll(long lastBatch, long through) {
     membership.lease.end();
     node.hideCopiesIfLapsed(membership);
-    unfollowAll();
+    node.handovers.goOn(membership);
+    node.unfollowAll(membership);
     advance(through);
     node.spanning.onExpired(membership);
     window.onExpired(lastBatch, through);
@@ -144,7 +158,9 @@ final class StripeReceiver implements ToNode {
   public void renewed(long sentAt) {
     link.expectActive();
     node.memberships.stamps.renewing(membership.timeline.through());
-    if (!membership.isLeaving() && membership.lease.renewed(sentAt)) {
+    if (!node.handovers.acceptsRenewalFrom(membership)) {
+      membership.lease.answered();
+    } else if (!membership.isLeaving() && membership.lease.renewed(sentAt)) {
       node.stalls.wakeAll();
     }
   }
@@ -361,10 +377,36 @@ final class StripeReceiver implements ToNode {
     node.occupants.onQuestion(new Occupants.Question(membership.stripe, ticket, threads));
   }
 
-  private void unfollowAll() {
-    node.recent.outdatingAll(membership);
-    node.copies.unfollowAll(membership);
-    node.changes.advance();
+  @Override
+  public void tenures(Tenures tenures) {
+    withRole = tenures;
+  }
+
+  @Override
+  public void holdCalls(long tenure) {
+    link.expectActive();
+    node.handovers.holdCalls(membership, tenure);
+  }
+
+  @Override
+  public void holdBatches(long tenure, int target) {
+    link.expectActive();
+    node.handovers.holdBatches(membership, tenure, target);
+  }
+
+  @Override
+  public void goOn() {
+    link.expectActive();
+    node.handovers.goOn(membership);
+  }
+
+  @Override
+  public void moved(Tenures tenures) {
+    link.expectActive();
+    node.handovers.learn(tenures);
+    if (link.hasActive()) {
+      link.hangUp("does not own the partitions that the other stripes say it does");
+    }
   }
 
   private void shown(long stamp) {

@@ -162,6 +162,10 @@ public final class Calls {
     this.confirmAtNanos = clock.getAsLong();
   }
 
+  public boolean areAnyOpen() {
+    return !open.isEmpty();
+  }
+
   public long sent() {
     return lastNumber;
   }
@@ -264,7 +268,9 @@ public final class Calls {
     for (Handle drafted : strand.drafts.handles()) {
       stripes |= memberships.of(drafted.id()).bit();
     }
-    return (checks.mayGoOn(strand, stripes) && memberships.areServing(stripes))
+    return (checks.mayGoOn(strand, stripes)
+            && memberships.areServing(stripes)
+            && !memberships.holdsCalls)
         || checks.finish(strand, false);
   }
 

@@ -47,6 +47,11 @@ public final class Revalidation {
     memberships.unchecked = !memberships.isStriped() ? 0 : memberships.everyStripe();
   }
 
+  /** The targets answer for what the sources had yet to. Both are sets of stripes. */
+  public void onMoved(long sources, long targets) {
+    memberships.unchecked |= (memberships.unchecked & sources) == 0 ? 0 : targets;
+  }
+
   public void onCheckIn(Membership stripe) {
     asked &= ~stripe.bit();
     walks.remove(stripe);

@@ -144,9 +144,12 @@ public final class Lease {
   }
 
   public void end() {
-    long nowNanos = nowNanos();
-    if (nowNanos - endNanos < 0) {
-      endNanos = nowNanos;
+    endBy(nowNanos());
+  }
+
+  public void endBy(long nanos) {
+    if (nanos - endNanos < 0) {
+      endNanos = nanos;
     }
   }
 

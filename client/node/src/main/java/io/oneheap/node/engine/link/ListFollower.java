@@ -29,10 +29,13 @@ final class ListFollower {
   }
 
   /** See {@link Memberships#onRole}. */
-  boolean onRole(Membership from, Role role) {
+  boolean onRole(Membership from, Role role, Runnable ifOfThisHeap) {
     from.link.compareHeaps(role);
     if (isNews(from, role)) {
       adopt(role.stripes());
+    }
+    if (list != null && role.stripes().heap() == list.heap()) {
+      ifOfThisHeap.run();
     }
     if (list == null && role.topology().count() > 1) {
       role.topology().all().forEach(from.link::addServer); // It knows no list, but these may.
@@ -48,6 +51,10 @@ final class ListFollower {
     firstStripeId = firstStripeId == 0 ? role.heap() : firstStripeId;
     memberships.countUpTo(from.stripe);
     return true;
+  }
+
+  boolean lists(int stripe) {
+    return list != null && list.has(stripe);
   }
 
   private boolean isNews(Membership from, Role role) {

@@ -1,9 +1,11 @@
 package io.oneheap.node.engine.link;
 
 import io.oneheap.protocol.Incarnations;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToStripe;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -45,8 +47,11 @@ public final class Membership {
   /** Whether the stripe was removed while the lease was good. */
   private boolean isReleased;
 
-  /** The value of {@link Memberships#expiries} after this stripe last expired the node. */
+  /** The value of {@link Memberships#epoch} after this stripe last expired the node. */
   long lastExpiry;
+
+  /** When the node last heard that partitions had moved to this stripe. */
+  OptionalLong gainedAtNanos = OptionalLong.empty();
 
   public Membership(int stripe, String name, StripeLink link, Lease lease, RandomGenerator random) {
     this.stripe = stripe;
@@ -65,6 +70,12 @@ public final class Membership {
   /** Stands for this stripe in a set of them. */
   public long bit() {
     return 1L << stripe;
+  }
+
+  /** Returns whether what it owns now may have been on one of a set of stripes at some time. */
+  public boolean mayHaveBeenOn(long stripes, long atNanos) {
+    return (stripes & bit()) != 0
+        || (stripes != 0 && gainedAtNanos.isPresent() && gainedAtNanos.getAsLong() - atNanos >= 0);
   }
 
   /** Returns whether the stripe has ever welcomed this id. */
@@ -105,12 +116,19 @@ public final class Membership {
   }
 
   /** Checks in with a new active. {@code declare} tells it what the node holds and has sent. */
-  public void checkIn(long view, Consumer<ToStripe> declare) {
+  public void checkIn(long view, Tenures believed, Consumer<ToStripe> declare) {
     welcomed = false;
     time.forget();
     CheckIn checkIn =
         new CheckIn(view, id, !joined, ++connections, highestStamp, lastChange, era, name);
-    link.begin(out -> out.checkIn(checkIn), highestStamp);
+    link.begin(
+        out -> {
+          if (believed.hasMoves()) {
+            out.believes(believed);
+          }
+          out.checkIn(checkIn);
+        },
+        highestStamp);
     link.flush(); // The stripe must know whose bytes are arriving, if a large batch comes next.
     link.send(declare.andThen(ToStripe::checkedIn));
     stampWaits.askAgain();
@@ -217,7 +235,7 @@ public final class Membership {
     link.hangUpAll();
   }
 
-  private void renew() {
+  public void renew() {
     link.offerUpkeep(null);
     link.sendUpkeep(out -> out.renew(startRenewal()));
   }

@@ -3,15 +3,18 @@ package io.oneheap.node.engine.link;
 import static java.util.stream.Collectors.joining;
 
 import io.oneheap.node.object.Waiter;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Partitions;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.StripeList;
-import io.oneheap.protocol.net.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -38,6 +41,12 @@ public final class Memberships {
    */
   public long unchecked;
 
+  /** The set of stripes that may take part in no new batch, because of a move. */
+  public long resting;
+
+  /** Whether a move bars new calls. */
+  public boolean holdsCalls;
+
   public final Stamps stamps;
 
   private final Factory factory;
@@ -51,11 +60,14 @@ public final class Memberships {
 
   private volatile int places = 1;
   private volatile int founders = 1;
+  private volatile Tenures tenures = Tenures.FIRST;
+  private long heap;
   private @Nullable Function<Membership, ToNode> receivers;
 
   private final long startNanos;
 
   private volatile long expiries;
+  private volatile long epoch;
 
   /** The latest mark that every stripe has reached, and the one that they are to reach next. */
   private volatile @Nullable RenewalMark reached;
@@ -101,7 +113,58 @@ public final class Memberships {
   }
 
   public int stripeOf(long id) {
-    return Topology.stripeOf(id, founders);
+    return isStriped() ? tenures.stripeOf(id, founders) : 0;
+  }
+
+  public Tenures tenures() {
+    return tenures;
+  }
+
+  /**
+   * Returns the partitions that another table shows to have moved, to a stripe that the node dials.
+   */
+  public Partitions newsIn(Tenures heard) {
+    Partitions news = tenures.newsIn(heard);
+    return Partitions.where(each -> news.contains(each) && follower.lists(heard.movedTo(each)));
+  }
+
+  /**
+   * Returns the set of the stripes that own some partitions, and that the node has ever dialled.
+   */
+  public long ownersOf(Partitions partitions) {
+    return partitions.stream()
+        .map(each -> stripeOf(Ids.of(1, each)))
+        .filter(owner -> owner < byPlace.length)
+        .mapToLong(owner -> 1L << owner)
+        .reduce(0, (some, one) -> some | one);
+  }
+
+  public List<Membership> in(long stripes) {
+    return Arrays.stream(byPlace).filter(each -> (stripes & each.bit()) != 0).toList();
+  }
+
+  /** Routes some partitions by another table. {@link #moved} must follow. */
+  public void route(Partitions news, Tenures heard) {
+    Tenures known = tenures;
+    news.stream().forEach(each -> countUpTo(heard.movedTo(each)));
+    tenures = known.merge(heard, news);
+  }
+
+  /**
+   * Has each section look where its locks are now. One that has slept through an expiry at a source
+   * must still find that. With {@code losesGrants}, the move itself counts as an expiry.
+   */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core writes it.
+  public void moved(long sources, long targets, boolean losesGrants) {
+    long lastExpiry =
+        losesGrants
+            ? epoch + 1
+            : in(sources).stream().mapToLong(each -> each.lastExpiry).max().orElse(0);
+    for (Membership target : in(targets)) {
+      target.lastExpiry = Math.max(target.lastExpiry, lastExpiry);
+      target.gainedAtNanos = OptionalLong.of(nowNanos());
+    }
+    epoch++;
   }
 
   public StripeLink linkOf(long id) {
@@ -131,9 +194,12 @@ public final class Memberships {
     return -1L >>> (Long.SIZE - count());
   }
 
-  /** Returns whether the speaker is now its stripe's active, with which the node must check in. */
-  public boolean onRole(Membership from, Role role) {
-    return follower.onRole(from, role);
+  /**
+   * Returns whether the speaker is now its stripe's active, with which the node must check in.
+   * {@code ifOfThisHeap} runs before that is decided.
+   */
+  public boolean onRole(Membership from, Role role, Runnable ifOfThisHeap) {
+    return follower.onRole(from, role, ifOfThisHeap);
   }
 
   /** Begins to dial the next stripe, which does not count yet. */
@@ -163,6 +229,10 @@ public final class Memberships {
 
   void describeAs(StripeList list) {
     boolean becomesStriped = list.isStriped() && !isStriped();
+    if (heap != list.heap()) {
+      heap = list.heap();
+      tenures = Tenures.FIRST;
+    }
     founders = list.founders();
     places = list.places();
     if (becomesStriped) {
@@ -306,9 +376,16 @@ public final class Memberships {
     return expiries;
   }
 
-  /** Returns whether any of these stripes has done so since {@link #expiries} had this value. */
+  /** Counts those expiries, and the moves that the node has heard of. Any thread may ask. */
+  public long epoch() {
+    return epoch;
+  }
+
+  /**
+   * Returns whether any of these stripes has expired the node since {@link #epoch} had this value.
+   */
   public boolean hasExpiredSince(long count, long stripes) {
-    for (long left = count == expiries ? 0 : stripes; left != 0; left &= left - 1) {
+    for (long left = count == epoch ? 0 : stripes; left != 0; left &= left - 1) {
       if (get(Long.numberOfTrailingZeros(left)).lastExpiry > count) {
         return true;
       }
@@ -319,7 +396,8 @@ public final class Memberships {
   /** Has an expired membership join as a new node. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core writes it.
   public void startAfresh(Membership expired) {
-    expired.lastExpiry = ++expiries;
+    expiries++;
+    expired.lastExpiry = ++epoch;
     expired.startAfresh();
   }
 

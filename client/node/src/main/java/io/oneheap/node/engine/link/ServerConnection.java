@@ -91,9 +91,7 @@ final class ServerConnection implements Connection.Listener {
     tickedAtNanos = now;
     if (connection == null) {
       if (now - dialAtNanos >= 0) {
-        silentNanos = 0;
-        pingedAtSilenceNanos = NOT_PINGED;
-        connection = network.dial(address, this);
+        dial();
       }
       return;
     }
@@ -115,6 +113,12 @@ final class ServerConnection implements Connection.Listener {
       pingedAtSilenceNanos = Math.min(pingedAtSilenceNanos, silentNanos);
       sendUpkeep(ToStripe::ping);
     }
+  }
+
+  void dial() {
+    silentNanos = 0;
+    pingedAtSilenceNanos = NOT_PINGED;
+    connection = network.dial(address, this);
   }
 
   private boolean isInDoubt(boolean probing) {

@@ -241,6 +241,15 @@ public final class StripeLink {
     }
   }
 
+  /** Replaces the connection to the active at once, so that the node checks in again. */
+  public void reconnect() {
+    ServerConnection server = active;
+    if (server != null) {
+      server.hangUp();
+      server.dial();
+    }
+  }
+
   void hangUpAll() {
     servers.forEach(ServerConnection::hangUp);
   }

@@ -16,6 +16,7 @@ import io.oneheap.node.section.ChangeClock;
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -244,11 +245,35 @@ public final class Grants {
   public void onExpired(Membership owner) {
     for (Lock lock : ownedBy(owner).toList()) {
       if (lock.handle.creation != Creation.PRIVATE) {
-        lock.reduce(Mode.NONE);
-        lock.requested(Mode.NONE);
-        advance(lock);
+        lose(lock);
       }
     }
+  }
+
+  /**
+   * Follows a move. The next check-ins declare the grants, and repeat the requests.
+   *
+   * @param lost those of the partitions whose grants may have passed on
+   * @return whether the node had any such grant
+   */
+  public boolean onMoved(Partitions moved, Partitions lost) {
+    boolean losesAny = false;
+    for (Lock lock : all.stream().filter(each -> moved.hold(each.handle.id())).toList()) {
+      lock.stripe = (byte) memberships.stripeOf(lock.handle.id());
+      if (lost.hold(lock.handle.id())
+          && lock.granted() != Mode.NONE
+          && lock.handle.creation != Creation.PRIVATE) {
+        losesAny = true;
+        lose(lock);
+      }
+    }
+    return losesAny;
+  }
+
+  private void lose(Lock lock) {
+    lock.reduce(Mode.NONE);
+    lock.requested(Mode.NONE);
+    advance(lock);
   }
 
   private Stream<Lock> ownedBy(Membership owner) {

@@ -395,7 +395,7 @@ public final class Moments {
 
   private @Nullable Slots past(Strand strand, Handle handle) {
     ReadView view = strand.readView();
-    boolean wasAbsent = (view.absent & memberships.of(handle.id()).bit()) != 0;
+    boolean wasAbsent = memberships.of(handle.id()).mayHaveBeenOn(view.absent, view.absentAtNanos);
     if (!wasAbsent
         && handle.hasCopy()
         && handle.since <= view.stamp
@@ -438,7 +438,7 @@ public final class Moments {
 
   /** A moment's stamp knows nothing of a stripe that was absent, so only that can tell its age. */
   void requireRecent(Moment moment, Membership owner, ToStripe stripe, long... ids) {
-    if ((moment.absent & owner.bit()) != 0) {
+    if (owner.mayHaveBeenOn(moment.absent, moment.absentAtNanos)) {
       long ageMillis = TimeUnit.NANOSECONDS.toMillis(memberships.nowNanos() - moment.absentAtNanos);
       stripe.requireRecent(moment.number, moment.stamp, ageMillis, ids);
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Scans {
   /** One request, and then its answer. */
   private static final class Scan {
-    private final long request;
+    private long request;
     private final Strand strand;
     private final long map;
     private final long afterBucket;
@@ -148,6 +148,18 @@ public final class Scans {
     for (Scan scan : unanswered.values()) {
       if ((scan.awaited & owner.bit()) != 0) {
         send(scan, owner);
+      }
+    }
+  }
+
+  /** Asks every stripe afresh, since answers from either side of a move would not add up. */
+  public void onMoved() {
+    for (Scan scan : List.copyOf(unanswered.values())) {
+      if (scan.awaited != 0) {
+        unanswered.remove(scan.request);
+        scan.request = ++requests;
+        unanswered.put(scan.request, scan);
+        send(scan);
       }
     }
   }

@@ -73,7 +73,7 @@ public final class Lanes {
     if (lock == null || !lock.isLaneOpen() || !holds.hasRoom() || !strand.isPlain()) {
       return false;
     } else if (holds.count() == 0) {
-      strand.section.expiries = memberships.expiries();
+      strand.section.epoch = memberships.epoch();
     }
     if (!isLeased(strand, holds.stripes() | 1L << lock.stripe) || !holds.listing.beginEntry()) {
       return false;
@@ -202,6 +202,6 @@ public final class Lanes {
 
   /** In this order: a lease that was lost and granted anew has been counted by then. */
   private boolean isLeased(Strand strand, long stripes) {
-    return memberships.hasLeases(stripes) && memberships.expiries() == strand.section.expiries;
+    return memberships.hasLeases(stripes) && memberships.epoch() == strand.section.epoch;
   }
 }

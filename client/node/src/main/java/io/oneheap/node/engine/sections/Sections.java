@@ -63,7 +63,7 @@ public final class Sections {
   public boolean enter(Strand strand, Handle handle, Mode mode) {
     cache.use(handle);
     if (strand.holds.count() == 0) {
-      strand.section.expiries = memberships.expiries();
+      strand.section.epoch = memberships.epoch();
     }
     ReadView view = strand.readView();
     boolean keepsMoment = view.isFixed() && (mode == Mode.READ || strand.mayOnlyRead);

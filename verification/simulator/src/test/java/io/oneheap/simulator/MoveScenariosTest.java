@@ -1,0 +1,209 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.protocol.Partitions;
+import io.oneheap.protocol.operator.Holdings.State;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.SimulatedOperator;
+import io.oneheap.simulator.model.LockedCell;
+import io.oneheap.stripe.settings.GarbageSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Partition 0, which has group {@code one} and a bucket, moves from stripe 0 to stripe 1. */
+class MoveScenariosTest extends StripesStory {
+  private static final Partitions MOVING = Partitions.parse("0");
+  private static final long MOMENT_NANOS = 200 * MILLISECOND;
+
+  @Override
+  Setup plainSetup() {
+    return TWO_STRIPES.withGarbage(new GarbageSettings(4096, 2 * SECOND, 20, SECOND, MOMENT_NANOS));
+  }
+
+  @Test
+  void aLockStaysWithItsHolderHoweverLateThatDeclaresIt() {
+    SimulatedThread holder = ran(a.thread().lock(one.lock()).write(one.field()));
+    SimulatedThread waiter = waitsFor(one, b.thread().increment(one.field()));
+    orderAndRunUntil("ready");
+    Faults.Fault cut = sim.faults.cutOff(a, 1);
+    awaitMove();
+
+    waitsFor(one, waiter);
+    cut.heal();
+    succeeds(holder.unlock(one.lock()), waiter);
+    heapHas(one.field(), 2);
+  }
+
+  @Test
+  void aHolderThatNeverHearsOfTheMoveStopsWithItsLeaseOnTheTarget() {
+    SimulatedThread holder = ran(a.thread().lock(one.lock()).write(one.field()));
+    sim.faults.cutOff(a, 1);
+    sim.world.runFor(SECOND);
+    orderAndRunUntil("ready");
+    sim.faults.cutOff(a, 0);
+
+    succeeds(b.thread().increment(one.field()));
+    sim.world.runFor(3 * SECOND);
+    sim.faults.healAll();
+    fails(holder.unlock(one.lock()), LeaseExpiredException.class);
+    heapHas(one.field(), 1);
+  }
+
+  @Test
+  void aBatchWhoseNodeMissedTheMoveTakesEffectOnce() {
+    begin(plainSetup().withStripes(3));
+    long elsewhere = sim.layout.groups.get(2).lock();
+    SimulatedThread writer = ran(a.thread().lock(one.lock()).splice(one.list(), 0, 0, 2));
+    holdMessagesTo(a, 0);
+    waits(writer.unlock(one.lock()));
+    SimulatedThread follower =
+        waits(a.thread().lock(one.lock()).lock(elsewhere).unlock(elsewhere).unlock(one.lock()));
+    Faults.Fault fromSource = sim.faults.cutOff(a, 0);
+    Faults.Fault fromTarget = sim.faults.cutOff(a, 1);
+    move();
+
+    fromTarget.heal();
+    until("welcome", a, 1);
+    a.execute(() -> a.core.prefetch(List.of(a.handle(one.list().object))));
+    SimulatedThread reader = waits(a.thread().lock(elsewhere).read(one.list()).unlock(elsewhere));
+    fromSource.heal();
+    succeeds(writer);
+    sim.finish(follower);
+    sees(reader, one.list(), 1);
+  }
+
+  @Test
+  void changesAfterTheCopyFollowIt() {
+    orderAndRunUntil("carry");
+    aWhile();
+    succeeds(writerOfBoth(a).unlock(one.lock()));
+    succeeds(b.thread().increment(one.field()));
+    awaitMove();
+
+    heapHas(one.field(), 2);
+    heapHas(one.neighbour(), 1);
+    sim.poll("the source to erase", () -> stripe(0).active().store().objects() == 0);
+  }
+
+  @Test
+  void aMomentAndItsScanOutlastTheMove() {
+    LockedCell bucket = sim.layout.buckets.get(0);
+    orderAndRunUntil("carry");
+    aWhile();
+    SimulatedThread reader = a.thread();
+    reader.call(() -> reader.read(one.field()).sleep(2 * SECOND).read(one.detail()).scan(0, 4));
+    aWhile();
+    succeeds(b.thread().increment(one.field(), one.detail()).increment(bucket));
+    awaitMove();
+
+    sees(reader, one.detail(), 0);
+  }
+
+  @Test
+  void anEntryIsCountedOnceWhileTwoStripesHaveIt() {
+    succeeds(a.thread().increment(sim.layout.buckets.get(0)));
+    orderAndRunUntil("carry");
+    aWhile();
+    SimulatedThread reader = b.thread();
+    succeeds(reader.call(() -> reader.scan(0, 4).read(sim.layout.buckets.get(0))));
+    awaitMove();
+  }
+
+  @Test
+  void tokensRiseThoughTheSourceHasHadMoreViews() {
+    failOver(0);
+    succeeds(a.thread().increment(one.field()));
+    move();
+
+    succeeds(b.thread().increment(one.field()));
+  }
+
+  @Test
+  void aNodeBringsTheDecisionOfASourceThatTheTargetCannotHear() {
+    orderAndRunUntil("ready");
+    sim.faults.cutStripes(0, 1, true, false);
+    awaitMove();
+    sim.faults.killStripe(0);
+
+    succeeds(a.thread().increment(one.field()));
+  }
+
+  @Test
+  void aPausedNodeDelaysTheMoveAndNobodyElse() {
+    orderAndRunUntil("holdBatches");
+    Faults.Fault pause = sim.faults.pause(a);
+    aWhile();
+    long startNanos = sim.world.nowNanos();
+    succeeds(b.thread().increment(one.field()));
+
+    assertThat(sim.world.nowNanos() - startNanos).isLessThan(300 * MILLISECOND);
+    assertThat(stripe(0).active().holdings().move().step()).contains("node a");
+    pause.heal();
+    awaitMove();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0,carry",
+    "1,carry",
+    "0,holdBatches",
+    "1,finish",
+    "0,ready",
+    "1,ready",
+    "0,ended",
+    "1,ended",
+    "1,believes"
+  })
+  void aFailoverAtAnyStepLeavesOneOwnerAndFailsNoCall(int stripe, String step) {
+    SimulatedThread holder = ran(a.thread().lock(one.lock()).write(one.field()));
+    orderAndRunUntil(step);
+    failOver(stripe);
+
+    succeeds(holder.unlock(one.lock()), b.thread().increment(one.field()));
+    sim.poll(
+        "both to clean up",
+        () -> sim.stripes.stream().allMatch(each -> each.active().holdings().delay().isEmpty()));
+    assertThat(sim.stripes)
+        .filteredOn(each -> each.active().holdings().owned().contains(0))
+        .hasSize(1);
+    assertThat(sim.stripes)
+        .filteredOn(each -> each.active().store().transit().bytesOf(0) > 0)
+        .hasSize(1);
+    heapHas(one.field(), 2);
+  }
+
+  @Test
+  void aFullTargetRefuses() {
+    beginWithAFullStripe(1);
+    orderAndRunUntil("refuse");
+    aWhile();
+
+    assertThat(stripe(0).active().holdings().move().state()).isEqualTo(State.NO_ROOM);
+    succeeds(a.thread().increment(one.field()));
+  }
+
+  private void move() {
+    orderAndRunUntil("propose");
+    awaitMove();
+  }
+
+  private void orderAndRunUntil(String cue) {
+    boolean[] reached = {false};
+    sim.cues.atNext(cue, host -> reached[0] = true);
+    SimulatedOperator.move(sim, stripe(0), MOVING, 1, Integer.MAX_VALUE);
+    sim.await(cue, () -> reached[0]);
+  }
+
+  private void awaitMove() {
+    sim.await("the move", () -> sim.owners.of(one.lock()) == 1);
+    aWhile();
+  }
+}
