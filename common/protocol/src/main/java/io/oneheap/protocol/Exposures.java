@@ -25,10 +25,13 @@ public final class Exposures {
   /** Beyond this many blocks, two neighbours among the earlier ones count as one. */
   private static final int MAX_BLOCKS = EXACT_BLOCKS + 4;
 
-  /** Each block's time and then its stamp. Both rise from one block to the next. */
-  private final long[] blocks;
+  /** The numbers of a full set, and of one more block on its way in. */
+  static final int ROOM = 2 * MAX_BLOCKS + 2;
 
-  private Exposures(long[] blocks) {
+  /** Each block's time and then its stamp. Both rise from one block to the next. */
+  final long[] blocks;
+
+  Exposures(long[] blocks) {
     this.blocks = blocks;
   }
 
@@ -37,10 +40,9 @@ public final class Exposures {
    * have to move each new set that it held. Thread-safe.
    */
   public static final class Log {
-    /** It is taken at once, since each later array would be one more for a pause to move. */
-    private static final int ROOM = 2 * MAX_BLOCKS + 2;
-
+    /** It gets all its room at once, since each later array would be one more to move. */
     private long[] blocks = NONE.blocks;
+
     private int size;
 
     /** Does {@link Exposures#plus(long, long)} in place. */
@@ -51,11 +53,11 @@ public final class Exposures {
     }
 
     private synchronized void addExposed(long time, long stamp) {
-      if (stamp > stampAt(blocks, size, time)) {
+      if (stamp > stampAt(blocks, 0, size, time)) {
         if (blocks.length < size + 2) {
           blocks = Arrays.copyOf(blocks, ROOM);
         }
-        size = insert(blocks, size, time, stamp);
+        size = insert(blocks, 0, size, time, stamp);
       }
     }
 
@@ -74,15 +76,15 @@ public final class Exposures {
 
   /** Returns the stamp that a rendering which began at this time must show, or 0. */
   public long stampAt(long time) {
-    return stampAt(blocks, blocks.length, time);
+    return stampAt(blocks, 0, blocks.length, time);
   }
 
-  private static long stampAt(long[] blocks, int size, long time) {
-    long stamp = 0;
-    for (int i = 0; i < size && blocks[i] <= time; i += 2) {
-      stamp = blocks[i + 1];
+  static long stampAt(long[] blocks, int start, int end, long time) {
+    int after = end;
+    while (after > start && blocks[after - 2] > time) {
+      after -= 2;
     }
-    return stamp;
+    return after == start ? 0 : blocks[after - 1];
   }
 
   /** Adds a block, unless its time is {@link #NEVER}. */
@@ -91,45 +93,58 @@ public final class Exposures {
       return this;
     }
     long[] more = Arrays.copyOf(blocks, blocks.length + 2);
-    return new Exposures(Arrays.copyOf(more, insert(more, blocks.length, time, stamp)));
+    return new Exposures(Arrays.copyOf(more, insert(more, 0, blocks.length, time, stamp)));
   }
 
-  /** Puts a block into an array that has room for it, and returns the new size. */
-  private static int insert(long[] blocks, int oldSize, long time, long stamp) {
-    int place = 0;
-    while (place < oldSize && blocks[place] < time) {
-      place += 2;
+  /** Puts a block into a range that has room after it, and returns the range's new end. */
+  static int insert(long[] blocks, int start, int oldEnd, long time, long stamp) {
+    int place = oldEnd;
+    while (place > start && blocks[place - 2] >= time) {
+      place -= 2;
     }
     int uncovered = place;
-    while (uncovered < oldSize && blocks[uncovered + 1] <= stamp) {
+    while (uncovered < oldEnd && blocks[uncovered + 1] <= stamp) {
       uncovered += 2;
     }
-    System.arraycopy(blocks, uncovered, blocks, place + 2, oldSize - uncovered);
+    System.arraycopy(blocks, uncovered, blocks, place + 2, oldEnd - uncovered);
     blocks[place] = time;
     blocks[place + 1] = stamp;
-    int size = place + 2 + oldSize - uncovered;
-    if (size > 2 * MAX_BLOCKS) {
-      int first = closestPair(blocks, size);
-      size -= 2;
-      System.arraycopy(blocks, first + 3, blocks, first + 1, size - first - 1);
+    int end = place + 2 + oldEnd - uncovered;
+    if (end - start > 2 * MAX_BLOCKS) {
+      int first = closestPair(blocks, start, end);
+      end -= 2;
+      System.arraycopy(blocks, first + 3, blocks, first + 1, end - first - 1);
     }
-    return size;
+    return end;
   }
 
   /**
    * Finds the earlier block that is nearest to the next, for its age. Most renderings began lately.
    */
-  private static int closestPair(long[] blocks, int size) {
-    int closest = 0;
+  private static int closestPair(long[] blocks, int start, int end) {
+    int closest = start;
     double least = Double.MAX_VALUE;
-    for (int i = 0; i + 2 < size - 2 * EXACT_BLOCKS; i += 2) {
-      double share = (double) (blocks[i + 2] - blocks[i]) / (double) (blocks[size - 2] - blocks[i]);
+    for (int i = start; i + 2 < end - 2 * EXACT_BLOCKS; i += 2) {
+      double share = (double) (blocks[i + 2] - blocks[i]) / (double) (blocks[end - 2] - blocks[i]);
       if (share < least) {
         least = share;
         closest = i;
       }
     }
     return closest;
+  }
+
+  /** Does {@link #plus(long, long)} to such a range. */
+  static int add(long[] blocks, int start, int end, long time, long stamp) {
+    return time == NEVER || stamp <= stampAt(blocks, start, end, time)
+        ? end
+        : insert(blocks, start, end, time, stamp);
+  }
+
+  private static Exposures firstOf(long[] blocks, int size) {
+    return size == 0
+        ? NONE
+        : new Exposures(size == blocks.length ? blocks : Arrays.copyOf(blocks, size));
   }
 
   /** Adds the blocks of {@code more}, whose stamps are known to be {@code highest} at most. */
@@ -143,11 +158,15 @@ public final class Exposures {
 
   /** Returns the same blocks by another clock. */
   public Exposures withTimes(LongUnaryOperator converter) {
-    Exposures converted = NONE;
-    for (int i = 0; i < blocks.length; i += 2) {
-      converted = converted.plus(converter.applyAsLong(blocks[i]), blocks[i + 1]);
+    if (blocks.length == 0) {
+      return this;
     }
-    return converted;
+    long[] converted = new long[blocks.length];
+    int size = 0;
+    for (int i = 0; i < blocks.length; i += 2) {
+      size = add(converted, 0, size, converter.applyAsLong(blocks[i]), blocks[i + 1]);
+    }
+    return firstOf(converted, size);
   }
 
   /** Writes each time and stamp as its distance from the last. */
@@ -159,18 +178,20 @@ public final class Exposures {
   }
 
   public static Exposures read(Input in) {
-    Exposures all = NONE;
+    int count = in.readCount(MAX_BLOCKS);
+    long[] blocks = count == 0 ? NONE.blocks : new long[2 * count];
+    int size = 0;
     long time = 0;
     long stamp = 0;
-    for (int left = in.readCount(MAX_BLOCKS); left > 0; left--) {
+    for (int left = count; left > 0; left--) {
       time += in.readVar();
       stamp += in.readVar();
       if (time < 0 || stamp < 0) {
         throw new MalformedException("an exposed block's time or stamp is out of range");
       }
-      all = all.plus(time, stamp);
+      size = add(blocks, 0, size, time, stamp);
     }
-    return all;
+    return firstOf(blocks, size);
   }
 
   @Override

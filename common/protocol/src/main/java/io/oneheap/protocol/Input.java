@@ -67,37 +67,48 @@ public final class Input {
       position = at + 1;
       return bytes[at];
     }
-    return readLongVar();
+    int count = varBytes(bytes, at, end);
+    position = at + count;
+    return varAt(bytes, at, count);
   }
 
-  /** Takes a number of up to eight bytes, such as an id or a stamp, from one word. */
-  private long readLongVar() {
-    long word =
-        bytes.length - position < Long.BYTES ? -1 : (long) Output.LONGS.get(bytes, position);
-    long lastBytes = ~word & 0x8080_8080_8080_8080L;
+  // These two take a number of up to eight bytes, such as an id or a stamp, from one word. They are
+  // static so that the compiler need not allocate a reader that lives within one method.
+  private static int varBytes(byte[] bytes, int at, int end) {
+    long word = bytes.length - at < Long.BYTES ? -1 : (long) Output.LONGS.get(bytes, at);
+    long lastBytes = ~word & Output.MORE_BITS;
     int count = (Long.numberOfTrailingZeros(lastBytes) >> 3) + 1;
-    if (lastBytes == 0 || count > remaining()) {
-      return readVarByBytes();
+    return lastBytes != 0 && count <= end - at ? count : varBytesOneByOne(bytes, at, end);
+  }
+
+  private static long varAt(byte[] bytes, int at, int count) {
+    if (count > Long.BYTES || bytes.length - at < Long.BYTES) {
+      return varAt(bytes, at);
     }
-    position += count;
-    long bits = word & (lastBytes ^ (lastBytes - 1));
+    long bits = (long) Output.LONGS.get(bytes, at) & (-1L >>> (Long.SIZE - Byte.SIZE * count));
     bits = (bits & 0x007F_007F_007F_007FL) | (bits & 0x7F00_7F00_7F00_7F00L) >>> 1;
     bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x3FFF_0000_3FFF_0000L) >>> 2;
     return (bits & 0x0FFF_FFFFL) | (bits & 0x0FFF_FFFF_0000_0000L) >>> 4;
   }
 
-  private long readVarByBytes() {
-    long value = 0;
-    int at = position;
-    for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
-      byte next = bytes[at++];
-      value |= (long) (next & 0x7F) << shift;
-      if (next >= 0) {
-        position = at;
-        return value;
+  private static int varBytesOneByOne(byte[] bytes, int at, int end) {
+    for (int count = 1; count <= Math.min(Output.MAX_VARINT_BYTES, end - at); count++) {
+      if (bytes[at + count - 1] >= 0) {
+        return count;
       }
     }
     throw new MalformedException("a number is cut short, or runs past ten bytes");
+  }
+
+  /** Reads a number that has been checked. */
+  static long varAt(byte[] bytes, int start) {
+    long value = 0;
+    for (int at = start, shift = 0; ; at++, shift += 7) {
+      value |= (long) (bytes[at] & 0x7F) << shift;
+      if (bytes[at] >= 0) {
+        return value;
+      }
+    }
   }
 
   /** Reads a number that must lie between 0 and {@code max}. */

@@ -10,7 +10,10 @@ import java.util.Arrays;
 public final class Output {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int MAX_VARINT_BYTES = 10;
+  static final int MAX_VARINT_BYTES = 10;
+
+  /** In each byte of a number, the bit that says that another follows. */
+  static final long MORE_BITS = 0x8080_8080_8080_8080L;
 
   private byte[] bytes;
   private int size;
@@ -55,6 +58,12 @@ public final class Output {
     }
   }
 
+  /** Empties this, and has it go on in another array. */
+  public void restartIn(byte[] other) {
+    bytes = other;
+    size = 0;
+  }
+
   /**
    * Runs some writes, and returns whether the size is then within a limit. They are cut short soon
    * after it, since one value that is repeated may be far larger encoded than in memory.
@@ -91,16 +100,28 @@ public final class Output {
   /** Writes seven bits a byte, lowest first. Negative numbers take ten bytes. */
   public Output writeVar(long value) {
     ensure(MAX_VARINT_BYTES);
-    byte[] to = bytes;
-    int at = size;
-    long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      to[at++] = (byte) (rest | 0x80);
-      rest >>>= 7;
+    if (value >>> 7 == 0) {
+      bytes[size++] = (byte) value;
+    } else {
+      size = putVar(bytes, size, value);
     }
-    to[at] = (byte) rest;
-    size = at + 1;
     return this;
+  }
+
+  /** Writes a whole word, since a loop's end would be mispredicted. Returns the number's end. */
+  private static int putVar(byte[] to, int at, long value) {
+    long bits = (value & 0x0FFF_FFFFL) | (value & 0x00FF_FFFF_F000_0000L) << 4;
+    bits = (bits & 0x0000_3FFF_0000_3FFFL) | (bits & 0x0FFF_C000_0FFF_C000L) << 2;
+    bits = (bits & 0x007F_007F_007F_007FL) | (bits & 0x3F80_3F80_3F80_3F80L) << 1;
+    if (value >>> 56 != 0) {
+      LONGS.set(to, at, bits | MORE_BITS);
+      to[at + Long.BYTES] = (byte) (value >>> 56); // The sign says whether a tenth byte follows.
+      to[at + Long.BYTES + 1] = (byte) (value >>> 63);
+      return at + Long.BYTES + (value < 0 ? 2 : 1);
+    }
+    int last = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bits)) >> 3;
+    LONGS.set(to, at, bits | (MORE_BITS & ((1L << (Byte.SIZE * last)) - 1)));
+    return at + last + 1;
   }
 
   /** Writes a constant's position, so an enum on the wire or on disk may only be appended to. */

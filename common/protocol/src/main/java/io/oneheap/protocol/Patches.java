@@ -28,9 +28,16 @@ public final class Patches {
    */
   public static long skipThrough(Input patch, long from, long stamp) {
     long reached = from;
-    while (patch.hasRemaining() && reached + patch.duplicate().readVar() <= stamp) {
-      reached += skipBatch(patch);
+    int end = patch.position();
+    for (Input in = patch.duplicate(); in.hasRemaining(); end = in.position()) {
+      long next = reached + in.readVar();
+      if (next > stamp) {
+        break;
+      }
+      reached = next;
+      in.skip(in.readVar());
     }
+    patch.skip(end - patch.position());
     return reached;
   }
 

@@ -141,40 +141,64 @@ public record Premises(
   }
 
   private static List<Long> readAll(Input in) {
-    List<Long> numbers = new ArrayList<>(0);
-    for (int left = in.readCount(Limits.WINDOW_BYTES); left > 0; left--) {
-      numbers.add(in.readVar());
+    return readNumbers(in, in.readCount(Limits.WINDOW_BYTES), 0);
+  }
+
+  /** Most lists here have one element or none, and then take no array. */
+  private static List<Long> readNumbers(Input in, int count, long flipped) {
+    if (count <= 1) {
+      return count == 0 ? List.of() : List.of(in.readVar() ^ flipped);
     }
-    return numbers;
+    Long[] numbers = new Long[count];
+    for (int i = 0; i < count; i++) {
+      numbers[i] = in.readVar() ^ flipped;
+    }
+    return List.of(numbers);
   }
 
   public static Premises read(Input in) {
     List<Long> dependencies = readAll(in);
-    List<Base> bases = new ArrayList<>(4);
+    List<Base> bases = readBases(in);
+    int locksAndFlag = in.readInt((int) Math.min(Limits.BATCH_BYTES, 2L * in.remaining()));
+    List<Long> locks = readNumbers(in, locksAndFlag / 2, firstId(bases));
+    return new Premises(
+        dependencies, bases, locks, locksAndFlag % 2 == 0 ? List.of() : readUnseen(in));
+  }
+
+  private static List<Base> readBases(Input in) {
+    int count = in.readCount(Integer.MAX_VALUE);
+    if (count <= 1) {
+      return count == 0 ? List.of() : List.of(readBase(in));
+    }
+    Base[] bases = new Base[count];
+    for (int i = 0; i < count; i++) {
+      bases[i] = readBase(in);
+    }
+    return List.of(bases);
+  }
+
+  private static Base readBase(Input in) {
+    long id = Ids.read(in);
+    long stamp = in.readVar() + OUTDATED;
+    Scope scope = in.readChoice(Scope.ALL);
+    int digest = 0;
+    if (scope != Scope.WHOLE) {
+      in.readInt(MAX_SLOT_CODE);
+      int at = in.skip(Integer.BYTES);
+      for (int i = 0; i < Integer.BYTES; i++) {
+        digest |= (in.array()[at + i] & 0xFF) << (i * Byte.SIZE);
+      }
+    }
+    return new Base(id, stamp, scope, digest);
+  }
+
+  private static List<Unseen> readUnseen(Input in) {
+    List<Unseen> unseen = new ArrayList<>();
     for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
-      long id = Ids.read(in);
-      long stamp = in.readVar() + OUTDATED;
-      Scope scope = in.readChoice(Scope.ALL);
-      if (scope != Scope.WHOLE) {
-        in.readInt(MAX_SLOT_CODE);
-      }
-      int digest = 0;
-      for (int i = 0; scope != Scope.WHOLE && i < Integer.BYTES; i++) {
-        digest |= in.readByte() << (i * Byte.SIZE);
-      }
-      bases.add(new Base(id, stamp, scope, digest));
-    }
-    int locksAndFlag = in.readInt(Limits.BATCH_BYTES);
-    List<Long> locks = new ArrayList<>(2);
-    for (int left = locksAndFlag / 2; left > 0; left--) {
-      locks.add(in.readVar() ^ firstId(bases));
-    }
-    List<Unseen> unseen = new ArrayList<>(0);
-    for (int left = locksAndFlag % 2 == 0 ? 0 : in.readCount(Integer.MAX_VALUE); left > 0; left--) {
       long id = Ids.read(in);
       int code = in.readInt(MAX_SLOT_CODE);
       unseen.add(new Unseen(id, code / 2, in.readVar(), readAll(in)));
     }
-    return new Premises(dependencies, bases, locks, unseen);
+    return List.copyOf(unseen);
   }
 }

@@ -1,7 +1,5 @@
 package io.oneheap.protocol;
 
-import java.util.function.LongConsumer;
-
 /**
  * Reads the commonest {@link Changes} into arrays: a few sets, each of its own slot, that store no
  * reference and touch no bucket. One instance serves batch after batch, so it needs no visitor and
@@ -24,11 +22,6 @@ public final class SlotSets {
   /** Highest bits first: a slot, where its value starts in the changes, and the value's bytes. */
   private final long[] sets = new long[MAX_SETS];
 
-  private boolean refers;
-
-  @SuppressWarnings("UnnecessaryLambda") // Each use would make a new one.
-  private final LongConsumer noteReference = id -> refers = true;
-
   private int objects;
   private int start;
 
@@ -43,19 +36,36 @@ public final class SlotSets {
       return false;
     }
     Input in = changes.duplicate();
-    start = in.position();
-    refers = false;
-    if (Answers.isRun(in)) {
-      Answers.take(in);
-    }
+    start = in.skip(Answers.isRun(changes) ? answerBytes(changes) : 0);
+    int count = 0;
     for (objects = 0; in.hasRemaining(); objects++) {
-      long id = Ids.read(in);
-      if (objects == MAX_OBJECTS || Ids.isBucket(id) || names(id) || !readSets(in)) {
+      long id = in.readVar();
+      if (id <= 0 || objects == MAX_OBJECTS || Ids.isBucket(id) || names(id)) {
+        return false;
+      }
+      for (long step; (step = in.readVar()) != Changes.END; count++) {
+        long slot = step - Changes.FIRST_SET;
+        if (slot < 0 || slot >= Limits.OBJECT_SLOTS || count == MAX_SETS) {
+          return false;
+        }
+        int bytes = Values.sizeUnlessItRefers(in.array(), in.position(), in.remaining());
+        if (bytes == 0 || !insert(count, (int) slot, in.skip(bytes) - start, bytes)) {
+          return false;
+        }
+      }
+      if (count == firstSets[objects]) {
         return false;
       }
       ids[objects] = id;
+      firstSets[objects + 1] = count;
     }
-    return !refers;
+    return true;
+  }
+
+  private static int answerBytes(Input run) {
+    Input in = run.duplicate();
+    Answers.take(in);
+    return in.position() - run.position();
   }
 
   private boolean names(long id) {
@@ -67,27 +77,17 @@ public final class SlotSets {
     return false;
   }
 
-  private boolean readSets(Input in) {
-    int first = firstSets[objects];
-    int count = first;
-    for (int step; (step = Changes.readStep(in)) != Changes.END; count++) {
-      int slot = step - Changes.FIRST_SET;
-      if (slot < 0 || count == MAX_SETS) {
+  /** Puts the next set in its place. Returns false if its object has one of that slot. */
+  private boolean insert(int count, int slot, int offset, int bytes) {
+    int place = count;
+    for (; place > firstSets[objects] && slot(place - 1) >= slot; place--) {
+      if (slot(place - 1) == slot) {
         return false;
       }
-      int at = in.position();
-      Values.skipMany(in, 1, noteReference);
-      int place = count;
-      for (; place > first && slot(place - 1) >= slot; place--) {
-        if (slot(place - 1) == slot) {
-          return false;
-        }
-        sets[place] = sets[place - 1];
-      }
-      sets[place] = ((long) slot << PLACE_BITS | (at - start)) << PLACE_BITS | (in.position() - at);
+      sets[place] = sets[place - 1];
     }
-    firstSets[objects + 1] = count;
-    return count > first;
+    sets[place] = ((long) slot << PLACE_BITS | offset) << PLACE_BITS | bytes;
+    return true;
   }
 
   public int objects() {

@@ -122,11 +122,27 @@ public final class Values {
       if (size > Math.min(left, MAX_NUMBER_BYTES)) {
         return 0;
       } else if (tag >= LATIN1) {
-        long chars = varAt(bytes, at + 1);
+        long chars = Input.varAt(bytes, at + 1);
         size += chars < 0 || chars > left ? left : tag == UTF16 ? 2 * chars : chars;
       }
     }
     return size <= left ? (int) size : 0;
+  }
+
+  /**
+   * Checks a value that may take up to {@code most} bytes. Returns how many it does, or 0 if it is
+   * or holds a reference.
+   */
+  public static int sizeUnlessItRefers(byte[] bytes, int at, int most) {
+    int size = sizeOfPlain(bytes, at);
+    return size > 0 && size <= most ? size : sizeUnlessItRefers(new Input(bytes, at, most));
+  }
+
+  private static int sizeUnlessItRefers(Input value) {
+    int start = value.position();
+    boolean[] refers = {false};
+    skip(value, id -> refers[0] = true, 0);
+    return refers[0] ? 0 : value.position() - start;
   }
 
   /** Reads the bits of a box that has been checked, as an integer's or a float's. Null gives 0. */
@@ -137,18 +153,8 @@ public final class Values {
     } else if (tag <= TRUE) {
       return tag == TRUE ? 1 : 0;
     }
-    long zigzag = varAt(bytes, at + 1);
+    long zigzag = Input.varAt(bytes, at + 1);
     return (zigzag >>> 1) ^ -(zigzag & 1);
-  }
-
-  private static long varAt(byte[] bytes, int start) {
-    long value = 0;
-    for (int at = start, shift = 0; ; at++, shift += 7) {
-      value |= (long) (bytes[at] & 0x7F) << shift;
-      if (bytes[at] >= 0) {
-        return value;
-      }
-    }
   }
 
   /** Reads a value that has been checked. The commonest need no {@link Input}. */
@@ -237,7 +243,9 @@ public final class Values {
    * Consumes one value. Returns its bits if it is a {@code Long}, as packed slots are, or else 0.
    */
   public static long readBits(Input in) {
-    return read(in) instanceof Long bits ? bits : 0;
+    int at = in.position();
+    skip(in);
+    return in.array()[at] == LONG || in.array()[at] == WIDE_LONG ? bitsAt(in.array(), at) : 0;
   }
 
   private static void writeLong(Output out, long number) {

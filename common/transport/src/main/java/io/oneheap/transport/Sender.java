@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Output;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.Queue;
@@ -68,17 +69,16 @@ final class Sender {
     send(new Frame(frame, frame.length, false));
   }
 
-  /**
-   * Reuses an array, since new memory would push the caller's data out of the processor's cache.
-   */
-  void sendCopy(byte[] bytes, int length) {
-    boolean isShort = length <= MAX_SPARE_BYTES;
-    byte[] copy = isShort ? spare.getAndSet(null) : null;
-    if (copy == null || copy.length < length) {
-      copy = new byte[length];
+  /** Swaps the buffer's array for one that has been written, if it can. That saves a copy. */
+  void sendAndClear(Output frame) {
+    byte[] other = frame.size() <= MAX_SPARE_BYTES / 2 ? spare.getAndSet(null) : null;
+    if (other != null) {
+      send(new Frame(frame.array(), frame.size(), frame.array().length <= MAX_SPARE_BYTES));
+      frame.restartIn(other);
+    } else {
+      send(new Frame(frame.toArray(), frame.size(), frame.size() <= MAX_SPARE_BYTES));
+      frame.clear();
     }
-    System.arraycopy(bytes, 0, copy, 0, length);
-    send(new Frame(copy, length, isShort));
   }
 
   private void send(Frame frame) {

@@ -12,6 +12,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Party;
@@ -136,10 +137,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
-  public void sendCopy(byte[] bytes, int length) {
+  public void sendAndClear(Output frame) {
     Sender open = sender;
     if (open != null && !closing) {
-      open.sendCopy(bytes, length);
+      open.sendAndClear(frame);
     }
   }
 

@@ -10,6 +10,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Output;
 import java.io.DataInputStream;
 import java.lang.ref.WeakReference;
 import java.net.InetAddress;
@@ -72,10 +73,9 @@ class SenderTest {
       Sender sender =
           new Sender(channel, FrameMemory.DIRECT, plain -> plain, channel.eventLoop(), () -> {});
 
-      byte[] reused = new byte[3000];
+      Output reused = new Output();
       for (int length : lengths) {
-        System.arraycopy(frame(length), 0, reused, 0, length);
-        sender.sendCopy(reused, length);
+        sender.sendAndClear(reused.writeBytes(frame(length), 0, length));
       }
 
       try (Socket peer = server.accept()) {

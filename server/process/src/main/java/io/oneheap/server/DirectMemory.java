@@ -17,8 +17,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a store its direct memory. Once the store is large, slabs are cut from buffers that can lie
- * on huge pages, which makes a cache miss far cheaper. Another thread prepares the next buffer,
+ * Gives a store its direct memory. Once the store is large, it gets many slabs at once, which can
+ * lie on huge pages, which makes a cache miss far cheaper. Another thread prepares the next buffer,
  * since first touching its pages takes milliseconds.
  *
  * <p>A snapshot may have to keep an old version of every object, which is more than the JVM allows.
@@ -35,7 +35,7 @@ public final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
   private final FileChannel overflow;
   private final long limitBytes;
   private long givenBytes;
-  private ByteBuffer current = ByteBuffer.allocate(0);
+
   private @Nullable CompletableFuture<ByteBuffer> next;
 
   /**
@@ -50,23 +50,20 @@ public final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
 
   @Override
   public ByteBuffer apply(int bytes) {
-    givenBytes += bytes;
-    if (bytes != ObjectStore.SLAB_BYTES || givenBytes < Math.min(LARGE_BYTES, limitBytes)) {
+    if (bytes != ObjectStore.SLAB_BYTES || givenBytes + bytes < Math.min(LARGE_BYTES, limitBytes)) {
+      givenBytes += bytes;
       return ByteBuffer.allocateDirect(bytes);
     }
-    if (!current.hasRemaining()) {
-      current = (next == null ? prepare() : next).join();
-      next = prepare();
-    }
-    ByteBuffer slab = current.slice(current.position(), bytes);
-    current.position(current.position() + bytes);
-    return slab;
+    ByteBuffer slabs = (next == null ? prepare() : next).join();
+    givenBytes += slabs.capacity();
+    next = prepare();
+    return slabs;
   }
 
   private CompletableFuture<ByteBuffer> prepare() {
     long pages = Math.min(givenBytes / BUFFER_SHARE / HUGE_PAGE_BYTES, MAX_BUFFER_PAGES);
     int bytes = (int) Math.max(1, pages) * HUGE_PAGE_BYTES;
-    boolean fits = givenBytes + current.remaining() + bytes <= limitBytes;
+    boolean fits = givenBytes + bytes <= limitBytes;
     return CompletableFuture.supplyAsync(
         () -> fits ? ByteBuffer.allocateDirect(bytes) : map(bytes));
   }

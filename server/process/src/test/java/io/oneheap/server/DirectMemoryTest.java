@@ -25,8 +25,12 @@ class DirectMemoryTest {
     List<ByteBuffer> slabs = new ArrayList<>();
     long mappedBefore = mappedBytes();
     try (DirectMemory memory = new DirectMemory(LIMIT_BYTES, directory)) {
-      for (int i = 0; i < SLABS; i++) {
-        slabs.add(memory.apply(ObjectStore.SLAB_BYTES).putInt(0, i).putInt(LAST_INT, -i));
+      while (slabs.size() < SLABS) {
+        ByteBuffer given = memory.apply(ObjectStore.SLAB_BYTES);
+        for (int at = 0; at < given.capacity(); at += ObjectStore.SLAB_BYTES) {
+          int i = slabs.size();
+          slabs.add(given.slice(at, ObjectStore.SLAB_BYTES).putInt(0, i).putInt(LAST_INT, -i));
+        }
       }
 
       assertThat(mappedBytes() - mappedBefore)

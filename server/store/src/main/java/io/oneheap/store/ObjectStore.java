@@ -90,7 +90,7 @@ public final class ObjectStore {
   /**
    * Makes an empty store, which asks for no memory until it needs some.
    *
-   * @param allocator gives a buffer of so many bytes, such as {@code ByteBuffer::allocateDirect}
+   * @param allocator gives a buffer of so many bytes, or of several slabs in place of one
    * @param pastBytes the room for the {@link Past}, which has a megabyte at least
    */
   public ObjectStore(IntFunction<ByteBuffer> allocator, long pastBytes) {
@@ -308,6 +308,11 @@ public final class ObjectStore {
   /** Makes a use of these objects that follows soon several times quicker. It changes nothing. */
   public void warm(LongList ids) {
     cells.warm(ids);
+  }
+
+  /** Takes only the first step of {@link #warm}, and does not wait. The result means nothing. */
+  public long warmAddress(long id) {
+    return cells.warmAddress(id);
   }
 
   /** Like {@link #warm}, for objects that are about to change. */

@@ -31,8 +31,7 @@ public abstract class FrameWriter implements MessageSink {
   public final void flush() {
     if (!isEmpty()) {
       bytesSent += Connection.FRAME_HEADER_BYTES + frame.size();
-      connection.sendCopy(frame.array(), frame.size());
-      frame.clear();
+      connection.sendAndClear(frame);
     }
   }
 

@@ -1,6 +1,6 @@
 package io.oneheap.protocol.net;
 
-import java.util.Arrays;
+import io.oneheap.protocol.Output;
 import org.jspecify.annotations.Nullable;
 
 /** One end of an ordered stream of frames. A break loses only a suffix of what was sent. */
@@ -11,9 +11,10 @@ public interface Connection {
   /** Queues a frame, and never blocks. The array must not change afterwards. */
   void send(byte[] frame);
 
-  /** Queues the start of an array as a frame. The caller may go on to change the array. */
-  default void sendCopy(byte[] bytes, int length) {
-    send(Arrays.copyOf(bytes, length));
+  /** Queues what has been written as a frame, and empties the buffer. It may take its array. */
+  default void sendAndClear(Output frame) {
+    send(frame.toArray());
+    frame.clear();
   }
 
   /** Returns the bytes queued that the network has not yet taken. Senders bound this. */

@@ -9,7 +9,6 @@ import io.oneheap.protocol.Values;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.past.Past;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +36,6 @@ public final class Overwrites {
   /** The values of all the sets, as their bodies will hold them. */
   private final Output fresh = new Output();
 
-  private boolean refers;
-
-  @SuppressWarnings("UnnecessaryLambda") // A method reference would be made anew at each use.
-  private final LongConsumer noteReference = id -> refers = true;
-
   public Overwrites(Cells cells, SlotOffsets slotOffsets) {
     this.cells = cells;
     this.slotOffsets = slotOffsets;
@@ -53,7 +47,7 @@ public final class Overwrites {
       return null;
     }
     fresh.clear();
-    refers = false;
+
     Cell[] targets = new Cell[sets.objects()];
     for (int object = 0; object < targets.length; object++) {
       Cell cell = cells.find(sets.id(object));
@@ -87,10 +81,8 @@ public final class Overwrites {
       int offset = slots.offsetOf(first);
       int oldBytes = slots.offsetOf(first + count) - offset;
       int newBytes = fresh.size() - start;
-      if (slots.width() == Body.VALUES) {
-        oldValues.clear();
-        cell.copy(offset, oldBytes, oldValues);
-        Values.skipMany(oldValues.toInput(), count, noteReference);
+      if (slots.width() == Body.VALUES && refers(cell, offset, oldBytes)) {
+        return false;
       }
       ranges[range + OFFSET] = offset;
       ranges[range + OLD_BYTES] = oldBytes;
@@ -99,7 +91,19 @@ public final class Overwrites {
       moves |= newBytes != oldBytes;
     }
     starts[object + 1] = range;
-    return !refers && (!moves || mayMove(slots.length(), cell.size(), cell.size() + growth, room));
+    return !moves || mayMove(slots.length(), cell.size(), cell.size() + growth, room);
+  }
+
+  private boolean refers(Cell cell, int offset, int bytes) {
+    oldValues.clear();
+    cell.copy(offset, bytes, oldValues);
+    for (int at = 0, size; at < bytes; at += size) {
+      size = Values.sizeUnlessItRefers(oldValues.array(), at, bytes - at);
+      if (size == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void addValue(Input value, int width) {
@@ -136,7 +140,7 @@ public final class Overwrites {
       int at = starts[object];
       int end = starts[object + 1];
       for (; at < end && ranges[at + NEW_BYTES] == ranges[at + OLD_BYTES]; at += NUMBERS) {
-        cell.write(ranges[at + OFFSET], new Input(fresh.array(), taken, ranges[at + NEW_BYTES]));
+        cell.write(ranges[at + OFFSET], fresh.array(), taken, ranges[at + NEW_BYTES]);
         taken += ranges[at + NEW_BYTES];
       }
       if (at < end) {

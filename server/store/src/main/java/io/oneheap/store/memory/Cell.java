@@ -2,9 +2,13 @@ package io.oneheap.store.memory;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import java.nio.ByteBuffer;
 
-/** Where one object lies: a header, then its body. Good until any cell is removed. */
-public record Cell(Region region, long start) implements BodySource {
+/**
+ * Where one object lies: a header, which is within one slab, and then its body. Good until a cell
+ * of its size class is added or removed.
+ */
+public final class Cell implements BodySource {
   public static final int HEADER_BYTES = 56;
 
   private static final int ID = 0;
@@ -25,90 +29,106 @@ public record Cell(Region region, long start) implements BodySource {
   private static final int NEAR_LOCK = 48;
   private static final int HASH = 52;
 
+  private final Region region;
+  private final long start;
+  private final ByteBuffer buffer;
+  private final int header;
+
+  public Cell(Region region, long start) {
+    this.region = region;
+    this.start = start;
+    this.buffer = region.buffer(start);
+    this.header = region.index(start);
+  }
+
+  long start() {
+    return start;
+  }
+
   public long id() {
-    return region.getLong(start + ID);
+    return buffer.getLong(header + ID);
   }
 
   public long stamp() {
-    return region.getLong(start + STAMP);
+    return buffer.getLong(header + STAMP);
   }
 
   public int type() {
-    return region.getInt(start + TYPE);
+    return buffer.getInt(header + TYPE);
   }
 
   /** Returns the object's identity hash, or 0 for none. */
   public int hash() {
-    return region.getInt(start + HASH);
+    return buffer.getInt(header + HASH);
   }
 
   public void setHash(int hash) {
-    region.putInt(start + HASH, hash);
+    buffer.putInt(header + HASH, hash);
   }
 
   public CommonLocks locks() {
     return new CommonLocks(
-        region.getLong(start + LOCKS_SINCE),
-        region.getLong(start + INNER_LOCK),
-        region.getInt(start + NEAR_LOCK));
+        buffer.getLong(header + LOCKS_SINCE),
+        buffer.getLong(header + INNER_LOCK),
+        buffer.getInt(header + NEAR_LOCK));
   }
 
   public void setLocks(CommonLocks locks) {
-    region.putLong(start + LOCKS_SINCE, locks.since());
-    region.putLong(start + INNER_LOCK, locks.inner());
-    region.putInt(start + NEAR_LOCK, locks.near());
+    buffer.putLong(header + LOCKS_SINCE, locks.since());
+    buffer.putLong(header + INNER_LOCK, locks.inner());
+    buffer.putInt(header + NEAR_LOCK, locks.near());
   }
 
   /** Returns the number of the last snapshot that has no more need of this cell. */
   public int epoch() {
-    return region.getInt(start + EPOCH);
+    return buffer.getInt(header + EPOCH);
   }
 
   /** Returns the bytes of the body. */
   @Override
   public int size() {
-    return region.getInt(start + SIZE) & ~LEAF;
+    return buffer.getInt(header + SIZE) & ~LEAF;
   }
 
   /** Returns whether the body was found to hold no reference, and has not changed since. */
   public boolean isLeaf() {
-    return (region.getInt(start + SIZE) & LEAF) != 0;
+    return (buffer.getInt(header + SIZE) & LEAF) != 0;
   }
 
   public void setLeaf() {
-    region.putInt(start + SIZE, size() | LEAF);
+    buffer.putInt(header + SIZE, size() | LEAF);
   }
 
   /** Returns what a marking last left here. It is this server's own, and never saved. */
   public int mark() {
-    return region.getInt(start + GARBAGE) >>> 1;
+    return buffer.getInt(header + GARBAGE) >>> 1;
   }
 
   /** Returns whether the next verdict would condemn the object. This is saved. */
   public boolean isDoubted() {
-    return (region.getInt(start + GARBAGE) & 1) != 0;
+    return (buffer.getInt(header + GARBAGE) & 1) != 0;
   }
 
   public void setGarbage(int mark, boolean doubted) {
-    region.putInt(start + GARBAGE, mark << 1 | (doubted ? 1 : 0));
+    buffer.putInt(header + GARBAGE, mark << 1 | (doubted ? 1 : 0));
   }
 
   void setId(long id) {
-    region.putLong(start + ID, id);
+    buffer.putLong(header + ID, id);
   }
 
   /** Any change to the body that may add a reference must call this. */
   void setSize(int bodyBytes) {
-    region.putInt(start + SIZE, bodyBytes);
+    buffer.putInt(header + SIZE, bodyBytes);
   }
 
   public void setEpoch(int epoch) {
-    region.putInt(start + EPOCH, epoch);
+    buffer.putInt(header + EPOCH, epoch);
   }
 
   public void describe(long stamp, int type, int epoch) {
-    region.putLong(start + STAMP, stamp);
-    region.putInt(start + TYPE, type);
+    buffer.putLong(header + STAMP, stamp);
+    buffer.putInt(header + TYPE, type);
     setEpoch(epoch);
   }
 
@@ -119,7 +139,12 @@ public record Cell(Region region, long start) implements BodySource {
 
   /** Overwrites part of the body with what remains of {@code bytes}, and consumes it. */
   public void write(int at, Input bytes) {
-    region.write(start + HEADER_BYTES + at, bytes);
+    int count = bytes.remaining();
+    write(at, bytes.array(), bytes.skip(count), count);
+  }
+
+  public void write(int at, byte[] bytes, int from, int count) {
+    region.write(start + HEADER_BYTES + at, bytes, from, count);
   }
 
   /** Copies the header and the first {@code bodyBytes} of the body. */

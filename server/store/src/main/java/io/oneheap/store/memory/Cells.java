@@ -3,8 +3,10 @@ package io.oneheap.store.memory;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
 import io.oneheap.store.index.IdTable;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -32,6 +34,7 @@ public final class Cells {
 
   public static final int SIZE_CLASSES = CELL_BYTES.length;
   private static final int CLASS_BITS = 8;
+  private static final long ABSENT = -1;
 
   /** An entry of the id table at its average load. */
   private static final int TABLE_BYTES = 32;
@@ -45,10 +48,19 @@ public final class Cells {
   /** What more cells than this brought into the cache could be gone before its use. */
   private static final int MAX_WARMED_CELLS = 256;
 
+  private static final int RECENT_IDS = 128;
+
   private final Slabs slabs;
   private final @Nullable Region[] regions = new Region[SIZE_CLASSES];
-  private final IdTable table = new IdTable();
+  private final long[] counts = new long[SIZE_CLASSES];
+  private final IdTable table = new IdTable(1, ABSENT);
   private final long[] warming = new long[MAX_WARMED_CELLS];
+  private final byte[] warmedBytes = new byte[MAX_WARMED_BYTES];
+
+  /**
+   * Pairs of an id that was lately looked up and its address, since a batch looks several times.
+   */
+  private final long[] recent = new long[2 * RECENT_IDS];
 
   /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
   @SuppressWarnings("unused")
@@ -60,6 +72,7 @@ public final class Cells {
 
   public Cells(Slabs slabs) {
     this.slabs = slabs;
+    Arrays.fill(recent, ABSENT);
   }
 
   /**
@@ -104,10 +117,24 @@ public final class Cells {
   }
 
   public @Nullable Cell find(long id) {
-    long address = table.get(id);
-    return address == IdTable.ABSENT
-        ? null
-        : new Cell(region(classAt(address)), address >>> CLASS_BITS);
+    long address = addressOf(id);
+    return address == ABSENT ? null : new Cell(region(classAt(address)), address >>> CLASS_BITS);
+  }
+
+  private long addressOf(long id) {
+    int at = placeInRecent(id);
+    return recent[at] == id ? recent[at + 1] : remember(id, table.get(id));
+  }
+
+  private long remember(long id, long address) {
+    int at = placeInRecent(id);
+    recent[at] = id;
+    recent[at + 1] = address;
+    return address;
+  }
+
+  private static int placeInRecent(long id) {
+    return 2 * ((int) HashCommon.mix(id) & (RECENT_IDS - 1));
   }
 
   /**
@@ -116,6 +143,11 @@ public final class Cells {
    */
   public void warm(LongList ids) {
     warm(ids, MAX_WARMED_BYTES);
+  }
+
+  /** See {@link IdTable#warm}. */
+  public long warmAddress(long id) {
+    return table.warm(id);
   }
 
   /** Passes on each id in turn, with its object's header in the processor's cache. */
@@ -135,22 +167,26 @@ public final class Cells {
 
   private void warm(LongList ids, int maxBytes) {
     int wanted = Math.min(ids.size(), MAX_WARMED_CELLS);
-    long sum = 0;
-    for (int i = 0; i < wanted; i++) {
-      sum += table.warm(ids.getLong(i));
-    }
+    ids.getElements(0, warming, 0, wanted);
+    long sum = table.warmAll(warming, wanted);
+    ByteBuffer[] buffers = new ByteBuffer[wanted];
     int found = 0;
     for (int i = 0; i < wanted; i++) {
-      warming[found] = table.get(ids.getLong(i));
-      found += warming[found] == IdTable.ABSENT ? 0 : 1;
+      long address = addressOf(ids.getLong(i));
+      if (address != ABSENT) {
+        Region region = region(classAt(address));
+        long start = address >>> CLASS_BITS;
+        long bytes = Math.min(CELL_BYTES[classAt(address)], Region.leftInSlab(start));
+        buffers[found] = region.buffer(start);
+        warming[found++] = Math.min(bytes, maxBytes) << Integer.SIZE | region.index(start);
+      }
     }
     for (int i = 0; i < found; i++) {
-      sum += region(classAt(warming[i])).getLong(warming[i] >>> CLASS_BITS);
+      sum += buffers[i].get((int) warming[i]);
     }
+    // A copy keeps more cache lines on their way than a load from each does.
     for (int i = 0; maxBytes > 0 && i < found; i++) {
-      int sizeClass = classAt(warming[i]);
-      int bytes = Math.min(CELL_BYTES[sizeClass], maxBytes);
-      sum += region(sizeClass).touch(warming[i] >>> CLASS_BITS, bytes, LINE_BYTES);
+      buffers[i].get((int) warming[i], warmedBytes, 0, (int) (warming[i] >>> Integer.SIZE));
     }
     warmed = sum;
   }
@@ -165,7 +201,10 @@ public final class Cells {
     if (regions[sizeClass] == null) {
       regions[sizeClass] = new Region(slabs);
     }
-    Cell cell = new Cell(region(sizeClass), region(sizeClass).grow(CELL_BYTES[sizeClass]));
+    Region region = region(sizeClass);
+    long start = startOf(sizeClass, counts[sizeClass]++);
+    region.grow((int) (start + CELL_BYTES[sizeClass] - region.size()));
+    Cell cell = new Cell(region, start);
     cell.setId(id);
     cell.setSize(bodyBytes);
     cell.setGarbage(0, false);
@@ -191,6 +230,7 @@ public final class Cells {
 
   public void remove(Cell cell) {
     table.remove(cell.id());
+    remember(cell.id(), ABSENT);
     free(cell);
   }
 
@@ -200,26 +240,37 @@ public final class Cells {
     usedBytes -= cost;
     bytesByPartition[Ids.partition(cell.id())] -= cost;
     int sizeClass = sizeClass(cell.size());
-    Cell last = at(sizeClass, countIn(sizeClass) - 1);
+    Cell last = at(sizeClass, --counts[sizeClass]);
     if (last.start() != cell.start()) {
       last.copyTo(cell, last.size());
       record(cell, sizeClass);
     }
-    cell.region().truncate(last.start());
+    region(sizeClass).truncate(last.start());
   }
 
   public long countIn(int sizeClass) {
-    Region region = regions[sizeClass];
-    return region == null ? 0 : region.size() / CELL_BYTES[sizeClass];
+    return counts[sizeClass];
   }
 
   public Cell at(int sizeClass, long index) {
-    return new Cell(region(sizeClass), index * CELL_BYTES[sizeClass]);
+    return new Cell(region(sizeClass), startOf(sizeClass, index));
+  }
+
+  /** Where a header could span two slabs, the end of each slab is left empty. */
+  private static long startOf(int sizeClass, long index) {
+    int bytes = CELL_BYTES[sizeClass];
+    if (bytes % LINE_BYTES == 0) {
+      return index * bytes;
+    }
+    int perSlab = Slabs.BYTES / bytes;
+    return index / perSlab * Slabs.BYTES + index % perSlab * bytes;
   }
 
   public void clear() {
     Arrays.stream(regions).filter(Objects::nonNull).forEach(region -> region.truncate(0));
+    Arrays.fill(counts, 0);
     table.clear();
+    Arrays.fill(recent, ABSENT);
     count = 0;
     usedBytes = 0;
     Arrays.fill(bytesByPartition, 0);
@@ -230,6 +281,6 @@ public final class Cells {
   }
 
   private void record(Cell cell, int sizeClass) {
-    table.put(cell.id(), cell.start() << CLASS_BITS | sizeClass);
+    table.put(cell.id(), remember(cell.id(), cell.start() << CLASS_BITS | sizeClass));
   }
 }

@@ -10,23 +10,33 @@ import java.util.function.IntFunction;
 public final class Slabs {
   public static final int BYTES = 256 << 10;
 
-  private final IntFunction<ByteBuffer> allocator;
-  private final List<ByteBuffer> spare = new ArrayList<>();
+  /** Slabs share their buffer, since a slice for each would add a cache miss to every access. */
+  record Slab(ByteBuffer buffer, int start) {}
 
+  private final IntFunction<ByteBuffer> allocator;
+  private final List<Slab> spare = new ArrayList<>();
+
+  /** Asked for one slab's bytes, {@code allocator} may give those of several. */
   public Slabs(IntFunction<ByteBuffer> allocator) {
     this.allocator = allocator;
   }
 
-  ByteBuffer take() {
-    return spare.isEmpty() ? allocate(BYTES) : spare.remove(spare.size() - 1);
+  Slab take() {
+    if (spare.isEmpty()) {
+      ByteBuffer buffer = allocate(BYTES).buffer();
+      for (int start = buffer.capacity() - BYTES; start >= 0; start -= BYTES) {
+        spare.add(new Slab(buffer, start));
+      }
+    }
+    return spare.remove(spare.size() - 1);
   }
 
-  void giveBack(ByteBuffer slab) {
+  void giveBack(Slab slab) {
     spare.add(slab);
   }
 
-  /** Returns a new buffer, which is never given back if it is smaller than a slab. */
-  ByteBuffer allocate(int bytes) {
-    return allocator.apply(bytes).order(ByteOrder.nativeOrder());
+  /** Returns new memory, which is never given back if it is smaller than a slab. */
+  Slab allocate(int bytes) {
+    return new Slab(allocator.apply(bytes).order(ByteOrder.nativeOrder()), 0);
   }
 }

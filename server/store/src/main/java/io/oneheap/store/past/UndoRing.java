@@ -76,15 +76,13 @@ final class UndoRing {
     int chain = chainOf(key);
     buffer.clear();
     buffer.writeVar(end - newest[chain]).writeFixed(key).writeVar(highest);
-    buffer.writeVar(highest - stamp).writeSized(note.toInput());
+    buffer.writeVar(highest - stamp).writeVar(note.size()).writeBytes(note.array(), 0, note.size());
     makeRoom(buffer.size());
     newest[chain] = end;
     lastStamps.set(slabAt(end), highest);
     int first = bytesBeforeWrap(end, buffer.size());
-    region.write(end % capacity, new Input(buffer.array(), 0, first));
-    if (first < buffer.size()) {
-      region.write(0, new Input(buffer.array(), first, buffer.size() - first));
-    }
+    region.write(end % capacity, buffer.array(), 0, first);
+    region.write(0, buffer.array(), first, buffer.size() - first);
     end += buffer.size();
   }
 

@@ -38,6 +38,9 @@ public final class ObjectSnapshot {
   /** Bounds a chunk's time when the cursor meets only cells that are not owed. */
   private static final int CHUNK_CELLS = 1 << 12;
 
+  /** Keeps each header in the backlog within one slab. */
+  private static final int ALIGNMENT = 64;
+
   private final Cells cells;
 
   /** A stack of cells, each followed by its start. */
@@ -84,10 +87,10 @@ public final class ObjectSnapshot {
   /** Must be called before a cell is changed or removed. */
   public void preserve(Cell cell) {
     if (running && cell.epoch() != epoch) {
-      int alignedBytes = (Cell.HEADER_BYTES + cell.size() + Long.BYTES - 1) & -Long.BYTES;
-      long start = backlog.grow(alignedBytes + Long.BYTES);
+      int bytes = Cell.HEADER_BYTES + cell.size() + Long.BYTES;
+      long start = backlog.grow((bytes + ALIGNMENT - 1) & -ALIGNMENT);
       cell.copyTo(new Cell(backlog, start), cell.size());
-      backlog.putLong(start + alignedBytes, start);
+      backlog.putLong(backlog.size() - Long.BYTES, start);
     }
   }
 

@@ -4,6 +4,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.SlotSets;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.log.Records.Decoded;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,6 @@ final class Lookahead {
   private static final int FORESEEN_BYTES = 32 << 10;
 
   private static final Decoded[] NONE = {};
-
-  private record Decoded(Input record, Records.Batch batch) {}
 
   private final SlotSets sets = new SlotSets();
 
@@ -31,10 +30,10 @@ final class Lookahead {
     next = 0;
     count = 0;
     for (int i = 0; i < coming.size(); i++) {
-      Records.Batch batch = Records.batchIn(coming.get(i));
-      if (batch != null) {
-        decoded[count++] = new Decoded(coming.get(i), batch);
-        addChanged(batch.changes(), ids);
+      Decoded record = Records.batchIn(coming.get(i));
+      if (record != null) {
+        decoded[count++] = record;
+        addChanged(record.batch().changes(), ids);
       }
     }
   }
@@ -50,11 +49,11 @@ final class Lookahead {
   }
 
   /** Returns the batch in a record, if it is the next that has been decoded. */
-  Records.@Nullable Batch take(Input record) {
-    if (next == count || decoded[next].record != record) {
+  @Nullable Decoded take(Input record) {
+    if (next == count || decoded[next].record() != record) {
       return null;
     }
-    Records.Batch batch = decoded[next++].batch;
+    Decoded batch = decoded[next++];
     if (next == count) {
       decoded = NONE;
     }

@@ -217,9 +217,9 @@ public final class SavedState implements Records.Visitor {
 
   public void apply(Input record, @Nullable StateObserver watching) {
     observer = watching;
-    Records.Batch decoded = lookahead.take(record);
+    Records.Decoded decoded = lookahead.take(record);
     if (decoded != null) {
-      batch(decoded, false);
+      decoded.showTo(this);
     } else {
       Records.read(record, this);
     }

@@ -29,6 +29,8 @@ final class UnconfirmedBatches {
   private final Long2ObjectLinkedOpenHashMap<Covered> covered =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
+  private long lastConfirmed;
+
   /**
    * Adds the next batch, and returns whether it overwrites only what its writer saw.
    *
@@ -36,16 +38,19 @@ final class UnconfirmedBatches {
    */
   boolean add(Records.Batch batch, ObjectStore store, boolean skipsDoubted) {
     forgetThrough(batch.confirmed(), batch.number());
-    List<Base> behind = new ArrayList<>(0);
-    for (Base base : batch.premises().bases()) {
+    List<Base> bases = batch.premises().bases();
+    List<Base> behind = null;
+    for (int i = 0; i < bases.size(); i++) {
+      Base base = bases.get(i);
       long othersStamp = lastChangeByOthers(base.id(), store.savedStamp(base.id(), skipsDoubted));
       if (othersStamp > base.stamp()) {
+        behind = behind == null ? new ArrayList<>() : behind;
         behind.add(base);
         covered.putAndMoveToLast(base.id(), new Covered(othersStamp, batch.number()));
       }
     }
     stamps.add(batch.stamp());
-    return behind.isEmpty() || store.stillHas(batch.changes(), behind);
+    return behind == null || store.stillHas(batch.changes(), behind);
   }
 
   /** Follows a speculation. Its node has checked nothing against the slots that it lists. */
@@ -73,9 +78,12 @@ final class UnconfirmedBatches {
     if (stamps.size() > unconfirmed) {
       stamps.removeElements(0, (int) (stamps.size() - unconfirmed));
     }
-    while (!covered.isEmpty() && covered.get(covered.firstLongKey()).byBatch() <= confirmed) {
+    while (confirmed > lastConfirmed
+        && !covered.isEmpty()
+        && covered.get(covered.firstLongKey()).byBatch() <= confirmed) {
       covered.removeFirst();
     }
+    lastConfirmed = confirmed;
   }
 
   /** An expired incarnation adds no more batches, but its node may yet ask about these. */

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -101,10 +100,10 @@ public final class CopyTracker {
 
   public void tick() {
     if (4 * (followers.size() - followed) > followed) {
-      followers.sweepNextShard(number -> !nodes.containsKey(number));
+      followers.sweepNextSlice(number -> !nodes.containsKey(number));
     }
     while (followers.bytes() > budgetBytes.getAsLong()) {
-      followers.emptyNextShard(this::stopFollowing);
+      followers.emptyNextSlice(this::stopFollowing);
     }
   }
 
@@ -117,13 +116,13 @@ public final class CopyTracker {
 
   public void fetch(NodeStream stream, List<Want> wants) {
     NodeCopies node = of(stream);
-    submitEach(stream, wants, want -> answer(node, want));
+    submitEach(node, wants, true);
   }
 
   /** Sends the copies that come with a grant. Those that are followed are up to date already. */
   public void fetchUnlessFollowed(NodeStream stream, List<Want> wants) {
     NodeCopies node = of(stream);
-    submitEach(stream, wants, want -> answerUnlessFollowed(node, want));
+    submitEach(node, wants, false);
   }
 
   private void answerUnlessFollowed(NodeCopies node, Want want) {
@@ -156,19 +155,39 @@ public final class CopyTracker {
   }
 
   /** Looks objects up in groups, so that their cache misses overlap. */
-  private void submitEach(NodeStream stream, List<Want> wants, Consumer<Want> answer) {
-    for (int from = 0; from < wants.size(); from += WARMED_WANTS) {
-      List<Want> group = wants.subList(from, Math.min(wants.size(), from + WARMED_WANTS));
-      if (group.size() > 1) {
-        group.forEach(want -> warming.add(want.id()));
-        store.warmStamps(warming);
-        followers.warm(warming);
-        warming.clear();
+  private void submitEach(NodeCopies node, List<Want> wants, boolean evenIfFollowed) {
+    NodeStream stream = node.stream;
+    for (int i = 0; i < wants.size(); i++) {
+      if (i % WARMED_WANTS == 0 && i + 1 < wants.size()) {
+        warmGroup(wants, i, evenIfFollowed ? 0 : stream.number);
       }
-      for (Want want : group) {
-        stream.submit(() -> answer.accept(want));
+      Want want = wants.get(i);
+      if (evenIfFollowed) {
+        stream.submit(() -> answer(node, want));
+      } else if (stream.mayAnswerNow()) {
+        answerUnlessFollowed(node, want);
+      } else {
+        stream.submit(() -> answerUnlessFollowed(node, want));
       }
     }
+  }
+
+  /** Passes over the objects that {@code follower} has. */
+  private void warmGroup(List<Want> wants, int from, int follower) {
+    for (int i = from; i < Math.min(wants.size(), from + WARMED_WANTS); i++) {
+      warming.add(wants.get(i).id());
+    }
+    followers.warm(warming);
+    warming.removeIf((long id) -> follower != 0 && followers.contains(id, follower));
+    if (warming.size() > 1) {
+      store.warmStamps(warming);
+    }
+    warming.clear();
+  }
+
+  /** Begins to load what sending an object will need. The result means nothing. */
+  public long warm(long id) {
+    return store.warmAddress(id) + followers.warm(id);
   }
 
   /**
@@ -328,7 +347,8 @@ public final class CopyTracker {
     for (int i = 0; i < outcome.changed().size(); i++) {
       long id = outcome.changed().getLong(i);
       boolean outdated = outdate(id, outcome.previousStamps().getLong(i), kept);
-      histories.consider(i, id, outdated || outdatedByParts.contains(id));
+      histories.consider(
+          i, id, outdated || (!outdatedByParts.isEmpty() && outdatedByParts.contains(id)));
     }
     histories.record(changes, outcome);
     watchers.changed(outcome.changed());
@@ -336,8 +356,10 @@ public final class CopyTracker {
       follow(writer, outcome.created().getLong(i));
     }
     // These come after all the invalidations, or a reader could see part of the batch.
-    due.forEach(this::push);
-    due.clear();
+    if (!due.isEmpty()) {
+      due.forEach(this::push);
+      due.clear();
+    }
   }
 
   /** Invalidates the copies that a part may outdate, except its writer's own. */
@@ -364,16 +386,17 @@ public final class CopyTracker {
 
   /** Returns whether anyone but {@code kept} followed the object. */
   private boolean outdate(long id, long stamp, int kept) {
-    return followers.removeOthers(
-        id,
-        kept,
-        number -> {
-          NodeCopies node = nodes.get(number);
-          int pushes = node == null ? 0 : invalidate(node, id);
-          if (node != null && pushes > 0) {
-            due.add(new Push(node, id, stamp, pushes - 1));
-          }
-        });
+    return followers.hasOthers(id, kept)
+        && followers.removeOthers(
+            id,
+            kept,
+            number -> {
+              NodeCopies node = nodes.get(number);
+              int pushes = node == null ? 0 : invalidate(node, id);
+              if (node != null && pushes > 0) {
+                due.add(new Push(node, id, stamp, pushes - 1));
+              }
+            });
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.oneheap.stripe.copies;
 
 import io.oneheap.protocol.Ids;
+import io.oneheap.store.index.IdTable;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -41,16 +42,27 @@ final class Followers {
 
   /** Brings these objects' entries into the processor's cache, so that the misses overlap. */
   void warm(LongList ids) {
-    long sum = 0;
-    for (int i = 0; i < ids.size(); i++) {
-      sum += runs.warm(ids.getLong(i));
-    }
-    warmed = sum;
+    warmed = runs.warm(ids);
+  }
+
+  /** See {@link IdTable#warm}. */
+  long warm(long id) {
+    return runs.warm(id);
   }
 
   boolean contains(long id, int number) {
     int at = indexOf(id, number);
     return at >= 0 && (runs.get(at) & bit(id)) != 0;
+  }
+
+  boolean hasOthers(long id, int number) {
+    for (int at = runs.seek(id) - 1; at >= 0; at--) {
+      long entry = runs.get(at);
+      if (number(entry) != number && (entry & bit(id)) != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the pair is new. */
@@ -88,9 +100,9 @@ final class Followers {
     return size < before;
   }
 
-  /** Removes the matching numbers from one shard; successive calls go round them all. */
-  void sweepNextShard(IntPredicate matches) {
-    for (long run : runsOfNextShard()) {
+  /** Removes the matching numbers from one slice; successive calls go round them all. */
+  void sweepNextSlice(IntPredicate matches) {
+    for (long run : runsOfNextSlice()) {
       for (int at = runs.seek(run) - 1; at >= 0; at--) {
         if (matches.test(number(runs.get(at)))) {
           clear(at, EVERY_OBJECT);
@@ -99,9 +111,9 @@ final class Followers {
     }
   }
 
-  /** Removes and reports every pair in one shard; successive calls go round them all. */
-  void emptyNextShard(Pairs removed) {
-    for (long run : runsOfNextShard()) {
+  /** Removes and reports every pair in one slice; successive calls go round them all. */
+  void emptyNextSlice(Pairs removed) {
+    for (long run : runsOfNextSlice()) {
       for (int at = runs.seek(run) - 1; at >= 0; at--) {
         long entry = runs.get(at);
         for (int bits = (int) entry; bits != 0; bits &= bits - 1) {
@@ -112,10 +124,9 @@ final class Followers {
     }
   }
 
-  private long[] runsOfNextShard() {
-    int shard = nextSweep;
-    nextSweep = (shard + 1) % RunEntries.SHARDS;
-    return runs.runsIn(shard).toLongArray();
+  private long[] runsOfNextSlice() {
+    nextSweep = (nextSweep + 1) % IdTable.SLICES;
+    return runs.runsInSlice(nextSweep);
   }
 
   /** Returns whether an entry had any of these bits. One that has none left is removed. */

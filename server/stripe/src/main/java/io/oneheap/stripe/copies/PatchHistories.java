@@ -43,8 +43,8 @@ public final class PatchHistories {
   /** Hears of each object that a batch changed, in order. {@link #record} must follow. */
   void consider(int place, long id, boolean outdatedACopy) {
     // A bucket's stamp falls back to 0 when it is emptied, so it names no one version.
-    if (!Ids.isBucket(id)
-        && (outdatedACopy ? store.bodyBytes(id) >= SMALL_BYTES : large.byId.containsKey(id))) {
+    int bytes = Ids.isBucket(id) ? 0 : store.bodyBytes(id);
+    if (outdatedACopy ? bytes >= SMALL_BYTES : bytes >= LARGE_BYTES && large.byId.containsKey(id)) {
       chosen.add(place);
     }
   }
@@ -59,27 +59,39 @@ public final class PatchHistories {
 
   /** Returns what takes a copy of one version to the current one, if that is known. */
   PatchHistory.@Nullable Patch between(long id, long version, long current) {
-    PatchHistory history = large.byId.getOrDefault(id, small.get(id));
+    PatchHistory history = historyOf(id, store.bodyBytes(id));
     return history == null || history.stamp() != current || version >= current
         ? null
         : history.since(version);
   }
 
-  private void add(long id, long previousStamp, Input steps) {
+  /** An object that has changed its kind may find an old history, which its stamp gives away. */
+  private @Nullable PatchHistory historyOf(long id, int bodyBytes) {
+    return bodyBytes >= LARGE_BYTES
+        ? large.byId.get(id)
+        : bodyBytes >= SMALL_BYTES ? small.get(id) : null;
+  }
+
+  private void add(long id, long previousStamp, Input steps, boolean splices) {
     int bodyBytes = store.bodyBytes(id);
     int maxBytes = Math.min(bodyBytes / 4, MAX_HISTORY_BYTES);
-    PatchHistory history = large.take(id);
-    history = history == null ? small.take(id) : history;
-    if (previousStamp != 0 && steps.remaining() <= Math.max(maxBytes, SMALL_BYTES)) {
-      if (history == null || history.stamp() != previousStamp) {
-        history = new PatchHistory(previousStamp);
-      }
-      history.add(store.stamp(id), steps, maxBytes);
+    if (previousStamp == 0 || steps.remaining() > Math.max(maxBytes, SMALL_BYTES)) {
+      large.remove(id);
+      return;
+    }
+    PatchHistory history = historyOf(id, bodyBytes);
+    if (history == null || history.stamp() != previousStamp) {
+      history = new PatchHistory(previousStamp);
       if (bodyBytes >= LARGE_BYTES) {
         large.put(id, history);
-      } else if (history.weightBytes() <= LARGE_BYTES) {
+      } else {
         small.put(id, history);
       }
+    }
+    int weightBefore = history.weightBytes();
+    history.add(store.stamp(id), steps, splices, maxBytes);
+    if (bodyBytes >= LARGE_BYTES) {
+      large.changed(history, history.weightBytes() - weightBefore);
     }
   }
 
@@ -99,14 +111,6 @@ public final class PatchHistories {
       return ids[placeOf(id)] == id ? histories[placeOf(id)] : null;
     }
 
-    @Nullable PatchHistory take(long id) {
-      PatchHistory history = get(id);
-      if (history != null) {
-        ids[placeOf(id)] = 0;
-      }
-      return history;
-    }
-
     void put(long id, PatchHistory history) {
       ids[placeOf(id)] = id;
       histories[placeOf(id)] = history;
@@ -117,7 +121,7 @@ public final class PatchHistories {
     }
   }
 
-  /** Histories within a bound. Those that have gone longest without a change are forgotten. */
+  /** Histories within a bound. Those that have not changed lately are forgotten first. */
   private static final class Shelf {
     final Long2ObjectLinkedOpenHashMap<PatchHistory> byId = new Long2ObjectLinkedOpenHashMap<>();
     private long spareBytes;
@@ -126,17 +130,28 @@ public final class PatchHistories {
       spareBytes = capacityBytes;
     }
 
-    @Nullable PatchHistory take(long id) {
+    void remove(long id) {
       PatchHistory history = byId.remove(id);
       spareBytes += history == null ? 0 : history.weightBytes();
-      return history;
     }
 
     void put(long id, PatchHistory history) {
+      remove(id);
       byId.put(id, history);
       spareBytes -= history.weightBytes();
+    }
+
+    /** Only marks the history, since moving it to the end would cost several cache misses. */
+    void changed(PatchHistory history, int growthBytes) {
+      history.isRecent = true;
+      spareBytes -= growthBytes;
       while (spareBytes < 0) {
-        spareBytes += byId.removeFirst().weightBytes();
+        PatchHistory oldest = byId.getAndMoveToLast(byId.firstLongKey());
+        if (oldest.isRecent) {
+          oldest.isRecent = false;
+        } else {
+          spareBytes += byId.removeLast().weightBytes();
+        }
       }
     }
   }
@@ -148,6 +163,7 @@ public final class PatchHistories {
     private int next;
     private long id;
     private int stepsStart;
+    private boolean splices;
 
     Recorder(Input in, ObjectStore.Outcome outcome) {
       this.in = in;
@@ -157,6 +173,7 @@ public final class PatchHistories {
     @Override
     public void begin(long begun) {
       id = begun;
+      splices = false;
       stepsStart = in.position();
     }
 
@@ -169,13 +186,15 @@ public final class PatchHistories {
     public void set(int slot, Input value) {}
 
     @Override
-    public void splice(int index, int removed, int inserted) {}
+    public void splice(int index, int removed, int inserted) {
+      splices = true;
+    }
 
     @Override
     public void end() {
       if (next < chosen.size() && outcome.changed().getLong(chosen.getInt(next)) == id) {
         Input steps = new Input(in.array(), stepsStart, in.position() - stepsStart);
-        add(id, outcome.previousStamps().getLong(chosen.getInt(next++)), steps);
+        add(id, outcome.previousStamps().getLong(chosen.getInt(next++)), steps, splices);
       }
     }
   }

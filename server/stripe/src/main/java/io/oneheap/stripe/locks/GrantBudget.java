@@ -2,7 +2,6 @@ package io.oneheap.stripe.locks;
 
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.function.LongSupplier;
 
 /**
@@ -58,8 +57,7 @@ public final class GrantBudget {
     node.trimAfterNanos = nowNanos + ANSWER_NANOS;
     int total = node.grantCount();
     long credit = Math.floorMod(HashCommon.mix(++rounds), total);
-    for (LongIterator locks = node.grants.keySet().iterator(); locks.hasNext(); ) {
-      long lock = locks.nextLong();
+    for (long lock : node.grants.ids()) {
       credit += count;
       if (credit >= total) {
         credit -= total;

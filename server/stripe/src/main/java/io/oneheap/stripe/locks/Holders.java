@@ -46,6 +46,11 @@ public final class Holders {
     }
   }
 
+  /** Loads a lock's entries into the processor's cache. The result means nothing. */
+  long warm(NodeLocks node, long lock) {
+    return index.warm(lock) + node.grants.warm(lock);
+  }
+
   boolean isHeldAgainst(NodeLocks node, long lock, Mode mode) {
     int sole = index.sole(lock);
     if (sole == IdIndex.NONE || sole == node.number()) {

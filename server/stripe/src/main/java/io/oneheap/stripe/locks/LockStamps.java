@@ -1,46 +1,61 @@
 package io.oneheap.stripe.locks;
 
+import io.oneheap.protocol.ExposureTable;
 import io.oneheap.protocol.Exposures;
+import io.oneheap.protocol.Ids;
 import it.unimi.dsi.fastutil.HashCommon;
-import org.jspecify.annotations.Nullable;
 
 /**
  * For each lock, a stamp at or above everything that its earlier holders have seen or written.
  * Locks with the same hash share the highest of theirs, so a returned lock still costs no memory.
  */
 final class LockStamps {
-  private static final int SLOTS = 1 << 16;
+  private static final int OBJECT_SLOTS = 1 << 16;
 
-  private final long[] highest = new long[SLOTS];
+  /** Buckets are mostly only read, so their grants are spared what objects' locks have seen. */
+  private static final int BUCKET_SLOTS = 1 << 15;
+
+  // What each slot has, side by side: its stamp, and its row of exposed blocks or 0.
+  private static final int HIGHEST = 0;
+  private static final int ROW = 1;
+  private static final int NUMBERS = 2;
+
+  private final long[] slots = new long[(OBJECT_SLOTS + BUCKET_SLOTS) * NUMBERS];
+  private final ExposureTable exposed = new ExposureTable();
   private long lowest;
-
-  /** A slot is null while {@link #exposedEverywhere} says all that there is to say. */
-  private final @Nullable Exposures[] exposed = new Exposures[SLOTS];
-
   private Exposures exposedEverywhere = Exposures.NONE;
 
+  /** Loads a lock's numbers into the processor's cache. The result means nothing. */
+  long warm(long lock) {
+    int row = rowOf(lock);
+    return row == 0 ? 0 : exposed.warm(row);
+  }
+
   long get(long lock) {
-    return Math.max(lowest, highest[slotOf(lock)]);
+    return Math.max(lowest, slots[slotOf(lock) + HIGHEST]);
   }
 
   boolean hasBeenExposed(long lock) {
-    return exposed[slotOf(lock)] != null;
+    return rowOf(lock) != 0;
   }
 
   Exposures exposed(long lock) {
-    Exposures own = exposed[slotOf(lock)];
-    return own == null ? exposedEverywhere : own.plus(0, lowest);
+    int row = rowOf(lock);
+    return row == 0 ? exposedEverywhere : exposed.get(row).plus(0, lowest);
   }
 
   void raise(long lock, long stamp) {
-    int slot = slotOf(lock);
-    highest[slot] = Math.max(highest[slot], stamp);
+    int at = slotOf(lock) + HIGHEST;
+    slots[at] = Math.max(slots[at], stamp);
   }
 
   /** Takes exposed blocks, and a stamp that covers those of them that were unsaved. */
   void expose(long lock, Exposures blocks, long stamp) {
     if (!blocks.equals(Exposures.NONE)) {
-      exposed[slotOf(lock)] = exposed(lock).plus(blocks, stamp);
+      int row = hasBeenExposed(lock) ? rowOf(lock) : exposed.newRow();
+      slots[slotOf(lock) + ROW] = row;
+      exposed.add(row, exposedEverywhere, lowest);
+      exposed.add(row, blocks, stamp);
     }
   }
 
@@ -49,7 +64,15 @@ final class LockStamps {
     exposedEverywhere = exposedEverywhere.plus(0, lowest);
   }
 
+  private int rowOf(long lock) {
+    return (int) slots[slotOf(lock) + ROW];
+  }
+
   private static int slotOf(long lock) {
-    return (int) HashCommon.mix(lock) & (SLOTS - 1);
+    int hash = (int) HashCommon.mix(lock);
+    return NUMBERS
+        * (Ids.isBucket(lock)
+            ? OBJECT_SLOTS + (hash & (BUCKET_SLOTS - 1))
+            : hash & (OBJECT_SLOTS - 1));
   }
 }

@@ -17,8 +17,6 @@ import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.metrics.Meters;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
@@ -82,6 +80,10 @@ public final class LockTable {
   private Partitions undeclared = Partitions.ALL;
 
   private boolean waitsForCeiling;
+
+  /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
+  @SuppressWarnings("unused")
+  private long warmed;
 
   public LockTable(
       LongSupplier tokens,
@@ -160,7 +162,22 @@ public final class LockTable {
         : null;
   }
 
+  /** Loads what a message about a lock will need, so that the cache misses overlap. */
+  private void warm(NodeLocks node, long lock) {
+    warmed += holders.warm(node, lock) + stamps.warm(lock);
+  }
+
+  /** Also loads what the grant that may follow a return will need. */
+  private void warmReturn(NodeLocks node, long lock) {
+    ArrayDeque<LockRequest> queue = queues.get(lock);
+    LockRequest next = queue == null ? null : queue.peekFirst();
+    warmed += next == null ? 0 : next.node.grants.warm(lock) + copies.warm(lock);
+    warm(node, lock);
+  }
+
   public void acquire(NodeLocks node, long lock, Mode mode, List<Want> wants) {
+    warmed += copies.warm(lock);
+    warm(node, lock);
     if (node.mode(lock).covers(mode)) {
       copies.fetchUnlessFollowed(node.stream(), wants); // It crossed a grant that meets it.
       return;
@@ -186,6 +203,18 @@ public final class LockTable {
       throw new MalformedException("it awaits more than " + MAX_REQUESTS_PER_NODE + " locks");
     }
     serve(lock);
+  }
+
+  /** Guesses at the value in a bucket. The request for the bucket's own lock comes next. */
+  public void guessValue(NodeLocks node, long bucket) {
+    warmed += copies.warm(bucket);
+    warm(node, bucket);
+    long value = copies.valueIn(bucket);
+    if (value != 0) {
+      warmed += copies.warm(value);
+      warm(node, value);
+      guess(node, value);
+    }
   }
 
   /** Gives a node a write lock that it has yet to ask for, if nobody else has a use for it. */
@@ -250,6 +279,7 @@ public final class LockTable {
     if (!node.batches.hasLogged(afterBatch)) {
       throw new MalformedException("a return rides behind batch " + afterBatch + ", never sent");
     }
+    warmReturn(node, lock);
     clock.seen(stamp);
     stamps.raise(lock, afterBatch == 0 ? stamp : Math.max(stamp, node.lastSavedStamp));
     stamps.expose(lock, exposed, clock.highestKnown());
@@ -274,6 +304,7 @@ public final class LockTable {
     if (queues.containsKey(lock) || vouchedFor != null || clock.awaitsCeiling()) {
       return false;
     }
+    warmed += speculators.warm(lock);
     int sole = holders.sole(lock);
     if (sole == IdIndex.NONE) {
       node.ridingReturns.add(new RidingReturn(lock, batch, Exposures.NONE));
@@ -300,6 +331,9 @@ public final class LockTable {
     while (!returns.isEmpty() && node.batches.hasSaved(returns.getFirst().afterBatch())) {
       RidingReturn due = returns.removeFirst();
       long lock = due.lock();
+      if (queues.containsKey(lock)) {
+        warmReturn(node, lock);
+      }
       stamps.raise(lock, node.lastSavedStamp);
       stamps.expose(lock, due.exposed(), node.lastSavedStamp);
       if (ridingReturns.addTo(lock, -1) == 1) {
@@ -342,9 +376,7 @@ public final class LockTable {
 
   /** Marks all the node's grants as unclaimed. They stay its own until {@link #endCheckIn}. */
   public void beginCheckIn(NodeLocks node) {
-    for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(node.grants)) {
-      entry.setValue(Grant.keeping(entry.getLongValue(), Mode.NONE));
-    }
+    node.grants.replaceAll(grant -> Grant.keeping(grant, Mode.NONE));
   }
 
   /** Records the write grant of an object that the node has just made. */
@@ -363,13 +395,7 @@ public final class LockTable {
 
   /** Takes back what was not claimed. The node is welcomed, and all its batches are saved. */
   public void endCheckIn(NodeLocks node) {
-    LongArrayList unclaimed = new LongArrayList();
-    for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(node.grants)) {
-      if (Grant.keep(entry.getLongValue()) != Grant.mode(entry.getLongValue())) {
-        unclaimed.add(entry.getLongKey());
-      }
-    }
-    for (long lock : unclaimed.toLongArray()) {
+    for (long lock : node.grants.idsWhere(grant -> Grant.keep(grant) != Grant.mode(grant))) {
       takeBack(node, lock, Grant.keep(node.grants.get(lock)));
       serve(lock);
     }
@@ -382,8 +408,7 @@ public final class LockTable {
    */
   public void reclaim(NodeLocks node) {
     reconsiderHeldBy(node);
-    toReclaim.add(
-        new ExpiredGrants(node, LongArrayList.wrap(node.grants.keySet().toLongArray()).iterator()));
+    toReclaim.add(new ExpiredGrants(node, LongArrayList.wrap(node.grants.ids()).iterator()));
   }
 
   public void tick() {
@@ -401,7 +426,7 @@ public final class LockTable {
 
   private void reconsiderHeldBy(NodeLocks node) {
     for (long lock : queues.keySet().toLongArray()) {
-      if (node.grants.containsKey(lock)) {
+      if (node.mode(lock) != Mode.NONE) {
         reconsider(lock);
       }
     }

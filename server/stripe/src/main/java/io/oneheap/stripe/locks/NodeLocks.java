@@ -2,10 +2,10 @@ package io.oneheap.stripe.locks;
 
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
+import io.oneheap.store.index.IdTable;
 import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -19,7 +19,7 @@ public final class NodeLocks {
   final BatchWindow batches;
 
   /** Each lock that the node has, and its {@link Grant}. */
-  final Long2LongOpenHashMap grants = new Long2LongOpenHashMap();
+  final IdTable grants = new IdTable(1, 0);
 
   final Long2ObjectOpenHashMap<LockRequest> requests = new Long2ObjectOpenHashMap<>();
   final ArrayDeque<RidingReturn> ridingReturns = new ArrayDeque<>();
@@ -44,7 +44,7 @@ public final class NodeLocks {
   }
 
   public int grantCount() {
-    return grants.size();
+    return (int) grants.size();
   }
 
   public int requestCount() {

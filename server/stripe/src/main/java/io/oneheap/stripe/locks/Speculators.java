@@ -22,9 +22,18 @@ final class Speculators {
 
   private final long[] streaks = new long[PLACES * NUMBERS];
 
+  /** Loads a lock's place into the processor's cache. The result means nothing. */
+  long warm(long lock) {
+    return streaks[placeOf(lock)];
+  }
+
+  private static int placeOf(long lock) {
+    return ((int) HashCommon.mix(lock) & (PLACES - 1)) * NUMBERS;
+  }
+
   /** Counts a speculation. */
   boolean isAlone(long lock, int node, long nowNanos) {
-    int at = ((int) HashCommon.mix(lock) & (PLACES - 1)) * NUMBERS;
+    int at = placeOf(lock);
     if (streaks[at + LOCK] != lock || streaks[at + NODE] != node) {
       streaks[at + LOCK] = lock;
       streaks[at + NODE] = node;

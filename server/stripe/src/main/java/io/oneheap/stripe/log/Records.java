@@ -129,6 +129,17 @@ public final class Records {
     }
   }
 
+  /** A record's batch, which is a speculation if it has {@code reads}. */
+  public record Decoded(Input record, @Nullable ReadSet reads, boolean blocked, Batch batch) {
+    public void showTo(Visitor to) {
+      if (reads == null) {
+        to.batch(batch, blocked);
+      } else {
+        to.speculation(reads, blocked, batch);
+      }
+    }
+  }
+
   /** Hears the records that change something. */
   public interface Visitor {
     void join(long incarnation, String name);
@@ -409,11 +420,17 @@ public final class Records {
     }
   }
 
-  /** Returns the batch in a record that is one and is not blocked, without consuming it. */
-  public static @Nullable Batch batchIn(Input record) {
+  /** Reads a record that is a batch or a speculation, without consuming it. */
+  public static @Nullable Decoded batchIn(Input record) {
     Input in = record.duplicate();
     int kind = readKind(in);
-    return kind == BATCH || kind == RANGED_BATCH ? readBatch(in, kind, whenFull(record)) : null;
+    if (kind == SPECULATION) {
+      return new Decoded(
+          record, ReadSet.read(in), in.readBoolean(), readBatch(in, BATCH, whenFull(record)));
+    }
+    return kind == BATCH || kind == RANGED_BATCH
+        ? new Decoded(record, null, false, readBatch(in, kind, whenFull(record)))
+        : null;
   }
 
   /**

@@ -1,38 +1,49 @@
 package io.oneheap.stripe.member;
 
+import io.oneheap.store.index.IdTable;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * For each id, a set of positive numbers: the holders of a lock.
- *
- * <p>Nearly every id has one number, which takes a slot in a primitive table and no object. The
- * tables are sharded so that growing one is a short pause, whatever the total.
+ * For each id, a set of positive numbers: the holders of a lock. Nearly every id has one number,
+ * which takes an entry in a primitive table and no object.
  */
 public final class IdIndex {
   public static final int NONE = 0;
   public static final int SEVERAL = -1;
-  private static final int SHARD_BITS = 9;
-  private static final int[] EMPTY = {};
 
-  private final Long2IntOpenHashMap[] shards = new Long2IntOpenHashMap[1 << SHARD_BITS];
+  private static final int[] EMPTY = {};
+  private static final int LISTED_PAIRS = 64;
+
+  private final IdTable table = new IdTable(1, NONE);
   private final Long2ObjectOpenHashMap<IntSet> several = new Long2ObjectOpenHashMap<>();
-  private final @Nullable LongArrayList[] listed = new LongArrayList[shards.length];
+  private final long[] listedIds = new long[LISTED_PAIRS];
+  private final int[] listedNumbers = new int[LISTED_PAIRS];
+  private int listed;
   private long size;
+
+  /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
+  @SuppressWarnings("unused")
+  private long warmed;
 
   /** Returns how many pairs of id and number there are. */
   public long size() {
     return size;
   }
 
+  /** See {@link IdTable#warm}. */
+  public long warm(long id) {
+    return table.warm(id);
+  }
+
   /** Returns the id's only number, or else {@link #NONE} or {@link #SEVERAL}. */
   public int sole(long id) {
-    return shard(id).get(id);
+    if (listed > 0) {
+      enterListed();
+    }
+    return (int) table.get(id);
   }
 
   public int[] numbers(long id) {
@@ -42,33 +53,46 @@ public final class IdIndex {
 
   /** Returns whether the pair is new. */
   public boolean add(long id, int number) {
-    boolean added = insert(shard(id), id, number);
+    if (listed > 0) {
+      enterListed();
+    }
+    boolean added = insert(id, number);
     size += added ? 1 : 0;
     return added;
   }
 
   /**
    * Adds a pair that the caller knows to be new, as one of very many. It is only listed, and enters
-   * its table with the rest of the list when that shard is next used. That spares a cache miss for
-   * each pair.
+   * the table with the rest of the list, so that their cache misses overlap.
    */
   public void addInBulk(long id, int number) {
-    int index = shardIndex(id, SHARD_BITS);
-    if (listed[index] == null) {
-      listed[index] = new LongArrayList();
+    if (listed == LISTED_PAIRS) {
+      enterListed();
     }
-    listed[index].add(id);
-    listed[index].add(number);
+    listedIds[listed] = id;
+    listedNumbers[listed++] = number;
     size++;
   }
 
-  private boolean insert(Long2IntOpenHashMap shard, long id, int number) {
-    int sole = shard.putIfAbsent(id, number);
+  private void enterListed() {
+    for (int i = 0; i < listed; i++) {
+      warmed += table.warm(listedIds[i]);
+    }
+    for (int i = 0; i < listed; i++) {
+      insert(listedIds[i], listedNumbers[i]);
+    }
+    listed = 0;
+  }
+
+  private boolean insert(long id, int number) {
+    long place = table.findOrAdd(id);
+    int sole = (int) table.numberAt(place, 0);
     if (sole == SEVERAL) {
       return several(id).add(number);
-    }
-    if (sole != NONE && sole != number) {
-      shard.put(id, SEVERAL);
+    } else if (sole == NONE) {
+      table.setNumberAt(place, 0, number);
+    } else if (sole != number) {
+      table.setNumberAt(place, 0, SEVERAL);
       several.put(id, IntOpenHashSet.of(sole, number));
     }
     return sole != number;
@@ -76,14 +100,13 @@ public final class IdIndex {
 
   /** Returns whether the pair was there. */
   public boolean remove(long id, int number) {
-    Long2IntOpenHashMap shard = shard(id);
-    int sole = shard.get(id);
+    int sole = sole(id);
     if (sole == number) {
-      shard.remove(id);
+      table.remove(id);
     } else if (sole != SEVERAL || !several(id).remove(number)) {
       return false;
     } else if (several(id).size() == 1) {
-      shard.put(id, several.remove(id).iterator().nextInt());
+      table.put(id, several.remove(id).iterator().nextInt());
     }
     size--;
     return true;
@@ -91,30 +114,5 @@ public final class IdIndex {
 
   private IntSet several(long id) {
     return Objects.requireNonNull(several.get(id));
-  }
-
-  private Long2IntOpenHashMap shard(long id) {
-    return shardAt(shardIndex(id, SHARD_BITS));
-  }
-
-  private Long2IntOpenHashMap shardAt(int index) {
-    if (shards[index] == null) {
-      shards[index] = new Long2IntOpenHashMap();
-    }
-    Long2IntOpenHashMap shard = shards[index];
-    LongArrayList pairs = listed[index];
-    if (pairs != null) {
-      listed[index] = null;
-      shard.ensureCapacity(shard.size() + pairs.size() / 2);
-      for (int i = 0; i < pairs.size(); i += 2) {
-        insert(shard, pairs.getLong(i), (int) pairs.getLong(i + 1));
-      }
-    }
-    return shard;
-  }
-
-  /** Not the multiplier that the tables use, or each shard's ids would crowd into a few slots. */
-  public static int shardIndex(long id, int shardBits) {
-    return (int) ((id * 0xD6E8_FEB8_6659_FD93L) >>> (Long.SIZE - shardBits));
   }
 }

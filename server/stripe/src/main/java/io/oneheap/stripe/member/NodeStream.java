@@ -64,18 +64,27 @@ public final class NodeStream {
   boolean catchUp() {
     long enough = outbox.bytesSent() + Outboxes.ROOM_BYTES;
     while (!backlog.isEmpty() && outbox.hasRoom() && outbox.bytesSent() < enough) {
-      answer(backlog.removeFirst());
+      tellThrough();
+      backlog.removeFirst().run();
     }
     return backlog.isEmpty();
   }
 
+  /** Returns whether the caller may make one answer at once, in place of submitting it. */
+  public boolean mayAnswerNow() {
+    boolean may = isKeepingUp();
+    if (may) {
+      tellThrough();
+    }
+    return may;
+  }
+
   /** Makes an answer now, or in its turn once the connection has room. */
   public void submit(Runnable answer) {
-    if (backlog.isEmpty()) {
-      if (outbox.hasRoom()) {
-        answer(answer);
-        return;
-      }
+    if (mayAnswerNow()) {
+      answer.run();
+      return;
+    } else if (backlog.isEmpty()) {
       all.fellBehind(this);
     }
     backlog.add(answer);
@@ -157,10 +166,5 @@ public final class NodeStream {
   void passEnded() {
     tellsThroughAfterPass = false;
     tellThrough();
-  }
-
-  private void answer(Runnable answer) {
-    tellThrough();
-    answer.run();
   }
 }

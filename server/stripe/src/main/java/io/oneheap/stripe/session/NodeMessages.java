@@ -165,10 +165,7 @@ final class NodeMessages implements ToStripe {
   public void guess(long bucket) {
     expect(Ids.isBucket(bucket), "a guess at no bucket");
     session.stream().checkBacklog();
-    long value = active().copies.valueIn(bucket);
-    if (value != 0) {
-      active().locks.guess(session.checkedInNode().locks, value);
-    }
+    active().locks.guessValue(session.checkedInNode().locks, bucket);
   }
 
   @Override

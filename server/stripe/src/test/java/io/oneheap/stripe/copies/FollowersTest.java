@@ -64,10 +64,10 @@ class FollowersTest {
       followers.add(id(serial), 1);
       followers.add(id(serial), 1 + serial % 2);
     }
-    followers.sweepNextShard(number -> number == 1);
+    followers.sweepNextSlice(number -> number == 1);
     assertThat(followers.size()).isBetween(149_000L, 149_999L);
 
-    IntStream.range(0, 1_000).forEach(sweep -> followers.sweepNextShard(number -> number == 1));
+    IntStream.range(0, 1_000).forEach(sweep -> followers.sweepNextSlice(number -> number == 1));
     assertThat(followers.size()).isEqualTo(50_000);
     assertThat(followers.contains(id(1), 2)).isTrue();
   }

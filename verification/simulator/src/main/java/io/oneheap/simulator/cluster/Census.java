@@ -27,7 +27,7 @@ public final class Census {
           "MainQueue.queue",
           "HandleGroups.groups",
           "HandleGroups.references",
-          "RunEntries.spilled",
+          "RunEntries.freeSpills",
           "Slots.references",
           "Guesses.scores",
           "Grants.all",
