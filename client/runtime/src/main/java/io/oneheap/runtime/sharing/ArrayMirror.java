@@ -78,9 +78,19 @@ public final class ArrayMirror {
       return;
     }
     showElements(value);
-    if (mayHoldArrays(value)) {
+    if (value instanceof Object[] elements && mayHoldArrays(value) && hasArray(elements)) {
       showNested(value);
     }
+  }
+
+  /** Most have none, as the arguments of a reflective call. */
+  private static boolean hasArray(@Nullable Object[] elements) {
+    for (Object element : elements) {
+      if (element != null && element.getClass().isArray()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void showNested(Object outermost) {

@@ -34,6 +34,7 @@ final class Fence implements AsyncListener {
   /** Has a thread once for each of its calls under way. */
   private final List<Thread> inside = new ArrayList<>(0);
 
+  private final List<Runnable> atAsync = new ArrayList<>(4);
   private @Nullable Runnable end;
   private volatile boolean isAsync;
   private volatile boolean isEnding;
@@ -53,9 +54,20 @@ final class Fence implements AsyncListener {
   }
 
   /** Until now nothing could end the request under a call, so none was counted. */
-  void beginAsync() {
+  synchronized void beginAsync() {
+    atAsync.forEach(Runnable::run);
+    atAsync.clear();
     isAsync = true;
     isClosed = false; // An error page may begin again.
+  }
+
+  /** Runs {@code guard} before the first call that must {@link #pass}. Most requests make none. */
+  synchronized void whenAsync(Runnable guard) {
+    if (isAsync) {
+      guard.run();
+    } else {
+      atAsync.add(guard);
+    }
   }
 
   /** Lets this thread through, or no longer. The container must be running the request on it. */
@@ -155,8 +167,12 @@ final class Fence implements AsyncListener {
     return new IOException(CLOSED);
   }
 
+  static IllegalStateException uncheckedRefusal() {
+    return new IllegalStateException(CLOSED);
+  }
+
   static Exception refusalOf(Method method) {
-    return doesIo(method) ? refusal() : new IllegalStateException(CLOSED);
+    return doesIo(method) ? refusal() : uncheckedRefusal();
   }
 
   static boolean doesIo(Method method) {

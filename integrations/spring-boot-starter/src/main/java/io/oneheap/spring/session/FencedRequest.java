@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.util.Collections;
 import java.util.Enumeration;
-import org.jspecify.annotations.Nullable;
+import java.util.Locale;
+import java.util.function.Supplier;
 
-/** Sends each call on a request through its {@link Fence}. Once that has closed, they throw. */
+/**
+ * Sends each call on an asynchronous request through its {@link Fence}. Once that has closed, they
+ * throw.
+ */
 final class FencedRequest extends HttpServletRequestWrapper {
   /** A container must find its own request under the wrappers, and replaces it for a forward. */
   private final HttpServletRequestWrapper inner;
@@ -24,21 +28,28 @@ final class FencedRequest extends HttpServletRequestWrapper {
   }
 
   private FencedRequest(Fence fence, ResponseGate gate, HttpServletRequestWrapper inner) {
-    super(
-        fence.proxy(
-            HttpServletRequest.class,
-            (method, arguments) -> detached(method, Fence.invoke(method, inner, arguments)),
-            (method, arguments) -> refuse(method)));
+    super(inner);
     this.inner = inner;
     this.fence = fence;
     this.gate = gate;
+    fence.whenAsync(this::guard);
+  }
+
+  private void guard() {
+    super.setRequest(
+        fence.proxy(
+            HttpServletRequest.class,
+            (method, arguments) -> Fence.invoke(method, inner, arguments),
+            (method, arguments) -> refuse(method)));
   }
 
   /** Tomcat's enumerations read its headers as they go. */
-  private static @Nullable Object detached(Method method, @Nullable Object result) {
-    return method.getReturnType() == Enumeration.class && result instanceof Enumeration<?> live
-        ? Collections.enumeration(Collections.list(live))
-        : result;
+  private <T> Enumeration<T> detached(Supplier<Enumeration<T>> live) {
+    return fence.pass(
+        () -> Collections.enumeration(Collections.list(live.get())),
+        () -> {
+          throw Fence.uncheckedRefusal();
+        });
   }
 
   private static Object refuse(Method method) throws Exception {
@@ -46,6 +57,31 @@ final class FencedRequest extends HttpServletRequestWrapper {
       return false;
     }
     throw Fence.refusalOf(method);
+  }
+
+  @Override
+  public Enumeration<String> getHeaders(String name) {
+    return detached(() -> inner.getHeaders(name));
+  }
+
+  @Override
+  public Enumeration<String> getHeaderNames() {
+    return detached(() -> inner.getHeaderNames());
+  }
+
+  @Override
+  public Enumeration<String> getParameterNames() {
+    return detached(() -> inner.getParameterNames());
+  }
+
+  @Override
+  public Enumeration<String> getAttributeNames() {
+    return detached(() -> inner.getAttributeNames());
+  }
+
+  @Override
+  public Enumeration<Locale> getLocales() {
+    return detached(() -> inner.getLocales());
   }
 
   @Override

@@ -10,9 +10,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each call on a response through its {@link Fence}. Once that has closed, this acts as an
- * empty 500 that has been sent. So a thread gets as far as its output, which throws {@code
- * IOException}.
+ * Sends each call on an asynchronous response through its {@link Fence}. Once that has closed, this
+ * acts as an empty 500 that has been sent. So a thread gets as far as its output, which throws
+ * {@code IOException}.
  */
 final class FencedResponse extends HttpServletResponseWrapper {
   /** A container must find its own response under the wrappers, and replaces it for an include. */
@@ -25,7 +25,14 @@ final class FencedResponse extends HttpServletResponseWrapper {
   }
 
   private FencedResponse(Fence fence, HttpServletResponseWrapper inner) {
-    super(
+    super(inner);
+    this.inner = inner;
+    this.fence = fence;
+    fence.whenAsync(this::guard);
+  }
+
+  private void guard() {
+    super.setResponse(
         fence.proxy(
             HttpServletResponse.class,
             (method, arguments) ->
@@ -33,8 +40,6 @@ final class FencedResponse extends HttpServletResponseWrapper {
                     ? null
                     : Fence.invoke(method, inner, arguments),
             FencedResponse::answerAsSent));
-    this.inner = inner;
-    this.fence = fence;
   }
 
   private static boolean isSetter(Method method) {
