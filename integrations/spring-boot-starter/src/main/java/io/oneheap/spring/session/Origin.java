@@ -41,8 +41,7 @@ final class Origin {
   }
 
   /** Returns whether nobody has saved another version since. */
-  @SuppressWarnings("ReferenceEquality")
   boolean isCurrent() {
-    return version == copy.version();
+    return copy.isAt(version);
   }
 }

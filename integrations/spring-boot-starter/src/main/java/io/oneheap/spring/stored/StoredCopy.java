@@ -2,6 +2,7 @@ package io.oneheap.spring.stored;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An attribute that cannot be shared, as a copy. Its session's lock guards it. */
@@ -9,9 +10,21 @@ public final class StoredCopy {
   /** Replaced whole at each change, so the array's identity names a version. */
   private @Nullable Object[] tokens = {};
 
-  /** Needs no lock. */
+  /** Needs no lock. It is slow, since an array that leaves woven code is loaded whole. */
   public Object version() {
     return tokens;
+  }
+
+  /** Returns whether that is the latest version. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isAt(Object version) {
+    return tokens == version;
+  }
+
+  /** Returns a test of whether another version has been saved since this call. */
+  public BooleanSupplier changedFromNow() {
+    Object now = tokens;
+    return () -> !isAt(now);
   }
 
   public void save(@Nullable Object[] version) {
