@@ -47,6 +47,11 @@ public final class LookUps {
     return quiet != null ? quiet : readLocked(strand, core.lookUp(strand, map, id));
   }
 
+  /** Returns a bucket's latest version if that is at hand, or null. It counts as no read. */
+  public @Nullable Slots peek(long id) {
+    return core.quietReads.peek(node.strand(), id);
+  }
+
   /** Makes the look-up with which an update begins. In the JDK that waits for the key's writer. */
   public <T extends @Nullable Object> T toUpdate(Strand strand, Supplier<T> lookUp) {
     boolean before = strand.section.readsToUpdate;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,15 @@ public final class SessionTable {
   }
 
   public @Nullable StoredSession find(String id) {
-    return byId.get(id);
+    return hooks.<@Nullable StoredSession>ownReads(() -> byId.get(id));
+  }
+
+  /**
+   * Returns a cheap test that says yes only if the session lives under that id. A session ends, or
+   * takes another id, no earlier than it loses its entry.
+   */
+  public BooleanSupplier surelyListed(StoredSession session, String id) {
+    return hooks.surelyHas(byId, id, session);
   }
 
   /** Shares a new session where its id's entry will be, so that sessions spread as their ids do. */

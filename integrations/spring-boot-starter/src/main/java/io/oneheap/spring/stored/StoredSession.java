@@ -71,11 +71,15 @@ public final class StoredSession {
   /**
    * Records an access, unless the last one on record is within the slack. That is what lets a
    * request that only reads send nothing.
+   *
+   * @return whether it was recorded
    */
-  public void access(long millis) {
-    if (needsAccess(millis)) {
+  public boolean access(long millis) {
+    boolean isNeeded = needsAccess(millis);
+    if (isNeeded) {
       setAccess(millis, System.currentTimeMillis());
     }
+    return isNeeded;
   }
 
   public boolean needsAccess(long millis) {

@@ -80,6 +80,17 @@ public final class QuietReads {
     return readBehind(strand, lock, object == null ? lock : object);
   }
 
+  /**
+   * Returns the latest version of an object whose own lock is quiet, or null. Unlike {@link
+   * #readIfQuiet} it notes nothing, and leaves the strand's moment alone.
+   */
+  public @Nullable Slots peek(Strand strand, long id) {
+    Handle lock = node.cache.quietLocks.find(id);
+    return lock != null && strand.isUntroubled() && memberships.of(id).lease.isValid()
+        ? lock.clean()
+        : null;
+  }
+
   /** On one stripe every copy suits a lock's stamp, which is then not worth loading. */
   private @Nullable Slots readBehind(Strand strand, Handle lock, Handle object) {
     if (memberships.isStriped()) {
