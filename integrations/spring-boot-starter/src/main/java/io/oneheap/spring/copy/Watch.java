@@ -154,7 +154,12 @@ public final class Watch {
   }
 
   public boolean hasAny(Predicate<Object> match) {
-    return objects().anyMatch(match);
+    for (Seen seen : objects) {
+      if (match.test(seen.object)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether a change in place could show in both copies. */

@@ -3,6 +3,7 @@ package io.oneheap.spring.session;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
@@ -22,7 +23,15 @@ final class LateChanges {
   /** Looks grow rarer: each waits for this share of the time since the last sign of use. */
   private static final int SHARE_OF_IDLE_TIME = 16;
 
+  /** Objects that cannot change only need letting go, so most rounds pass them over. */
+  private static final int ROUNDS_FOR_ALL = 32;
+
   private final Map<Leftovers, Lookout> lookouts = new ConcurrentHashMap<>();
+
+  /** Those with objects that the program may change. Most sessions have only a login. */
+  private final Set<Lookout> watchful = ConcurrentHashMap.newKeySet();
+
+  private int rounds;
 
   void start(Chores chores) {
     chores.repeat("Looking for changes to copied attributes", PAUSE, () -> lookAtDue(chores));
@@ -30,8 +39,7 @@ final class LateChanges {
   }
 
   /** Call it whenever objects have been left. */
-  void watch(Store store, StoredSession session) {
-    Leftovers left = store.locks().local(session).left;
+  void watch(Store store, StoredSession session, Leftovers left) {
     Lookout lookout =
         lookouts.compute(
             left,
@@ -39,15 +47,21 @@ final class LateChanges {
                 known != null || left.all().isEmpty() ? known : new Lookout(store, session, left));
     if (lookout != null && left.canChange()) {
       lookout.usedAtNanos = System.nanoTime();
+      watchful.add(lookout);
       store.hooks().beforeRecall(session.lock(), lookout);
     }
   }
 
   private void lookAtDue(Chores chores) {
     long now = System.nanoTime();
-    for (Lookout lookout : lookouts.values()) {
+    for (Lookout lookout : ++rounds % ROUNDS_FOR_ALL == 0 ? lookouts.values() : watchful) {
       if (lookout.left.all().isEmpty()) {
-        lookouts.computeIfPresent(lookout.left, (left, same) -> left.all().isEmpty() ? null : same);
+        Lookout kept =
+            lookouts.computeIfPresent(
+                lookout.left, (left, same) -> left.all().isEmpty() ? null : same);
+        if (!lookout.equals(kept)) {
+          watchful.remove(lookout);
+        }
       } else if (lookout.isDue(now)) {
         lookout.lookedAtNanos = now;
         if (lookout.hasWork()) {

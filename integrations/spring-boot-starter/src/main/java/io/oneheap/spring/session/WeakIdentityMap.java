@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a value for as long as its key lives. A value must not refer to its key. Thread-safe. */
 final class WeakIdentityMap<V> {
-  private final Map<Key, V> values = new ConcurrentHashMap<>();
+  private final Map<Object, V> values = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
   private static final class Key extends WeakReference<Object> {
     private final int hash;
 
-    Key(Object object, @Nullable ReferenceQueue<Object> queue) {
+    Key(Object object, ReferenceQueue<Object> queue) {
       super(object, queue);
       hash = System.identityHashCode(object);
     }
@@ -33,9 +33,22 @@ final class WeakIdentityMap<V> {
     }
   }
 
+  /** Finds a key without making a weak reference. A map asks it, and not its keys, for equality. */
+  private record Probe(Object object) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key && key.refersTo(object);
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(object);
+    }
+  }
+
   @Nullable V get(Object key) {
     purge();
-    return values.get(new Key(key, null));
+    return values.get(new Probe(key));
   }
 
   V computeIfAbsent(Object key, Supplier<V> value) {
@@ -44,7 +57,9 @@ final class WeakIdentityMap<V> {
   }
 
   void put(Object key, V value) {
-    values.put(keep(key), value);
+    if (!value.equals(get(key))) {
+      values.put(keep(key), value);
+    }
   }
 
   private Key keep(Object key) {
