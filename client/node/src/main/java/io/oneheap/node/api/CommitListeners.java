@@ -55,6 +55,9 @@ public final class CommitListeners {
     StackRoom.forOperation();
     try {
       strand.additions.save();
+      if (!runner.breakdown().hasHappened() && runner.core().lanes.saveNothing(strand)) {
+        return;
+      }
       if (strand.hasDrafts() && !strand.isAtomic()) {
         beforeBatch(strand);
       }

@@ -114,6 +114,14 @@ public final class Lanes {
         && sections.releaseByLane(strand, hold, mayHaveWritten);
   }
 
+  /** Does a save in place that has nothing to publish or wait for. */
+  public boolean saveNothing(Strand strand) {
+    return strand.holds.count() > 0
+        && strand.isPlain()
+        && !strand.hasDrafts()
+        && isLeased(strand, strand.holds.stripes());
+  }
+
   /** Encodes the batch that leaving a lock will publish, for the engine to check and send. */
   public @Nullable EncodedBatch prepare(Strand strand, Handle handle) {
     return strand.wouldPublish(handle) && strand.isPlain() ? batches.prepare(strand) : null;

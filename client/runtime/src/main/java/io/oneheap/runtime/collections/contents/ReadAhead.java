@@ -75,7 +75,7 @@ public final class ReadAhead {
     }
     Node node = contents.node();
     Handle handle = node.resolve(version, slot);
-    return handle.clean() == null || isTooNew(handle) ? handle : null;
+    return handle.cleanSource() == null || isTooNew(handle) ? handle : null;
   }
 
   private boolean isTooNew(Handle handle) {
