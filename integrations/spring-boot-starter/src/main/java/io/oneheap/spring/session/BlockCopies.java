@@ -159,7 +159,7 @@ final class BlockCopies {
     }
     Claim claim = unsaved.get(0);
     CopyWatcher copy = claim.watcher;
-    Lock lock = copy.session.lock();
+    Lock lock = copy.store.locks().of(copy.session);
     if (!SessionLocks.isSoonTaken(lock)) {
       throw refusal("a request holds the session");
     }

@@ -48,7 +48,7 @@ final class LateChanges {
     if (lookout != null && left.canChange()) {
       lookout.usedAtNanos = System.nanoTime();
       watchful.add(lookout);
-      store.hooks().beforeRecall(session.lock(), lookout);
+      store.hooks().beforeRecall(store.locks().of(session), lookout);
     }
   }
 

@@ -139,6 +139,6 @@ final class Sweeper implements SmartLifecycle {
 
   /** Returns false if the session is in use, or turns out to be live. */
   private boolean end(StoredSession session) {
-    return SessionLocks.ifFree(session, () -> !store.isLive(session, session.id()));
+    return store.locks().ifFree(session, () -> !store.isLive(session, session.id()));
   }
 }

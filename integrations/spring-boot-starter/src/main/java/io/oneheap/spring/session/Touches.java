@@ -16,10 +16,12 @@ final class Touches {
   private static final int MOST_WAITING = 10_000;
 
   private final SessionTable table;
+  private final SessionLocks locks;
   private final SessionClock clock;
   private final Set<String> waiting = ConcurrentHashMap.newKeySet();
 
-  Touches(SessionTable table, SessionClock clock) {
+  Touches(SessionTable table, SessionLocks locks, SessionClock clock) {
+    this.locks = locks;
     this.table = table;
     this.clock = clock;
   }
@@ -62,7 +64,7 @@ final class Touches {
     long now = clock.millis();
     return session == null
         || !session.needsAccess(now)
-        || SessionLocks.ifFree(
+        || locks.ifFree(
             session,
             () -> {
               if (!session.hasEnded() && now < session.deadlineMillis()) {

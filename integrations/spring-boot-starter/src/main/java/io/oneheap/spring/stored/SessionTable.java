@@ -90,7 +90,7 @@ public final class SessionTable {
   public void changeId(StoredSession session, String newId, boolean isLogin) {
     String oldId = session.id();
     heap.atomically(
-        List.of(session.lock()),
+        List.of(session),
         () -> {
           if (!byId.remove(oldId, session)) {
             throw new IllegalStateException("The session has been invalidated.");
@@ -174,7 +174,7 @@ public final class SessionTable {
 
   public void remove(StoredSession session) {
     heap.atomically(
-        List.of(session.lock()),
+        List.of(session),
         () -> {
           byId.remove(session.id(), session);
           forget(session, session.principal());

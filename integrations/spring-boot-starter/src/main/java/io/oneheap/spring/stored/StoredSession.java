@@ -4,12 +4,10 @@ import io.oneheap.UnshareableException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One web session in the heap. Every change needs its {@link #lock}. Times are those of the {@link
+ * One web session in the heap. Every change needs its monitor. Times are those of the {@link
  * StoredClock}, except for those that are only shown.
  */
 public final class StoredSession {
@@ -22,7 +20,6 @@ public final class StoredSession {
   /** How far one node's reading of the clock may be behind another's. */
   private static final long CLOCK_LAG_MILLIS = 200;
 
-  private final Lock lock = new ReentrantLock();
   private final long createdMillis = System.currentTimeMillis();
   private String id;
   private long accessedMillis;
@@ -46,10 +43,6 @@ public final class StoredSession {
     this.id = id;
     this.accessedMillis = nowMillis;
     this.timeoutMillis = timeout.toMillis();
-  }
-
-  public Lock lock() {
-    return lock;
   }
 
   public String id() {

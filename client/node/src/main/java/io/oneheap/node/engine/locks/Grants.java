@@ -318,7 +318,7 @@ public final class Grants {
     Mode keep = lock.isRecalled() ? lock.dueBack(clock.getAsLong()) : null;
     if (keep != null && mayLeave(lock)) {
       answerRecall(lock, keep);
-    } else if (lock.isSpent() && !servesCalls.test(lock.handle.id()) && mayLeave(lock)) {
+    } else if (lock.isSpent() && !awaitsRecall(lock) && mayLeave(lock)) {
       giveBack(lock, Mode.NONE);
     }
     lock.wakeBlockedProbers();
@@ -333,6 +333,11 @@ public final class Grants {
     } else {
       lock.openLaneIfIdle();
     }
+  }
+
+  /** Returns whether a lock must not be returned unasked. Only a recall starts its last call. */
+  private boolean awaitsRecall(Lock lock) {
+    return servesCalls.test(lock.handle.id()) || lock.handle.lastCall != null;
   }
 
   /** Asks for a grant that no thread waits for yet. */
