@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +63,21 @@ public final class SessionTable {
     hooks.shareBeside(session, hooks.lockOfKey(byId, session.id()));
   }
 
-  /** Call it after filing the session, so a node that dies in between leaves nothing for good. */
-  public void list(StoredSession session) {
-    byId.put(session.id(), session);
+  /**
+   * Files and lists a placed session in one batch. The key's lock comes first, so the page is not
+   * held while that is on its way.
+   */
+  public void add(StoredSession session) {
+    List<Lock> key = List.of(hooks.lockOfKey(byId, session.id()));
+    timetable.file(session, filing -> heap.atomically(key, () -> listIfFiled(session, filing)));
+  }
+
+  private boolean listIfFiled(StoredSession session, BooleanSupplier filing) {
+    boolean isFiled = filing.getAsBoolean();
+    if (isFiled) {
+      byId.put(session.id(), session);
+    }
+    return isFiled;
   }
 
   /**

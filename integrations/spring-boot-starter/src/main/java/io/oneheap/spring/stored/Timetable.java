@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -92,20 +94,25 @@ public final class Timetable {
 
   /** Files a shared session for its deadline. */
   public void file(StoredSession session) {
-    file(new Entry(session, session.timeoutChanges()), session.deadlineMillis());
+    file(session, BooleanSupplier::getAsBoolean);
+  }
+
+  /** {@code attempt} makes each try at adding it to a page, and returns that try's result. */
+  void file(StoredSession session, Predicate<BooleanSupplier> attempt) {
+    file(new Entry(session, session.timeoutChanges()), session.deadlineMillis(), attempt);
   }
 
   /** Files an entry for its session's deadline, or for soon if that has passed. */
   public void file(Entry entry) {
-    file(entry, entry.session.deadlineMillis());
+    file(entry, entry.session.deadlineMillis(), BooleanSupplier::getAsBoolean);
   }
 
   /** Files an entry that counts until the session has ended, whatever its timeout becomes. */
   public void fileSoon(StoredSession session) {
-    file(new Entry(session, Integer.MAX_VALUE), clock.getAsLong());
+    file(new Entry(session, Integer.MAX_VALUE), clock.getAsLong(), BooleanSupplier::getAsBoolean);
   }
 
-  private void file(Entry entry, long deadline) {
+  private void file(Entry entry, long deadline, Predicate<BooleanSupplier> attempt) {
     if (deadline == StoredSession.NEVER) {
       return;
     }
@@ -116,9 +123,13 @@ public final class Timetable {
     long time = ((now + wait) / step + 1) * step;
     Slot slot = new Slot(time, hooks.stripeOf(entry.session));
     Page page = open.get(slot);
-    while (page == null || !page.add(entry)) {
+    while (page == null || !attempt.test(adding(entry, page))) {
       page = turn(slot, page, entry.session);
     }
+  }
+
+  private static BooleanSupplier adding(Entry entry, Page page) {
+    return () -> page.add(entry);
   }
 
   /** Returns the page after {@code full}. */
