@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -76,6 +77,19 @@ class Probes {
   long sentForChanges() {
     NodeStatistics statistics = heap.statistics();
     return statistics.bytesSent() - CATCH_UP_BYTES * statistics.catchUps();
+  }
+
+  /** Counts this node's saves, its waits for a write grant, and its fetches. */
+  @GetMapping("/costs")
+  String costs() {
+    NodeStatistics now = heap.statistics();
+    return now.batches() + " " + now.grants() + " " + now.faults();
+  }
+
+  /** Pretends that a session has been idle. */
+  @GetMapping("/age")
+  void age(String id, int seconds) {
+    sessions.findById(id).setLastAccessedTime(Instant.now().minusSeconds(seconds));
   }
 
   @GetMapping("/wallClock")

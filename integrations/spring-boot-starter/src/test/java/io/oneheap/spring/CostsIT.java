@@ -1,0 +1,103 @@
+package io.oneheap.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What each kind of request asks of the servers, for a logged-in user with a cart. */
+@Timeout(180)
+class CostsIT {
+  private static final int REQUESTS = 15;
+
+  private static LocalCluster servers;
+  private static SiteNode a;
+  private static SiteNode b;
+
+  private final Client user = new Client();
+  private String id;
+
+  private record Costs(long saves, long grants, long fetches) {}
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws IOException {
+    servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1).withStripes(1));
+    a = SiteNode.launch(servers, SiteNode.JVM);
+    b = SiteNode.launch(servers, SiteNode.JVM);
+    a.awaitServing();
+    b.awaitServing();
+  }
+
+  @AfterAll
+  static void stop() {
+    a.close();
+    b.close();
+    servers.killAll();
+  }
+
+  @BeforeEach
+  void begin() {
+    user.get(a, "/open?lines=5");
+    user.logIn(a, "counted");
+    id = user.get(a, "/id");
+  }
+
+  @Test
+  void aReadCostsNothing() {
+    assertThat(costsOf(() -> {}, () -> user.get(a, "/page"))).isEqualTo(new Costs(0, 0, 0));
+  }
+
+  @Test
+  void aChangeCostsOneSave() {
+    assertThat(costsOf(() -> {}, () -> change(a))).isEqualTo(new Costs(1, 0, 0));
+  }
+
+  @Test
+  void anotherNodesChangesComeWithTheGrant() {
+    Costs costs = costsOf(() -> change(b), () -> change(a));
+
+    assertThat(costs).isIn(new Costs(1, 0, 0), new Costs(1, 1, 0));
+  }
+
+  @Test
+  void aNewSessionCostsTwoSavesAndTheGrantOfItsId() {
+    assertThat(costsOf(() -> {}, () -> a.get("/open?lines=5"))).isEqualTo(new Costs(2, 1, 0));
+  }
+
+  private void change(SiteNode node) {
+    user.get(node, "/more?line=1");
+  }
+
+  /** Returns the medians on {@link #a}, since the clock's saves share its counters. */
+  private static Costs costsOf(Runnable preparation, Runnable request) {
+    List<Costs> all = new ArrayList<>();
+    while (all.size() < REQUESTS) {
+      preparation.run();
+      long[] before = counters();
+      request.run();
+      long[] after = counters();
+      all.add(new Costs(after[0] - before[0], after[1] - before[1], after[2] - before[2]));
+    }
+    return new Costs(
+        median(all, Costs::saves), median(all, Costs::grants), median(all, Costs::fetches));
+  }
+
+  private static long[] counters() {
+    return Stream.of(a.get("/costs").split(" ")).mapToLong(Long::parseLong).toArray();
+  }
+
+  private static long median(List<Costs> all, ToLongFunction<Costs> part) {
+    return all.stream().mapToLong(part).sorted().toArray()[all.size() / 2];
+  }
+}
