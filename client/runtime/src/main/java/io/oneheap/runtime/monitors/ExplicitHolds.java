@@ -3,10 +3,7 @@ package io.oneheap.runtime.monitors;
 import io.oneheap.HeapException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.sharing.Shared;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,21 +22,6 @@ public final class ExplicitHolds {
   /** Spares programs with no such locks the look-up. A thread that takes one has set it itself. */
   private static boolean everTaken;
 
-  private static final int THREAD_GROUPS = 1024;
-
-  /** Gives each count a cache line. */
-  private static final int SPACING = 16;
-
-  /**
-   * Counts the instances that may have holds, by thread id. Every {@code finally} clause of every
-   * library asks, and most threads have none.
-   */
-  private static final int[] HOLDERS = new int[THREAD_GROUPS * SPACING];
-
-  private static final VarHandle COUNT = MethodHandles.arrayElementVarHandle(int[].class);
-
-  private boolean isCounted;
-
   private final List<Taken> holds = new ArrayList<>();
 
   /** Holds that were released for the program, which may yet unlock them itself. */
@@ -57,7 +39,6 @@ public final class ExplicitHolds {
     if (current.holds.isEmpty()) {
       current.abandoned.clear();
     }
-    current.count(true);
     current.holds.add(new Taken(lock, mode, ++current.lastSerial));
   }
 
@@ -85,23 +66,8 @@ public final class ExplicitHolds {
 
   /** Returns a mark that stands for the latest hold, or null if there is none. */
   public static @Nullable Object latest() {
-    return everTaken && HOLDERS[ownPlace()] > 0 ? CURRENT.get().last() : null;
-  }
-
-  private @Nullable Taken last() {
-    count(!holds.isEmpty());
+    List<Taken> holds = everTaken ? CURRENT.get().holds : List.of();
     return holds.isEmpty() ? null : holds.get(holds.size() - 1);
-  }
-
-  private void count(boolean mayHold) {
-    if (mayHold != isCounted) {
-      COUNT.getAndAdd(HOLDERS, ownPlace(), mayHold ? 1 : -1);
-      isCounted = mayHold;
-    }
-  }
-
-  private static int ownPlace() {
-    return ((int) JdkInternals.currentThreadId() & (THREAD_GROUPS - 1)) * SPACING;
   }
 
   /** Forgets the holds of a shipped section that has been undone. The node has released them. */
@@ -123,7 +89,6 @@ public final class ExplicitHolds {
 
   public static void resume(@Nullable ExplicitHolds callers) {
     if (callers != null) {
-      CURRENT.get().count(false);
       CURRENT.set(callers);
     } else {
       forgetAll();
