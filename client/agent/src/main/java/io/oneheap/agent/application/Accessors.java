@@ -63,6 +63,19 @@ final class Accessors {
     return new Method(Woven.GETTER_PREFIX + field, Type.getType(descriptor), parameters);
   }
 
+  /** Returns the getter whose result only {@link IndexedArrayWeaver}'s hooks may take. */
+  static Method indexer(String declarer, String field) {
+    return new Method(
+        "oneheap$index$" + field, Code.OBJECT, new Type[] {Type.getObjectType(declarer)});
+  }
+
+  /** Tells whether a shared field has an {@link #indexer}. */
+  static boolean hasIndexer(FieldNode field) {
+    return (field.access & ACC_VOLATILE) == 0
+        && field.desc.length() == 2
+        && field.desc.startsWith("[");
+  }
+
   static Method setter(String declarer, String field, String descriptor) {
     Type[] parameters = {Type.getObjectType(declarer), Type.getType(descriptor)};
     return new Method(Woven.SETTER_PREFIX + field, Type.VOID_TYPE, parameters);
@@ -102,6 +115,9 @@ final class Accessors {
       names.visit(null, field.name);
       addGetter(node, field, number);
       addSetter(node, field, number);
+      if (hasIndexer(field)) {
+        addIndexer(node, field, number);
+      }
       number++;
     }
   }
@@ -257,6 +273,33 @@ final class Accessors {
     if (Code.isReference(type)) {
       code.checkCast(type);
     }
+    code.returnValue();
+  }
+
+  private void addIndexer(ClassNode node, FieldNode field, int number) {
+    GeneratorAdapter code = addAccessor(node, field, indexer(node.name, field.name));
+    Label instance = code.newLabel();
+    Label done = code.newLabel();
+    loadState(code);
+    code.instanceOf(HANDLE);
+    code.ifZCmp(GeneratorAdapter.EQ, instance);
+    loadState(code);
+    code.checkCast(HANDLE);
+    code.push(number);
+    code.push(field.desc);
+    Type[] parameters = {HANDLE, Type.INT_TYPE, Type.getType(String.class)};
+    code.invokeStatic(RUNTIME, new Method("getToIndex", Code.OBJECT, parameters));
+    code.dup();
+    code.ifNonNull(done);
+    code.pop();
+
+    Object[] locals = {node.name};
+    code.mark(instance);
+    code.visitFrame(F_NEW, 1, locals, 0, null);
+    code.loadArg(0);
+    code.invokeStatic(self, getter(node.name, field.name, field.desc));
+    code.mark(done);
+    code.visitFrame(F_NEW, 1, locals, 1, new Object[] {Code.inFrame(Code.OBJECT)});
     code.returnValue();
   }
 

@@ -129,6 +129,9 @@ public final class ClassWeaver {
         shipping.finish(method, access, delegated);
       }
       NativeWeaver.weaveReturns(method);
+      if (shipping != null && shipping.hasRoom(method)) {
+        IndexedArrayWeaver.weave(node.name, method, hierarchy);
+      }
     } catch (UnweavableException e) {
       refuse(node, method, String.valueOf(e.getMessage()));
     }

@@ -57,7 +57,7 @@ public final class InliningLimit {
           "runtime/calls/CallMoments[.]enterSharedCall",
           "runtime/collections/buckets/",
           "runtime/collections/contents/SharedElements[.]holdsShared",
-          "runtime/fields/FieldAccess[.](getObject|getLong|first.*|throughNode|set)$",
+          "runtime/fields/FieldAccess[.](getObject|getLong|getToIndex|load|first.*|throughNode|set)$",
           "runtime/sharing/BlockExposure[.]exposeOutOfLine",
           "runtime/sharing/QuietCode[.]isAllOf",
           "runtime/sharing/Shared[.]newShell",

@@ -69,7 +69,9 @@ public abstract class CopyFields extends LockFreeFields {
    * whether it did.
    */
   public boolean copyInPlace(Slots version, RecentVersions recent) {
-    if (copy == null || version == copy || copy.isEncoded()) {
+    if (copy == null
+        || version == copy
+        || (copy.isEncoded() && !differInPrimitives(copy, version))) {
       return false;
     }
     Slots base = copy.unboxed(fields.primitives());
@@ -83,6 +85,17 @@ public abstract class CopyFields extends LockFreeFields {
     }
     mutable.become(version);
     return true;
+  }
+
+  /** Decoding once costs the JVM's collector less than new bytes for each change would. */
+  private boolean differInPrimitives(Slots before, Slots after) {
+    long primitives = fields.primitives();
+    boolean differ =
+        primitives != 0 && after.length == before.length && after.width == before.width;
+    for (int slot = 0; differ && slot < before.length; slot++) {
+      differ = (primitives >>> slot & 1) != 0 || before.isSameAt(slot, after);
+    }
+    return differ && !before.isSame(after);
   }
 
   /** Returns whether the copy changes in place, and an edit sets only its numbers. */

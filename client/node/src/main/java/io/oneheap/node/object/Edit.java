@@ -229,8 +229,10 @@ public final class Edit {
   private void writeSeen(Output out, int slot) {
     Write found = earlierWrite(slot);
     Write write = Objects.requireNonNull(found == null ? earlierWrite(slot + 1) : found);
-    if (write.base instanceof Slots || write.base.width() != Body.VALUES) {
-      write.version().write(out, slot);
+    if (write.base instanceof Slots version) {
+      version.write(out, slot);
+    } else if (write.base.width() != Body.VALUES) {
+      PackedLeaves.write(out, write.base.width(), Boxes.bitsOf(write.seen));
     } else {
       Values.write(out, write.seen);
     }

@@ -11,7 +11,12 @@ public final class Handle extends LockFields {
   /** Estimates a handle, its entries in the cache's tables, and its Java instance. */
   public static final int WEIGHT_BYTES = 256;
 
+  public static final int UNMEASURED = -1;
+
   public int type;
+
+  /** If this is an array, the runtime may note its length here, once its type is known. */
+  private volatile int arrayLengthPlusOne;
 
   /** The identity hash of every instance, or 0 if that is not known yet. */
   public int identityHash;
@@ -42,6 +47,14 @@ public final class Handle extends LockFields {
     if (storedHash != 0) {
       identityHash = storedHash;
     }
+  }
+
+  public int arrayLength() {
+    return arrayLengthPlusOne - 1;
+  }
+
+  public void arrayLength(int length) {
+    arrayLengthPlusOne = length + 1;
   }
 
   /** Returns the object's type. It is known once the object has been read. */

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * slot gets an immutable {@link #version}.
  */
 public final class MutableCopy extends SlotSource {
+  /** A version of a packed body is a copy of all its bytes, which lie in {@link #numbers}. */
+  private static final int MAX_PACKED_BYTES = 4096;
+
   /** An earlier version, which differs only in its numbers. */
   private final Slots base;
 
@@ -22,31 +25,25 @@ public final class MutableCopy extends SlotSource {
 
   /** The base {@link #suits}. */
   MutableCopy(Slots base, RecentVersions recent) {
-    super(base.first, numbersIn(base), bitsIn(base), base.length, base.width);
+    super(base.first, base.unboxed, bitsIn(base), base.length, base.width);
     this.base = base;
     this.recent = recent;
-  }
-
-  private static long numbersIn(Slots base) {
-    return base.width == Body.VALUES ? base.unboxed : -1L >>> (Long.SIZE - base.length);
   }
 
   private static long[] bitsIn(Slots base) {
     if (base.width == Body.VALUES) {
       return base.numbers.clone();
     }
-    long[] bits = new long[base.length];
-    for (int slot = 0; slot < bits.length; slot++) {
-      bits[slot] = base.bits(slot);
-    }
-    return bits;
+    long[] words = new long[(base.length * base.width + Long.BYTES - 1) / Long.BYTES];
+    base.storeIn(words);
+    return words;
   }
 
   /** Returns whether a version is small, and has numbers that are packed or unboxed. */
   static boolean suits(Slots base) {
     return base.width == Body.VALUES
         ? base.unboxed != 0
-        : base.length > 0 && base.length <= Long.SIZE;
+        : base.length > 0 && base.length <= MAX_PACKED_BYTES / base.width;
   }
 
   /** Returns whether a version differs in nothing but those numbers from one that suits. */
@@ -66,6 +63,9 @@ public final class MutableCopy extends SlotSource {
 
   /** Takes the numbers of a version that {@link #differInNumbers differs} only in those. */
   void become(Slots next) {
+    if (width != Body.VALUES) {
+      next.storeIn(numbers);
+    }
     int index = 0;
     for (long left = unboxed; left != 0; left &= left - 1) {
       long number = next.bits(Long.numberOfTrailingZeros(left));
@@ -82,8 +82,9 @@ public final class MutableCopy extends SlotSource {
     for (int i = 0; may && i < edit.stepCount(); i++) {
       int slot = edit.slotOfStep(i);
       may =
-          isUnboxed(slot)
-              && (width != Body.VALUES || Boxes.areAlike(first[slot], edit.valueOfStep(i)));
+          width == Body.VALUES
+              ? isUnboxed(slot) && Boxes.areAlike(first[slot], edit.valueOfStep(i))
+              : slot < length;
     }
     return may;
   }
@@ -91,7 +92,13 @@ public final class MutableCopy extends SlotSource {
   void take(Edit edit) {
     for (int i = 0; i < edit.stepCount(); i++) {
       int slot = edit.slotOfStep(i);
-      NUMBERS.setRelease(numbers, indexOf(slot), Boxes.bitsOf(asStored(edit.valueOfStep(i))));
+      long bits = Boxes.bitsOf(asStored(edit.valueOfStep(i)));
+      if (width == Body.VALUES) {
+        NUMBERS.setRelease(numbers, indexOf(slot), bits);
+      } else {
+        long flipped = (bits ^ otherBits(slot)) << spareBits() >>> spareBits() << lowestBitOf(slot);
+        NUMBERS.setRelease(numbers, wordOf(slot), numbers[wordOf(slot)] ^ flipped);
+      }
     }
     ticket = RecentVersions.NO_TICKET;
   }
@@ -103,7 +110,7 @@ public final class MutableCopy extends SlotSource {
       version =
           width == Body.VALUES
               ? base.withNumbers(numbers.clone())
-              : Slots.packed(width, length, this::bits);
+              : Slots.ofWords(width, length, numbers);
       ticket = recent.add(version);
     }
     return version;
@@ -116,7 +123,23 @@ public final class MutableCopy extends SlotSource {
 
   @Override
   long otherBits(int slot) {
-    return Boxes.bitsOf(get(slot));
+    if (width == Body.VALUES) {
+      return Boxes.bitsOf(get(slot));
+    }
+    long word = (long) NUMBERS.getAcquire(numbers, wordOf(Objects.checkIndex(slot, length)));
+    return word << (spareBits() - lowestBitOf(slot)) >> spareBits();
+  }
+
+  private int wordOf(int slot) {
+    return slot * width / Long.BYTES;
+  }
+
+  private int lowestBitOf(int slot) {
+    return slot * width % Long.BYTES * Byte.SIZE;
+  }
+
+  private int spareBits() {
+    return Long.SIZE - width * Byte.SIZE;
   }
 
   @Override

@@ -6,9 +6,6 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Values;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,10 +31,6 @@ public final class Slots extends SlotSource {
   private static final int MASK = FAN - 1;
   private static final int BOX_BYTES = 24;
   public static final Object[] NO_VALUES = {};
-
-  private static final VarHandle SHORTS = view(short[].class);
-  private static final VarHandle INTS = view(int[].class);
-  private static final VarHandle LONGS = view(long[].class);
 
   /** Stands for the copy of an object that the stripe does not have. No thread is shown it. */
   public static final Slots COLLECTED = of();
@@ -101,11 +94,18 @@ public final class Slots extends SlotSource {
             (start, count) -> {
               byte[] leaf = new byte[count * width];
               for (int i = 0; i < count; i++) {
-                putBits(leaf, i, width, bits.applyAsLong(start + i));
+                PackedLeaves.putBits(leaf, i, width, bits.applyAsLong(start + i));
               }
               return leaf;
             });
     return new Slots(root, length, width, 0);
+  }
+
+  /** Undoes {@link #storeIn}. */
+  static Slots ofWords(int width, int length, long[] words) {
+    LeafMaker leaves =
+        (start, count) -> PackedLeaves.of(words, start * width / Long.BYTES, count * width);
+    return new Slots(build(length, leaves), length, width, 0);
   }
 
   public static Slots read(Input in, LongFunction<Handle> handles) {
@@ -144,10 +144,7 @@ public final class Slots extends SlotSource {
       Values.write(out, get(slot));
       return;
     }
-    long bits = slot < length ? bits(slot) : 0;
-    for (int i = 0; i < width; i++) {
-      out.writeByte((int) (bits >> (i * Byte.SIZE)));
-    }
+    PackedLeaves.write(out, width, slot < length ? bits(slot) : 0);
   }
 
   @Override
@@ -199,7 +196,8 @@ public final class Slots extends SlotSource {
   @Override
   long otherBits(int slot) {
     if (width != Body.VALUES) {
-      return packedBits(slot);
+      return PackedLeaves.bits(
+          (byte[]) node(0, Objects.checkIndex(slot, length)), slot & MASK, width);
     }
     return root instanceof WireLeaf leaf && slot < length
         ? leaf.bits(slot)
@@ -213,15 +211,15 @@ public final class Slots extends SlotSource {
         : super.isEmpty(slot);
   }
 
-  private long packedBits(int slot) {
-    byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
-    int low = (slot & MASK) * width;
-    return switch (width) {
-      case Byte.BYTES -> leaf[low];
-      case Short.BYTES -> (short) SHORTS.get(leaf, low);
-      case Integer.BYTES -> (int) INTS.get(leaf, low);
-      default -> (long) LONGS.get(leaf, low);
-    };
+  /** Stores a packed body's bytes in words that other threads may be reading. */
+  void storeIn(long[] words) {
+    int index = 0;
+    for (int slot = 0; slot < length; slot += FAN) {
+      byte[] leaf = (byte[]) node(0, slot);
+      for (int at = 0; at < leaf.length; at += Long.BYTES) {
+        NUMBERS.setRelease(words, index++, PackedLeaves.word(leaf, at));
+      }
+    }
   }
 
   /**
@@ -241,7 +239,7 @@ public final class Slots extends SlotSource {
   private void diff(Slots other, int level, int start, IntConsumer changed) {
     if (has(level, start)
         && other.has(level, start)
-        && node(level, start) == other.node(level, start)) {
+        && areSame(node(level, start), other.node(level, start))) {
       return;
     }
     long end = Math.min(Math.max(length, other.length), start + ((long) FAN << level));
@@ -252,6 +250,14 @@ public final class Slots extends SlotSource {
         changed.accept(at);
       }
     }
+  }
+
+  /** Versions of a copy that changes in place share no leaves. */
+  private static boolean areSame(Object node, Object other) {
+    return node == other
+        || (node instanceof byte[] leaf
+            && other instanceof byte[] others
+            && Arrays.equals(leaf, others));
   }
 
   /**
@@ -364,7 +370,7 @@ public final class Slots extends SlotSource {
   private Object copyPath(Object node, int level, int slot, @Nullable Object value) {
     if (node instanceof byte[] packed) {
       byte[] leaf = packed.clone();
-      putBits(leaf, slot & MASK, width, value instanceof Long bits ? bits : 0);
+      PackedLeaves.putBits(leaf, slot & MASK, width, value instanceof Long bits ? bits : 0);
       return leaf;
     }
     @Nullable Object[] copy = ((Object[]) node).clone();
@@ -464,18 +470,8 @@ public final class Slots extends SlotSource {
     return children;
   }
 
-  private static VarHandle view(Class<?> array) {
-    return MethodHandles.byteArrayViewVarHandle(array, ByteOrder.LITTLE_ENDIAN);
-  }
-
   private static int shiftFor(int length) {
     return length <= FAN ? 0 : (31 - Integer.numberOfLeadingZeros(length - 1)) / BITS * BITS;
-  }
-
-  private static void putBits(byte[] leaf, int index, int width, long bits) {
-    for (int i = 0; i < width; i++) {
-      leaf[index * width + i] = (byte) (bits >> (i * Byte.SIZE));
-    }
   }
 
   /** A reference counts for its handle, and a value for its place in the runtime's table too. */

@@ -3,6 +3,8 @@ package io.oneheap.node.object;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises.Scope;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,16 +46,46 @@ class MutableCopyTest {
     assertThat(contents(first)).containsExactly(before);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 8})
+  void aPackedArrayChangesInPlaceAsItsVersionsWould(int width) {
+    Random random = new Random(width);
+    Slots expected = Slots.packed(width, 331, slot -> random.nextLong());
+    handle.copy(expected);
+    for (int round = 0; round < 200; round++) {
+      expected = expected.with(random.nextInt(331), random.nextLong());
+      assertThat(handle.copyInPlace(expected, recent)).isTrue();
+
+      Edit edit = new Edit(handle.source(), Scope.FIELDS);
+      Edit overVersion = new Edit(expected, Scope.FIELDS);
+      long bits = random.nextLong();
+      edit.set(330 - round, bits);
+      overVersion.set(330 - round, bits);
+      assertThat(edit.base(1, 1)).isEqualTo(overVersion.base(1, 1));
+      assertThat(handle.mayTakeInPlace(edit)).isTrue();
+      handle.takeInPlace(edit);
+      expected = overVersion.result();
+
+      assertThat(bits(handle.source())).isEqualTo(bits(expected));
+      assertThat(bits(handle.copy())).isEqualTo(bits(expected));
+    }
+  }
+
   @Test
-  void aPackedArrayChangesInPlace() {
-    handle.copy(Slots.packed(Short.BYTES, 64, slot -> slot));
+  void anEncodedCopyIsDecodedOnlyForAChangeOfItsNumbers() {
+    Slots first = fromBytes(Slots.of(TEXT, 1L));
+    handle.copy(first);
 
-    assertThat(handle.copyInPlace(handle.copy().with(63, -7L), recent)).isTrue();
-    recent.clear();
+    assertThat(handle.copyInPlace(fromBytes(Slots.of(TEXT + "y", 2L)), recent)).isFalse();
+    assertThat(handle.copyInPlace(fromBytes(Slots.of(TEXT, 1L)), recent)).isFalse();
+    assertThat(handle.source()).isSameAs(first);
 
-    assertThat(handle.source().bits(63)).isEqualTo(-7);
-    assertThat(handle.copy().bits(63)).isEqualTo(-7);
-    assertThat(handle.copy().bits(62)).isEqualTo(62);
+    assertThat(handle.copyInPlace(first.with(1, 2L), recent)).isTrue();
+    assertThat(contents(handle.source())).startsWith(TEXT, 2L);
+  }
+
+  private static long[] bits(SlotSource source) {
+    return IntStream.range(0, source.length()).mapToLong(source::bits).toArray();
   }
 
   @Test

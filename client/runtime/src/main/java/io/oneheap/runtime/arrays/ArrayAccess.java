@@ -189,7 +189,7 @@ public final class ArrayAccess {
     return Shared.load(version, index);
   }
 
-  private static long bits(Handle handle, int index) {
+  static long bits(Handle handle, int index) {
     NotedReads noted = ThreadReads.current();
     SlotSource source = handle.cleanSource();
     if (source != null && noted != null) {

@@ -93,7 +93,7 @@ public record ArrayKind(Class<?> type, String label, boolean hasHash) implements
     return (int) hash;
   }
 
-  private int lengthIn(Slots version) {
+  int lengthIn(Slots version) {
     return version.length() - (hasHash ? hashSlots(version.width()) : 0);
   }
 

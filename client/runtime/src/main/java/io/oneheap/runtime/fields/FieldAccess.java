@@ -11,6 +11,7 @@ import io.oneheap.node.section.NotedReads;
 import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.arrays.IndexedArrays;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
@@ -127,11 +128,13 @@ public final class FieldAccess {
     NotedReads noted = ThreadReads.current();
     SlotSource source = handle.cleanSource();
     int[] slots = handle.fields.slots();
+    Object value;
     if (source == null || noted == null || number >= slots.length || !noted.showsAgain(handle)) {
-      return firstObject(handle, number);
+      value = firstValue(handle, number);
+    } else {
+      value = source.field(slots[number]);
+      noted.readValue(source);
     }
-    Object value = source.field(slots[number]);
-    noted.readValue(source);
     return value instanceof String ? value : load(handle, number, value);
   }
 
@@ -158,11 +161,22 @@ public final class FieldAccess {
     return firstBits(handle, number);
   }
 
-  private static @Nullable Object firstObject(Handle handle, int number) {
+  /** Returns a field's {@link IndexedArrays#standIn}, or null if the getter must be called. */
+  public static @Nullable Object getToIndex(Handle handle, int number, String descriptor) {
+    NotedReads noted = ThreadReads.current();
+    SlotSource source = handle.cleanSource();
+    Object value =
+        source != null && noted != null && noted.showsAgain(handle)
+            ? source.field(slotOf(handle, number))
+            : firstValue(handle, number);
+    return value instanceof Handle array ? IndexedArrays.standIn(array, descriptor) : null;
+  }
+
+  private static @Nullable Object firstValue(Handle handle, int number) {
     int slot = slotOf(handle, number);
     ReadView view = ThreadReads.view();
     SlotSource source = handle.cleanSource() == null ? null : view.cleanSource(handle);
-    return load(handle, number, source != null ? source.field(slot) : throughNode(handle, number));
+    return source != null ? source.field(slot) : throughNode(handle, number);
   }
 
   private static long firstBits(Handle handle, int number) {

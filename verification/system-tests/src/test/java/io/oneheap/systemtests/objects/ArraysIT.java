@@ -14,6 +14,7 @@ import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -86,6 +87,72 @@ class ArraysIT extends TwoNodes {
                   .isInstanceOf(ArrayIndexOutOfBoundsException.class);
               assertThatThrownBy(() -> System.arraycopy(new Object[] {1}, 0, strings, 0, 1))
                   .isInstanceOf(ArrayStoreException.class);
+            });
+  }
+
+  static class Scores {
+    long[] points = {1, 2, 3};
+    long[] spare = {4};
+    int[] absent;
+
+    long total() {
+      long total = absent == null ? 0 : absent.length;
+      for (long each : points) {
+        total += each;
+      }
+      return total;
+    }
+
+    /** The variable goes on meaning the old array. */
+    long swap() {
+      long[] old = points;
+      points = spare;
+      try {
+        old[0]++;
+        return old[old.length];
+      } catch (ArrayIndexOutOfBoundsException e) {
+        assertThat(e).hasMessage("Index 3 out of bounds for length 3");
+        return 10 * old[0] + points[0];
+      }
+    }
+
+    long firstOf(long[] given, boolean isSpare) {
+      long[] chosen = given != null ? given : isSpare ? spare : points;
+      return chosen[0] + chosen.length;
+    }
+  }
+
+  /** Asks the node for the instances of what an object refers to, and makes none. */
+  private static List<Object> instancesBehind(Object shared) throws ReflectiveOperationException {
+    List<Object> instances = new ArrayList<>();
+    for (Object handle : (List<?>) ask(ask(ask(shared, "oneheapHandle"), "shape"), "references")) {
+      instances.add(ask(handle, "instance"));
+    }
+    return instances;
+  }
+
+  private static Object ask(Object target, String method) throws ReflectiveOperationException {
+    return target.getClass().getMethod(method).invoke(target);
+  }
+
+  @Test
+  void anArrayThatIsOnlyIndexedGetsNoInstanceAndActsAsIfItHad() {
+    share(Scores::new)
+        .locked(
+            bob,
+            scores -> {
+              assertThat(scores.total()).isEqualTo(6);
+              assertThat(instancesBehind(scores)).containsExactly(null, null);
+              assertThatThrownBy(() -> scores.absent[0]++).isInstanceOf(NullPointerException.class);
+              assertThatThrownBy(() -> scores.points[-1] = 0)
+                  .isInstanceOf(ArrayIndexOutOfBoundsException.class);
+              assertThat(scores.firstOf(new long[] {7, 7}, true)).isEqualTo(9);
+              assertThat(scores.firstOf(null, true)).isEqualTo(5);
+
+              long[] kept = scores.points;
+              assertThat(scores.swap()).isEqualTo(24);
+              assertThat(Arrays.toString(kept)).isEqualTo("[2, 2, 3]");
+              assertThat(scores.points == scores.spare).isTrue();
             });
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandleGroups {
   /** Larger groups need fewer references, but more of them have a live member. */
-  private static final int SIZE = 64;
+  static final int SIZE = 64;
 
   /** Hears of each member of a group that is broken up. It may have left the group long since. */
   interface Members {

@@ -19,7 +19,9 @@ public final class Handles {
   /** One collection by the JVM can free a great many, and callers wait while they are forgotten. */
   private static final int FORGOTTEN_AT_ONCE = 512;
 
-  private static final int GROUPS_AT_ONCE = 4;
+  // A pause leaves a backlog of requests, so its groups are broken up a few at a time.
+  private static final int EVICTIONS_PER_BREAK_UP = HandleGroups.SIZE / 2;
+  private static final int BREAK_UPS_PER_TICK = 16;
 
   private final IdNumbers places = new IdNumbers();
 
@@ -35,6 +37,7 @@ public final class Handles {
 
   private final HandleGroups groups;
   private int nextPlace;
+  private int evictions;
 
   /** Made for references, and held strongly for a moment: their copies often follow at once. */
   private final List<Handle> referred = new ArrayList<>();
@@ -170,7 +173,9 @@ public final class Handles {
     }
     // So forgetting keeps up with any rate of eviction.
     forgetCollected(2);
-    groups.breakUpOldest(release);
+    if (++evictions % EVICTIONS_PER_BREAK_UP == 0) {
+      groups.breakUpOldest(release);
+    }
   }
 
   private void holdAlone(Handle handle) {
@@ -227,6 +232,9 @@ public final class Handles {
 
   void tick() {
     groups.noticeCollection();
+    for (int i = 0; i < BREAK_UPS_PER_TICK; i++) {
+      groups.breakUpOldest(release);
+    }
   }
 
   /** Loosens the handles that never entered the cache, and forgets some that were collected. */
@@ -238,9 +246,6 @@ public final class Handles {
     }
     referred.clear();
     forgetCollected(FORGOTTEN_AT_ONCE);
-    for (int i = 0; i < GROUPS_AT_ONCE; i++) {
-      groups.breakUpOldest(release);
-    }
   }
 
   private void forgetCollected(int limit) {

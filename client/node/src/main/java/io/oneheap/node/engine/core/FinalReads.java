@@ -31,7 +31,7 @@ public final class FinalReads {
 
   /** A constructor may share its object first, so a null or a zero may yet be replaced. */
   public static boolean isSurelySet(@Nullable Object value) {
-    return value != null && ZEROS.stream().noneMatch(zero -> zero.equals(value));
+    return value != null && (value instanceof Handle || !ZEROS.contains(value));
   }
 
   /**

@@ -138,7 +138,7 @@ class HandlesTest {
 
   private void collect() {
     runCollector();
-    handles.tick();
+    IntStream.range(0, EVICTED).forEach(i -> handles.tick());
     IntStream.range(0, EVICTED).forEach(i -> handles.tidy());
   }
 
