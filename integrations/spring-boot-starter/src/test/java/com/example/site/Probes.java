@@ -16,6 +16,7 @@ import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpSession;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.availability.ApplicationAvailability;
@@ -222,6 +224,24 @@ class Probes {
   void hold(HttpSession session, HttpServletResponse response) throws IOException {
     response.flushBuffer();
     gate.acquireUninterruptibly();
+  }
+
+  @GetMapping("/linger")
+  String linger(HttpSession session) {
+    gate.acquireUninterruptibly();
+    return session.getId();
+  }
+
+  @GetMapping("/flushIn")
+  void flushIn(HttpSession session, HttpServletResponse response, String in) throws IOException {
+    PrintWriter out = response.getWriter();
+    Supplier<Boolean> flush =
+        () -> {
+          out.flush();
+          return response.isCommitted();
+        };
+    List<Object> cart = List.of(session.getAttribute(CART));
+    out.print(in.equals("snapshot") ? heap.snapshot(flush) : heap.atomically(cart, flush));
   }
 
   @GetMapping("/later")

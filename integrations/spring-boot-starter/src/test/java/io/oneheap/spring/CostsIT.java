@@ -2,9 +2,13 @@ package io.oneheap.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -15,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each kind of request asks of the servers, for a logged-in user with a cart. */
 @Timeout(180)
@@ -64,6 +70,42 @@ class CostsIT {
   }
 
   @Test
+  void theAccessAfterAPauseJoinsTheChangesSave() {
+    Costs costs = costsOf(() -> age(120), () -> change(a));
+
+    assertThat(costs).isEqualTo(new Costs(1, 0, 0));
+    assertThat(Instant.parse(a.get("/accessed?id=" + id))).isAfter(Instant.now().minusSeconds(100));
+  }
+
+  @Test
+  void aSessionWhoseAccessWaitsForALongRequestOutlivesItsOldDeadline() {
+    String twin = new Client().get(a, "/open?lines=0");
+    int almostTooLong = 1800 + 1800 / 32 - 20;
+    age(almostTooLong);
+    a.get("/age?id=" + twin + "&seconds=" + almostTooLong);
+    var request = user.send(user.request(a, "/linger"), BodyHandlers.ofString());
+    try {
+      assertThat(
+              Await.within(
+                  Duration.ofSeconds(90), () -> b.get("/exists?id=" + twin).equals("false")))
+          .isTrue();
+      assertThat(b.get("/exists?id=" + id)).isEqualTo("true");
+    } finally {
+      a.get("/release");
+    }
+    assertThat(request.join().body()).isEqualTo(id);
+    assertThat(user.get(b, "/id")).isEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot", "atomically"})
+  void aPageThatOnlyReadsCanFlushAfterAPause(String in) {
+    age(120);
+
+    assertThat(user.get(a, "/flushIn?in=" + in)).isEqualTo("true");
+  }
+
+  @Test
   void anotherNodesChangesComeWithTheGrant() {
     Costs costs = costsOf(() -> change(b), () -> change(a));
 
@@ -73,6 +115,10 @@ class CostsIT {
   @Test
   void aNewSessionCostsTwoSavesAndTheGrantOfItsId() {
     assertThat(costsOf(() -> {}, () -> a.get("/open?lines=5"))).isEqualTo(new Costs(2, 1, 0));
+  }
+
+  private void age(int seconds) {
+    a.get("/age?id=" + id + "&seconds=" + seconds);
   }
 
   private void change(SiteNode node) {

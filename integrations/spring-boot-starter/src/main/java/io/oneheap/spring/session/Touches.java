@@ -67,7 +67,7 @@ final class Touches {
         || locks.ifFree(
             session,
             () -> {
-              if (!session.hasEnded() && now < session.deadlineMillis()) {
+              if (!session.hasEnded() && !clock.isDue(session)) {
                 session.access(now);
               }
               return true;

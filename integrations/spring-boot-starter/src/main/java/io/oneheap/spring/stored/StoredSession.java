@@ -103,9 +103,13 @@ public final class StoredSession {
 
   /** Includes the slack, so that an unrecorded access never makes a session expire early. */
   public long deadlineMillis() {
+    return deadlineAfter(accessedMillis);
+  }
+
+  long deadlineAfter(long accessMillis) {
     return timeoutMillis <= 0
         ? NEVER
-        : accessedMillis + timeoutMillis + slackMillis() + CLOCK_LAG_MILLIS;
+        : accessMillis + timeoutMillis + slackMillis() + CLOCK_LAG_MILLIS;
   }
 
   private long slackMillis() {
