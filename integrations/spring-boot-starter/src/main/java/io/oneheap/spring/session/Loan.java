@@ -5,6 +5,7 @@ import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.copy.Watch;
 import io.oneheap.spring.stored.StoredCopy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -52,6 +53,34 @@ final class Loan {
     this.value = value;
     this.origin = origin;
     this.graph = graph;
+  }
+
+  /** Makes new objects from a copy, and from those that were packed with it. */
+  static Loan unpack(Store store, StoredCopy copy, UnknownFields unknown) {
+    Object version = copy.version();
+    Watch watch = store.copier().unpack(StoredCopy.tokensOf(version), unknown);
+    Object[] pairs = Graph.pairsIn(watch, copy);
+    Graph graph = new Graph(watch, new ArrayList<>(1), unknown, false);
+    for (int i = 0; i < pairs.length; i += 2) {
+      Origin origin = new Origin((StoredCopy) pairs[i], version);
+      if (origin.copy.equals(copy) || origin.isCurrent()) {
+        origin.isAll = pairs.length == 2 && !unknown.areIn(watch);
+        graph.loans().add(new Loan(pairs[i + 1], origin, graph, store.hooks()));
+      }
+    }
+    return graph.loans().stream().filter(it -> it.origin.copy.equals(copy)).findAny().orElseThrow();
+  }
+
+  static Loan ofPacked(
+      Store store, UnknownFields unknown, Object value, Origin origin, Copier.Packed packed) {
+    Loan loan =
+        new Loan(
+            value,
+            origin,
+            new Graph(packed.watch(), new ArrayList<>(1), unknown, false),
+            store.hooks());
+    loan.graph.loans().add(loan);
+    return loan;
   }
 
   State state() {
