@@ -78,7 +78,7 @@ final class ReleasedCopies implements Releases {
       try {
         work.run();
       } finally {
-        busy.remove();
+        busy.set(false); // Removing it would cost a weak reference at each lock.
       }
     }
   }

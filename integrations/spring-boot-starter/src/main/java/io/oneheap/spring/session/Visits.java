@@ -15,7 +15,7 @@ final class Visits {
           Visits.class.getClassLoader());
 
   @SuppressWarnings("ThreadLocalUsage") // One for each store, and emptied after each use.
-  private final ThreadLocal<Visit> entered = new ThreadLocal<>();
+  private final ThreadLocal<@Nullable Visit> entered = new ThreadLocal<>();
 
   /** Set on a thread that has got a copy through a request which did not start that thread. */
   @SuppressWarnings("ThreadLocalUsage") // One for each store.
@@ -43,11 +43,7 @@ final class Visits {
     Object errand = hooks.swapErrand(visit);
     return () -> {
       hooks.swapErrand(errand);
-      if (outer == null) {
-        entered.remove();
-      } else {
-        entered.set(outer);
-      }
+      entered.set(outer);
     };
   }
 
