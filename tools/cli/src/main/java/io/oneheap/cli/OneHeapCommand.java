@@ -24,6 +24,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
+      ResizeCommand.class,
       StatusCommand.class,
       ProbeCommand.class,
       NodesCommand.class,

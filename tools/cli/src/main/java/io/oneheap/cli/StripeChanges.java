@@ -2,6 +2,7 @@ package io.oneheap.cli;
 
 import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.admin.client.StatusClient;
+import io.oneheap.admin.moves.Rebalance;
 import io.oneheap.cli.RunningHeap.Server;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
@@ -59,7 +60,7 @@ final class StripeChanges {
   void add(int stripe, List<Address> servers, Duration startLimit) {
     Server newcomer = await(startLimit, () -> activeOf(stripe, servers));
     long id = newcomer.status().heap();
-    int level = await(STEP_LIMIT, this::editor).status().level();
+    int level = awaitEditor().level();
     if (level > newcomer.status().level()) {
       heap.order(newcomer, link -> link.order(Request.raise(level)));
     }
@@ -108,6 +109,33 @@ final class StripeChanges {
     return Optional.ofNullable(active);
   }
 
+  /** Spreads the data evenly over so many stripes, and leaves any later ones empty. */
+  void spreadOver(int count) {
+    Topology topology = awaitEditor().topology();
+    try {
+      new Rebalance(topology, security, progress).even(count);
+    } catch (IOException e) {
+      throw new ClusterException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
+   * Waits until the heap lists the stripe of these servers, or they say that they are in no heap. A
+   * stripe 0 that runs on older directories would otherwise pass a sound stripe off as a leftover.
+   */
+  void awaitInOrOut(int stripe, List<Address> servers) {
+    await(
+        STEP_LIMIT,
+        () ->
+            editor()
+                .filter(active -> active.status().stripes().has(stripe))
+                .or(
+                    () ->
+                        activeOf(stripe, servers)
+                            .filter(
+                                its -> its.status().awaitsAdding() || its.status().isRemoved())));
+  }
+
   /** Has the heap remove its last stripe, which must own nothing. */
   void remove(int stripe) {
     edit(
@@ -133,7 +161,7 @@ final class StripeChanges {
    * stands.
    */
   StripeList settle() {
-    long before = await(STEP_LIMIT, this::editor).status().stripes().edition();
+    long before = awaitEditor().stripes().edition();
     StripeList list =
         edit(now -> now.edition() > before && !now.isShrinking() ? now : now.shrinking(false));
     awaitAgreement();
@@ -184,6 +212,11 @@ final class StripeChanges {
       awaited = String.valueOf(RunningHeap.failure(active, e).getMessage());
     }
     return Optional.empty();
+  }
+
+  /** Waits for stripe 0's active, and returns its status. */
+  ServerStatus awaitEditor() {
+    return await(STEP_LIMIT, this::editor).status();
   }
 
   private Optional<Server> editor() {

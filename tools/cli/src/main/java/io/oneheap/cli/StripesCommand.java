@@ -5,7 +5,6 @@ import io.oneheap.cluster.NewClusterFile;
 import io.oneheap.cluster.ServerDisks;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
-import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.server.ClusterOptions;
@@ -149,7 +148,7 @@ final class StripesCommand {
         return true;
       }
       changes.requireServing();
-      require(StripeId.isAdded(list.id(stripe)), "Only an empty stripe can be removed");
+      changes.spreadOver(stripe);
       changes.remove(stripe);
       print(
           "Stop its servers, "

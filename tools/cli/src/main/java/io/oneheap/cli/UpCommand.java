@@ -3,13 +3,10 @@ package io.oneheap.cli;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
-import io.oneheap.cluster.Ports;
-import io.oneheap.protocol.Units;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -52,11 +49,7 @@ final class UpCommand extends Subcommand {
       description = "How many stripes share the heap. Default: as before, or 1.")
   @Nullable Integer stripes;
 
-  @Option(
-      names = "--capacity",
-      paramLabel = "SIZE",
-      description = "The most memory for objects in each server that starts now, such as 30g.")
-  @Nullable String capacity;
+  @Mixin final LocalServerOptions options = new LocalServerOptions();
 
   // Keeps the machine's other users out of the heap. Off, since every node then needs credentials,
   // and TLS costs speed (Setting.ALLOW_PLAINTEXT has the figures). Turn it on for a shared machine,
@@ -64,25 +57,18 @@ final class UpCommand extends Subcommand {
   @Option(names = "--tls", description = "Makes credentials, and uses mutual TLS from now on.")
   boolean tls;
 
-  @Option(
-      names = "--http",
-      paramLabel = "H",
-      description = "Servers that start now serve metrics and the console at H, H+1 and so on.")
-  @Nullable Integer http;
-
   @Override
   boolean run() {
-    require(http == null || (http >= 1 && http <= 65_533), "--http must be from 1 to 65533");
     requireStripes(stripes);
     boolean isNew = !LocalCluster.existsIn(directory);
     ClusterSpec spec =
-        ClusterSpec.defaults()
-            .detach()
+        options
+            .spec(this, null)
             .withTls(tls)
             .withStripes(stripes)
             .withSize(servers)
             .withPort(isNew && port == null ? Integer.valueOf(DEFAULT_PORT) : port);
-    LocalCluster cluster = LocalCluster.start(directory, withHttp(withCapacity(spec)));
+    LocalCluster cluster = LocalCluster.start(directory, spec);
 
     cluster.requireOneHeap();
     print((isNew ? "A new heap" : "The heap") + " is serving from " + cluster.directory());
@@ -99,26 +85,5 @@ final class UpCommand extends Subcommand {
             ? "Start nodes with -Doneheap.config=" + cluster.file()
             : "Start nodes with -Doneheap.servers=" + cluster.addresses());
     return true;
-  }
-
-  private ClusterSpec withHttp(ClusterSpec spec) {
-    Integer first = http;
-    if (first == null) {
-      return spec;
-    }
-    return spec.withArguments(
-        index -> {
-          List<String> arguments = new ArrayList<>(spec.arguments().apply(index));
-          arguments.add("--http=" + Ports.HOST + ":" + (first + index));
-          return arguments;
-        });
-  }
-
-  private ClusterSpec withCapacity(ClusterSpec spec) {
-    if (capacity == null) {
-      return spec;
-    }
-    long bytes = parse("--capacity", capacity, Units::parseBytes);
-    return spec.withArguments(index -> List.of("--capacity=" + bytes + "b"));
   }
 }
