@@ -4,6 +4,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.operator.Holdings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -102,16 +103,27 @@ public final class Plan {
     boolean goesOn = heaviest - loads[Collections.min(takers, byLoad())] > heaviest / TOLERANCE;
     while (goesOn) {
       int taker = Collections.min(takers, byLoad());
+      long wanted = wantedWeight(taker, takers.size());
       Optional<Integer> best =
           IntStream.range(takers.size(), Ids.PARTITIONS)
               .filter(each -> 3 * weights[each] <= 2 * (loads[owners[each]] - loads[taker]))
               .boxed()
               .max(
                   Comparator.<Integer>comparingLong(each -> loads[owners[each]])
-                      .thenComparingLong(each -> weights[each]));
+                      .thenComparingLong(each -> -Math.abs(weights[each] - wanted)));
       best.ifPresent(partition -> assign(partition, taker));
       goesOn = best.isPresent();
     }
+  }
+
+  /**
+   * Returns the weight of the partitions that would bring a stripe to its share of both bytes and
+   * partitions. Taking the heaviest would leave the giver of a small heap only empty ones.
+   */
+  private long wantedWeight(int taker, int takers) {
+    long lacking =
+        Ids.PARTITIONS / takers - Arrays.stream(owners).filter(owner -> owner == taker).count();
+    return (Arrays.stream(loads).sum() / takers - loads[taker]) / Math.max(1, lacking);
   }
 
   /** Returns the moves that lead here from what each stripe owns now. */
