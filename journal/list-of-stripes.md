@@ -62,3 +62,18 @@ Every seventh seed now adds and removes two spare stripes, and moves a server, a
 - A new address ended the garbage cycle of a one-stripe heap, which then disconnected a node for its late report. Only a change of the number ends a cycle.
 - The order that adds the second stripe was never answered, since it ends the view. It is answered once logged, and the command watches the status.
 - A stripe that was added on an outdated look at it, after it had been removed, never joined. The command looks after it has read the edition that it edits.
+
+## Under load
+
+One node made transfers among 20,000 accounts, while `oneheap resize` went from one stripe to four and then to two. All processes shared three cores of a busy machine.
+Each row is one run. No call threw, and the audits passed.
+
+| Servers | To four | To two | Slowest call while adding | While moving | While removing |
+|---|---|---|---|---|---|
+| Three in a stripe, on a heap of release 0.1 | 53 s | 31 s | 2.3 s | 1.8 s | 0.3 s |
+| One in a stripe | 25 s | 25 s | 0.4 s | 0.7 s | 0.2 s |
+
+Both miss the aim of 0.5 s. In the first, thirteen JVMs starved each other: mirrors applied a record a second late, and an active gave up its role as slow. No run has had enough cores yet.
+
+The first plan gave a new stripe the heaviest partitions. Every partition counts for 64 KiB at least, so stripe 0 kept 7,610 objects against the others' 10,800, and 6 of 400 in a smaller heap.
+Taking those nearest the weight that the stripe still needs for each gives 9,994 to 10,006.
