@@ -44,13 +44,16 @@ abstract class MoveCommand extends Subcommand {
     Function<List<Holdings>, Plan> planner = planner(stripes);
     Rebalance rebalance =
         new Rebalance(
-            stripes.topology(), cluster.security(Party.OPERATOR), bytesPerSecond, this::remark);
+            stripes.topology(), cluster.security(Party.OPERATOR), bytesPerSecond, this::print);
     try {
       Plan plan = planner.apply(rebalance.awaitRest());
       List<Plan.Step> steps = dryRun ? rebalance.preview(plan) : rebalance.follow(plan);
-      steps.forEach(step -> print((dryRun ? "Would move " : "Moved ") + step + "."));
       if (steps.isEmpty()) {
         print("Nothing needs to move.");
+      } else if (dryRun) {
+        steps.forEach(step -> print("Would move " + step + "."));
+      } else {
+        print("The partitions have moved.");
       }
     } catch (IOException e) {
       throw new ClusterException(String.valueOf(e.getMessage()));

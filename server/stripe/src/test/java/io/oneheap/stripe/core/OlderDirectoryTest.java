@@ -13,9 +13,7 @@ import io.oneheap.stripe.backup.Restriping;
 import io.oneheap.stripe.memory.MemoryDirectory;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,7 +72,7 @@ class OlderDirectoryTest {
   @Test
   void aCopyThatLacksOnlyRestartsServes() throws IOException {
     onFirst.save(edits().create(ROOT, 0));
-    MemoryDirectory copy = copyOf(first.active().directory);
+    MemoryDirectory copy = TestStripe.copyOf(first.active().directory);
     first.failOver();
     first.failOver();
     first.pass(2_000);
@@ -108,23 +106,12 @@ class OlderDirectoryTest {
 
   private MemoryDirectory copyAndGoOn() throws IOException {
     onFirst.save(edits().create(ROOT, 0));
-    MemoryDirectory copy = copyOf(first.active().directory);
+    MemoryDirectory copy = TestStripe.copyOf(first.active().directory);
     onFirst.save(edits().set(id(ROOT), ref(MAP)).create(MAP));
     onSecond.save(edits().set(Ids.bucket(Ids.of(MAP, 1)), ref(MAP), "key", "value"));
     first.pass(1_000);
     onFirst.frozen = true;
     onSecond.frozen = true;
-    return copy;
-  }
-
-  private static MemoryDirectory copyOf(MemoryDirectory directory) throws IOException {
-    MemoryDirectory copy = new MemoryDirectory();
-    for (Map.Entry<String, Long> file : directory.list().entrySet()) {
-      ByteBuffer bytes = ByteBuffer.allocate(file.getValue().intValue());
-      directory.read(file.getKey(), 0, bytes);
-      copy.create(file.getKey());
-      copy.write(file.getKey(), 0, bytes.flip());
-    }
     return copy;
   }
 

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Real cores on a fake clock. Networks take no time, and nor do disks unless they are held. */
 final class TestStripe {
@@ -212,5 +213,16 @@ final class TestStripe {
       busy |= !disksHeld && server.runDisk();
     }
     return busy;
+  }
+
+  static MemoryDirectory copyOf(MemoryDirectory directory) throws IOException {
+    MemoryDirectory copy = new MemoryDirectory();
+    for (Map.Entry<String, Long> file : directory.list().entrySet()) {
+      ByteBuffer bytes = ByteBuffer.allocate(file.getValue().intValue());
+      directory.read(file.getKey(), 0, bytes);
+      copy.create(file.getKey());
+      copy.write(file.getKey(), 0, bytes.flip());
+    }
+    return copy;
   }
 }

@@ -2,6 +2,7 @@ package io.oneheap.node.engine.core;
 
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Ticks;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Tenures;
@@ -15,18 +16,24 @@ import org.jspecify.annotations.Nullable;
  * declares its grants as after a failover.
  */
 final class Handovers {
+  /** Calls that last longer than this may be waiting for threads whose own calls are held. */
+  private static final long CALLS_NANOS = 2 * Ticks.NANOS;
+
   /** One try of a source's. It lasts until the node knows what has become of it. */
   private static final class Lull {
     final long tenure;
+    final long sinceNanos;
 
     /** Null until the source holds batches too. */
     @Nullable Membership target;
 
+    boolean isSlow;
     boolean isAnswered;
     boolean isConnected = true;
 
-    Lull(long tenure) {
+    Lull(long tenure, long sinceNanos) {
       this.tenure = tenure;
+      this.sinceNanos = sinceNanos;
     }
 
     /** Returns whether the source may give the partitions away, and count on this node. */
@@ -53,7 +60,7 @@ final class Handovers {
   }
 
   void holdCalls(Membership source, long tenure) {
-    lulls.put(source, new Lull(tenure));
+    lulls.put(source, new Lull(tenure, memberships.nowNanos()));
     update();
   }
 
@@ -92,11 +99,19 @@ final class Handovers {
   void advance() {
     if (!lulls.isEmpty()) {
       lulls.forEach(this::answerIfDue);
+      lulls.values().forEach(this::noticeIfSlow);
     }
     if (owing != 0 && memberships.in(owing).stream().allMatch(node.batches::areOverOn)) {
       memberships.in(withheld).forEach(Membership::renew);
       owing = 0;
       withheld = 0;
+      update();
+    }
+  }
+
+  private void noticeIfSlow(Lull lull) {
+    if (!lull.isSlow && memberships.nowNanos() - lull.sinceNanos > CALLS_NANOS) {
+      lull.isSlow = true;
       update();
     }
   }
@@ -166,10 +181,12 @@ final class Handovers {
   private void update() {
     memberships.resting = owing;
     memberships.holdsCalls = false;
+    memberships.hurriesHolders = false;
     lulls.forEach(
         (source, lull) -> {
           memberships.resting |= lull.target == null ? 0 : source.bit();
           memberships.holdsCalls |= lull.isConnected;
+          memberships.hurriesHolders |= lull.isConnected && lull.isSlow && lull.target == null;
         });
     node.stalls.wakeAll();
   }

@@ -248,7 +248,10 @@ public final class Calls {
   /** Returns whether the strand had better take the lock than make a call. */
   boolean staysHere(Strand strand, Handle lock) {
     boolean stays =
-        !strand.section.awaitingResult && (!strand.mayCallElsewhere() || executors.runsHere(lock));
+        !strand.section.awaitingResult
+            && (!strand.mayCallElsewhere()
+                || executors.runsHere(lock)
+                || (memberships.hurriesHolders && strand.holds.count() > 0));
     if (stays) {
       stalls.done(strand);
     }

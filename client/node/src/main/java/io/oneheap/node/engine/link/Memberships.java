@@ -47,6 +47,9 @@ public final class Memberships {
   /** Whether a move bars new calls. */
   public boolean holdsCalls;
 
+  /** Whether a thread with a lock must not wait for that, since an open call may need its lock. */
+  public boolean hurriesHolders;
+
   public final Stamps stamps;
 
   private final Factory factory;

@@ -1,0 +1,78 @@
+package io.oneheap.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.Program;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code oneheap move} and {@code oneheap rebalance}, while two nodes share some locks. */
+class MovesIT {
+  private static final int TALLIES = 16;
+
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(spec -> spec.withStripes(2).withSize(1));
+
+  @TempDir Path folder;
+
+  @Test
+  void aDrainSurvivesItsCommandAndWrongArgumentsChangeNothing() {
+    List<TestNode> nodes = cluster.nodes(2);
+    List<Pending<Long>> work =
+        nodes.stream().map(node -> node.<Long>submit(MovesIT::count)).toList();
+    Cue.awaitFrom(nodes.get(1), work.get(1), "counting");
+
+    assertThat(begin("move", "--partitions=9-3", "--to=1").finish().err())
+        .contains("'9-3' names no partitions");
+    assertThat(begin("move", "--partitions=3", "--to=2").finish().err())
+        .contains("--to must be from 0 to 1");
+    assertThat(run("move", "--partitions=0-3", "--to=1", "--dry-run"))
+        .contains("Would move 2 partitions");
+    try (Program killed = begin("rebalance", "--drain=0")) {
+      killed.awaitOutput("copied");
+    }
+    run("rebalance", "--drain=0");
+
+    assertThat(run("status")).contains("Stripe 0 has 1 of 1024", "Stripe 1 has 1023 of 1024");
+    assertThat(run("roots")).contains("tally0", "tally" + (TALLIES - 1));
+    nodes.forEach(node -> node.run(heap -> Cue.give("stop")));
+    long counted = work.stream().mapToLong(Pending::get).sum();
+    assertThat(
+            cluster
+                .node()
+                .<Long>call(
+                    heap ->
+                        IntStream.range(0, TALLIES)
+                            .mapToLong(i -> Tally.of(heap, "tally" + i).read())
+                            .sum()))
+        .isEqualTo(counted);
+  }
+
+  private static Long count(Heap heap) throws InterruptedException {
+    long counted = 0;
+    for (; !Cue.isGiven("stop"); Cue.give("counting")) {
+      Tally.of(heap, "tally" + counted++ % TALLIES).add(1);
+      Thread.sleep(1);
+    }
+    return counted;
+  }
+
+  private String run(String... arguments) {
+    return begin(arguments).finish().succeeded().out();
+  }
+
+  private Program begin(String... arguments) {
+    Stream<String> where = Stream.of("--config", cluster.servers().file().toString());
+    return Program.oneheap(
+        folder, Stream.concat(Stream.of(arguments), where).toArray(String[]::new));
+  }
+}
