@@ -108,6 +108,11 @@ public final class Ids {
     return (id & (BUCKET | COORDINATES)) != 0;
   }
 
+  /** Returns whether an object is only ever written under its own lock. Waiters are not. */
+  public static boolean coversItself(long id) {
+    return isBucket(id) && !isWaits(id);
+  }
+
   public static boolean isWellKnown(long id) {
     return !isBucket(id) && id < of(WELL_KNOWN_SERIALS, 0);
   }

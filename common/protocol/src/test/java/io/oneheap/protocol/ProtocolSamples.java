@@ -139,6 +139,8 @@ final class ProtocolSamples {
     to.await(ID);
     to.watch(ID, -1);
     to.unwatch(ID);
+    to.cover(ID, new long[] {13, 14});
+    to.coversReturned(60);
     to.subscribe(ID, Limits.PUSHES);
     to.giveBack(ID, 10, Mode.NONE, 11, 56, Exposures.NONE.plus(0, 4).plus(7, Exposures.UNSAVED));
     to.seen(57);
@@ -201,6 +203,10 @@ final class ProtocolSamples {
     to.patch(ID, 10, new Input(new byte[] {1, 1, 0}));
     to.invalidate(ID);
     to.changed(ID, 59);
+    to.covered(ID, new long[] {13, 14});
+    to.uncovered(ID);
+    to.recallCovers(60);
+    to.coverLimit(61);
     to.page(11, 12, new long[] {13, 14}, true);
     to.probe(ID, 15);
     to.busy(ID, 16);

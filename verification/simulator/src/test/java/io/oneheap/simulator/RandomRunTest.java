@@ -88,6 +88,8 @@ class RandomRunTest {
           "moving a server begins",
           "prepared",
           "reach",
+          "covered",
+          "coversReturned",
           "voted",
           "settled",
           "fault: stripe down",

@@ -68,6 +68,7 @@ public final class Batch {
 
   private List<Lock> pinned = List.of();
   private List<Lock> pinnedByReaders = List.of();
+  private List<Cover> suspended = List.of();
 
   // Most batches have one waiter and one lock, and so need no lists.
   private @Nullable Waiter firstWaiter;
@@ -112,6 +113,12 @@ public final class Batch {
     lock.closeLane();
     lock.pins++;
     lock.handle.disturb();
+  }
+
+  /** Notes that this may write under a lock, in objects that have no overlay to show it. */
+  public void suspendCoverOf(Lock lock) {
+    suspended = Lists.plus(suspended, lock.cover());
+    lock.cover().suspend();
   }
 
   public boolean hasPinned() {
@@ -164,6 +171,10 @@ public final class Batch {
     settled = true;
     failure = cause;
     dependencies = Dependencies.NONE;
+    if (!suspended.isEmpty()) {
+      suspended.forEach(cover -> cover.resume(stamp));
+      suspended = List.of();
+    }
     if (firstLeft != null) {
       handOn(firstLeft);
       firstLeft = null;

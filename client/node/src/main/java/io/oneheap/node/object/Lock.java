@@ -93,6 +93,7 @@ public final class Lock extends LockWord {
   /** The threads that have read under it with an unshared lock, and for which the grant stays. */
   private @Nullable List<Waiter> keepers;
 
+  private @Nullable Cover cover;
   private int bypasses;
   private @Nullable ArrayDeque<Waiter> queue;
 
@@ -107,6 +108,28 @@ public final class Lock extends LockWord {
 
   public Mode granted() {
     return MODES[granted];
+  }
+
+  public Cover cover() {
+    if (cover == null) {
+      cover = new Cover();
+      cover.granted(granted() != Mode.NONE);
+    }
+    return cover;
+  }
+
+  /** Notes that the node keeps nothing of the lock from now on. */
+  public void forget() {
+    if (cover != null) {
+      cover.forget();
+    }
+  }
+
+  private void setGranted(Mode mode) {
+    granted = code(mode);
+    if (cover != null) {
+      cover.granted(mode != Mode.NONE);
+    }
   }
 
   public Mode requested() {
@@ -419,7 +442,7 @@ public final class Lock extends LockWord {
 
   public void grant(Mode mode, long newToken, long nowNanos) {
     closeLane();
-    granted = code(mode);
+    setGranted(mode);
     token = newToken;
     usedSinceGrant = false;
     if (mode.covers(requested())) {
@@ -470,7 +493,7 @@ public final class Lock extends LockWord {
   /** Notes that the grant is now only {@code kept}. */
   public void reduce(Mode kept) {
     closeLane();
-    granted = code(kept);
+    setGranted(kept);
     passesOn = false;
     keep = code(Mode.WRITE);
     if (kept == Mode.NONE) {

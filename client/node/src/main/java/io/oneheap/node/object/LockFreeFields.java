@@ -46,6 +46,9 @@ public abstract class LockFreeFields extends Ref {
   /** Set by the cache, to hear of the next use, and cleared by that. See {@link NotedUses}. */
   public volatile boolean watched;
 
+  /** That of the lock under which alone the followed copy can change, if the node has asked. */
+  public volatile @Nullable Cover cover;
+
   /** The object's stripe. It is set before the copy opens. */
   public byte stripe;
 
@@ -108,6 +111,13 @@ public abstract class LockFreeFields extends Ref {
     // Testing an object's class is what loads it.
     int found = instance instanceof Handle || (Object) entry instanceof Handle ? 1 : 0;
     return copy == null ? found : found + copy.first.length + copy.numbers.length;
+  }
+
+  /** Returns whether the copy's {@link #cover} holds. Ask before loading the copy. */
+  public boolean isCoveredAt(long through) {
+    Cover known = cover;
+    // In between, the object may have lost the cover, and its lock may have come back.
+    return known != null && known.holdsAt(through) && cover == known;
   }
 
   /** Sends every locked read to the slow path. */

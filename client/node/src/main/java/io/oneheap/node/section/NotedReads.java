@@ -38,6 +38,8 @@ public final class NotedReads {
   /** The {@link Timeline#bitOf bit} of each object that the moment has shown. */
   public long shown;
 
+  private boolean hasNotes;
+
   /** The newest stamp that a read may show. */
   private long limit;
 
@@ -143,13 +145,17 @@ public final class NotedReads {
     return early.locks.any();
   }
 
-  /** Notes that an object's stripe has reached a stamp, and that its lease is good. */
-  void checked(Handle handle, long newest, long vouchedStripes, long floor) {
+  /**
+   * Notes that a set of stripes have reached a stamp, and that their leases are good. The set is
+   * empty if only a cover has let the thread read.
+   */
+  void checked(long reached, long newest, long vouchedStripes, long floor) {
     if (newest != limit) {
       forget(); // The others were checked against another stamp.
     }
     limit = newest;
-    stripes |= 1L << handle.stripe;
+    stripes |= reached;
+    hasNotes = true;
     vouched = vouchedStripes;
     highestFloor = floor;
   }
@@ -171,7 +177,8 @@ public final class NotedReads {
 
   /** Call this when the floor, the moment or the locks change, or the lists that take reads. */
   void forget() {
-    if (stripes != 0) {
+    if (hasNotes) {
+      hasNotes = false;
       stripes = 0;
       last = 0;
       Arrays.fill(known, 0);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each stripe's stream comes at its own pace. So the node has a <i>floor</i>, the highest stamp
  * that any of its threads has seen or is ordered after, and a thread reads a copy only once its
- * stripe has reached that. It takes the floor as each read begins, so that a wait for it ends. A
+ * stripe has reached that, or a grant covers the copy. It takes the floor as each read begins, so that a wait for it ends. A
  * moment starts at the floor, and moves up as it meets newer copies.
  *
  * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
@@ -247,13 +247,15 @@ public final class ReadView {
   private @Nullable SlotSource checkedSource(Handle handle, boolean isWhole, int ownDrafts) {
     Membership owner = memberships.of(handle.id());
     long through = throughOf(owner);
+    boolean isBehind = through != NOT_OPEN && through < limit();
+    long good = isBehind ? memberships.goodThrough(handle, owner, through) : through;
     SlotSource source = isWhole ? handle.clean() : handle.sourceBeneath(ownDrafts);
     boolean hasUnsharedLock = reads.early.locks.any();
     // The handle's stamp is loaded after the copy, and so is that copy's or a later one.
     if (source == null
         || handle.stripe != owner.stripe // It has just moved.
         || (hasUnsharedLock && !isWhole)
-        || !admits(owner.stripe, handle.since, through)) {
+        || !admits(owner.stripe, handle.since, through, good)) {
       return null;
     }
     noteRead(handle);
@@ -261,7 +263,7 @@ public final class ReadView {
       // What is noted outlives a call, and then serves its section only if it was at the floor.
       long vouched = inSnapshot ? -1L : limit() == floor ? holds.stripes() : 0;
       boolean heedsFloor = memberships.isStriped() && !inSnapshot && !servesCalls;
-      noted.checked(handle, limit(), vouched, heedsFloor ? floor : Long.MAX_VALUE);
+      noted.checked(isBehind ? 0 : 1L << handle.stripe, limit(), vouched, heedsFloor ? floor : Long.MAX_VALUE);
       noted.add(handle);
     }
     return source;
@@ -424,10 +426,12 @@ public final class ReadView {
 
   /**
    * Returns whether the thread may read a copy that is good from {@code since} up to {@code
-   * through}. If so, its floor and its moment have risen to that copy.
+   * good}. If so, its floor and its moment have risen to that copy.
+   *
+   * @param through how far its stripe had come, which is less than that for a covered copy
    */
-  public boolean admits(int stripe, long since, long through) {
-    if (Math.max(limit(), since) > through) {
+  public boolean admits(int stripe, long since, long through, long good) {
+    if (Math.max(limit(), since) > good) {
       return false;
     } else if (!isInMoment()) {
       raiseFloor(since);
@@ -438,7 +442,7 @@ public final class ReadView {
       }
       moveTo(since);
     }
-    shown.add(stripe, through);
+    shown.add(stripe, through, good);
     return true;
   }
 

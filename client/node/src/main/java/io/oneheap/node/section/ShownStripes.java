@@ -14,6 +14,10 @@ public final class ShownStripes {
 
   private long stripes;
   private long[] unchangedThrough;
+
+  /** How far each stream had come by then. A covered copy is known to last beyond that. */
+  private long[] heardThrough;
+
   private long lowest = Long.MAX_VALUE;
 
   /** The ids of all that was shown, or null if only its bits are known. */
@@ -21,6 +25,7 @@ public final class ShownStripes {
 
   ShownStripes(int count) {
     unchangedThrough = new long[count];
+    heardThrough = new long[count];
   }
 
   /** Returns the set of them. */
@@ -28,8 +33,9 @@ public final class ShownStripes {
     return stripes;
   }
 
-  public long unchangedThrough(int stripe) {
-    return unchangedThrough[stripe];
+  /** Returns the place in a stripe's stream after which any change to what was shown comes. */
+  public long heardThrough(int stripe) {
+    return heardThrough[stripe];
   }
 
   /** Returns the latest stamp that suits all that was shown, or the greatest number. */
@@ -37,21 +43,26 @@ public final class ShownStripes {
     return lowest;
   }
 
-  /** Notes a read of a copy that was loaded after its stripe had reached {@code through}. */
-  void add(int stripe, long through) {
+  /** Notes a read of a copy that was loaded after its stripe had reached {@code through}, and that lasts up to {@code good}. */
+  void add(int stripe, long through, long good) {
     if ((stripes >>> stripe & 1) == 0) {
       if (stripe >= unchangedThrough.length) { // The strand is older than the node's first join.
         unchangedThrough = Arrays.copyOf(unchangedThrough, stripe + 1);
+        heardThrough = Arrays.copyOf(heardThrough, stripe + 1);
       }
-      unchangedThrough[stripe] = through;
+      heardThrough[stripe] = through;
+      unchangedThrough[stripe] = good;
       stripes |= 1L << stripe;
-      lowest = Math.min(lowest, through);
+    } else if (good < unchangedThrough[stripe]) {
+      unchangedThrough[stripe] = good;
     }
+    lowest = Math.min(lowest, good);
   }
 
   /** Notes that what a stripe has shown is still the same at a later stamp. */
   public void extend(int stripe, long through) {
-    unchangedThrough[stripe] = through;
+    heardThrough[stripe] = through;
+    unchangedThrough[stripe] = Math.max(unchangedThrough[stripe], through);
     lowest = Long.MAX_VALUE;
     for (long left = stripes; left != 0; left &= left - 1) {
       lowest = Math.min(lowest, unchangedThrough[Long.numberOfTrailingZeros(left)]);

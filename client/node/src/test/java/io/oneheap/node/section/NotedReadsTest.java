@@ -76,7 +76,7 @@ class NotedReadsTest {
   }
 
   private void read(Handle handle, long floor) {
-    noted.checked(handle, floor, BOTH, floor);
+    noted.checked(1L << handle.stripe, floor, BOTH, floor);
     noted.add(handle);
   }
 

@@ -13,6 +13,7 @@ final class Tags {
   static final int GARBAGE = 0x60;
   static final int WATCH = 0x90;
   static final int MOVE = 0xD0;
+  static final int COVER = 0xE0;
 
   private Tags() {}
 

@@ -14,6 +14,7 @@ public interface ToNode
         CommitMessages.ToNode,
         LockMessages.ToNode,
         CopyMessages.ToNode,
+        CoverMessages.ToNode,
         WatchMessages.ToNode,
         DelegationMessages.ToNode,
         MomentMessages.ToNode,

@@ -10,6 +10,7 @@ public final class ToNodeCodec extends FrameWriter
         CommitCodec.ToNodeWriter,
         LockCodec.ToNodeWriter,
         CopyCodec.ToNodeWriter,
+        CoverCodec.ToNodeWriter,
         WatchCodec.ToNodeWriter,
         DelegationCodec.ToNodeWriter,
         MomentCodec.ToNodeWriter,
@@ -27,6 +28,7 @@ public final class ToNodeCodec extends FrameWriter
       case Tags.COMMIT -> CommitCodec.readToNode(tag, in, to);
       case Tags.LOCK -> LockCodec.readToNode(tag, in, to);
       case Tags.COPY -> CopyCodec.readToNode(tag, in, to);
+      case Tags.COVER -> CoverCodec.readToNode(tag, in, to);
       case Tags.WATCH -> WatchCodec.readToNode(tag, in, to);
       case Tags.DELEGATION -> DelegationCodec.readToNode(tag, in, to);
       case Tags.MOMENT -> MomentCodec.readToNode(tag, in, to);

@@ -12,6 +12,7 @@ public interface ToStripe
         CommitMessages.ToStripe,
         LockMessages.ToStripe,
         CopyMessages.ToStripe,
+        CoverMessages.ToStripe,
         WatchMessages.ToStripe,
         DelegationMessages.ToStripe,
         MomentMessages.ToStripe,

@@ -10,6 +10,7 @@ public final class ToStripeCodec extends FrameWriter
         CommitCodec.ToStripeWriter,
         LockCodec.ToStripeWriter,
         CopyCodec.ToStripeWriter,
+        CoverCodec.ToStripeWriter,
         WatchCodec.ToStripeWriter,
         DelegationCodec.ToStripeWriter,
         MomentCodec.ToStripeWriter,
@@ -27,6 +28,7 @@ public final class ToStripeCodec extends FrameWriter
       case Tags.COMMIT -> CommitCodec.readToStripe(tag, in, to);
       case Tags.LOCK -> LockCodec.readToStripe(tag, in, to);
       case Tags.COPY -> CopyCodec.readToStripe(tag, in, to);
+      case Tags.COVER -> CoverCodec.readToStripe(tag, in, to);
       case Tags.WATCH -> WatchCodec.readToStripe(tag, in, to);
       case Tags.DELEGATION -> DelegationCodec.readToStripe(tag, in, to);
       case Tags.MOMENT -> MomentCodec.readToStripe(tag, in, to);

@@ -29,6 +29,11 @@ public record CommonLocks(long since, long inner, int near) {
         || (since <= afterStamp && (isAmong(inner, locks) || isAmong(nearLock(id), locks)));
   }
 
+  /** Returns false if the latest changes are known to have had only other locks in common. */
+  public boolean mayInclude(long id, long lock) {
+    return (inner == 0 && near == NO_NEAR) || inner == lock || nearLock(id) == lock;
+  }
+
   /**
    * Returns what is known after one more change, which takes the object from one stamp to the next.
    *

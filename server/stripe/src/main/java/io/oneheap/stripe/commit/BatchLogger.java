@@ -34,6 +34,7 @@ public final class BatchLogger {
   private final ServerSettings settings;
   private final Ownership own;
   private final Consumer<Input> check;
+  private final CoverCheck covers;
   private final Consumer<Input> beforeLogging;
   private final OpenParts openParts;
   private final Forecast forecast;
@@ -61,6 +62,7 @@ public final class BatchLogger {
       Appender log,
       ServerSettings settings,
       Consumer<Input> check,
+      CoverCheck covers,
       Consumer<Input> beforeLogging) {
     this.saved = saved;
     this.clock = clock;
@@ -68,6 +70,7 @@ public final class BatchLogger {
     this.settings = settings;
     this.own = new Ownership(saved.stripes().isStriped(), saved.partitions()::owns);
     this.check = check;
+    this.covers = covers;
     this.beforeLogging = beforeLogging;
     this.openParts = new OpenParts(saved.parts());
     this.forecast = saved.store().newForecast(Capacity.uncountedBytes(settings));
@@ -81,12 +84,33 @@ public final class BatchLogger {
       return; // A resend. The welcome gives its result.
     }
     LongList ids = accept(sent, window);
-    if (openParts.holdsBack(sent.incarnation(), ids)) {
-      openParts.inTurn(
-          sent.incarnation(), ids, sent.changes().remaining(), blocked -> logBatch(sent, blocked));
+    if (openParts.holdsBack(sent.incarnation(), ids) || breaksCover(sent, ids)) {
+      inTurn(sent, ids, ids, blocked -> logBatch(sent, blocked));
     } else {
       logBatch(sent, false);
     }
+  }
+
+  private boolean breaksCover(Sent sent, LongList changed) {
+    return covers.recall(changed, sent.premises().locks()) != CoverCheck.CLEAR;
+  }
+
+  /**
+   * Logs something behind all that its node has sent. It waits for the covers of the objects that
+   * it changes, and for the open parts on those that it {@code awaits}.
+   */
+  private void inTurn(Sent sent, LongList changed, LongList awaits, OpenParts.Logging logging) {
+    openParts.inTurn(
+        sent.incarnation(),
+        awaits,
+        () -> covers.recall(changed, sent.premises().locks()),
+        sent.changes().remaining(),
+        logging);
+  }
+
+  /** Logs what no longer waits for a cover. */
+  public void logAllDue() {
+    openParts.logAllDue();
   }
 
   /** Returns false for a resend. Otherwise {@link #logSpeculation} must follow. */
@@ -113,11 +137,7 @@ public final class BatchLogger {
     // Only a run's refusal needs what it holds, to decline its calls.
     Sent kept = fits || Answers.isRun(sent.changes()) ? sent : sent.emptied();
     LongList ids = accept(kept, window);
-    openParts.inTurn(
-        sent.incarnation(),
-        LongList.of(),
-        kept.changes().remaining(),
-        blocked -> logPart(kept, part, ids, fits));
+    inTurn(kept, ids, LongList.of(), blocked -> logPart(kept, part, ids, fits && !blocked));
   }
 
   /** Takes an outcome from a part's writer. An abort may come ahead of the part. */
@@ -172,7 +192,7 @@ public final class BatchLogger {
 
   /** Runs an action once all that a node has sent so far is logged. */
   public void afterHeldBack(long incarnation, Runnable action) {
-    openParts.inTurn(incarnation, LongList.of(), 0, blocked -> action.run());
+    openParts.inTurn(incarnation, LongList.of(), () -> CoverCheck.CLEAR, 0, blocked -> action.run());
   }
 
   public long heldBackBytes() {

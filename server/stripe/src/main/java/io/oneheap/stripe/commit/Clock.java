@@ -107,7 +107,21 @@ public final class Clock {
     }
     check(stamp);
     highestShown = stamp;
-    if (stamp > loggedCeiling - HEADROOM / 2) {
+    keepCeilingAbove(stamp, HEADROOM / 2);
+  }
+
+  /**
+   * Precedes a renewal, whose node may use its covers up to the saved ceiling. That should last
+   * until the next renewal. It may append a record.
+   */
+  public void renewing() {
+    if (isStriped) {
+      keepCeilingAbove(Math.max(highestKnown(), stampOfDate()), HEADROOM * 3 / 4);
+    }
+  }
+
+  private void keepCeilingAbove(long stamp, long margin) {
+    if (stamp > loggedCeiling - margin) {
       loggedCeiling = stamp + HEADROOM;
       log.append(out -> Records.ceiling(out, stamp + HEADROOM));
     }
@@ -140,6 +154,11 @@ public final class Clock {
 
   public boolean isStriped() {
     return isStriped;
+  }
+
+  /** Returns a stamp that every later view starts at or above. */
+  public long savedCeiling() {
+    return saved.stampBound();
   }
 
   public long highestShown() {

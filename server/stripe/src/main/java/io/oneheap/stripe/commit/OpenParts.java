@@ -1,5 +1,7 @@
 package io.oneheap.stripe.commit;
 
+import java.util.function.LongSupplier;
+
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -20,22 +22,26 @@ import java.util.stream.LongStream;
  * held back, with all that its node sends after it.
  *
  * <p>A part may stay open for as long as another stripe is down. So a batch is held back only
- * briefly, and then turned away, for its node to send again.
+ * briefly, and then turned away, for its node to send again. One that waits for the recall of a
+ * cover is treated in the same way.
  */
 final class OpenParts {
   /** No batch waits for longer, nor for a part that has been open for longer. */
   private static final long PATIENCE_NANOS = 250_000_000;
 
+  /** The same for a recall, which a node that is running answers at once. */
+  private static final long RECALL_PATIENCE_NANOS = 50_000_000;
+
   /** Logs something whose turn has come. */
   interface Logging {
-    /** It is {@code blocked} if an open part still changes one of its objects. */
+    /** It is {@code blocked} if an open part still changes one of its objects, or a cover is out. */
     void log(boolean blocked);
   }
 
   private record Open(long vote, LongList ids, int bytes) {}
 
   /** What waits to be logged, until no open part changes any of {@code ids}. */
-  private record Held(LongSet ids, int bytes, long sinceNanos, Logging logging) {}
+  private record Held(LongSet ids, LongSupplier recall, int bytes, long sinceNanos, Logging logging) {}
 
   private final Map<PartId, Open> open = new HashMap<>();
 
@@ -56,17 +62,22 @@ final class OpenParts {
 
   /** Returns whether a node's next batch, which changes these objects, cannot simply be logged. */
   boolean holdsBack(long incarnation, LongList ids) {
-    return !open.isEmpty() && (held.containsKey(incarnation) || meet(ids, objects.keySet()));
+    return (!held.isEmpty() && held.containsKey(incarnation))
+ || (!open.isEmpty() && meet(ids, objects.keySet()));
   }
 
-  /** Logs something after all that is held back for the node, once its own wait is over. */
-  void inTurn(long incarnation, LongList ids, int bytes, Logging logging) {
-    if (!holdsBack(incarnation, ids)) {
+  /**
+   * Logs something after all that is held back for the node, once its own wait is over.
+   *
+   * @param recall does {@link CoverCheck#recall} for it
+   */
+  void inTurn(long incarnation, LongList ids, LongSupplier recall, int bytes, Logging logging) {
+    if (!holdsBack(incarnation, ids) && recall.getAsLong() == CoverCheck.CLEAR) {
       logging.log(false);
       return;
     }
     ArrayDeque<Held> queue = held.computeIfAbsent(incarnation, first -> new ArrayDeque<>());
-    queue.add(new Held(new LongOpenHashSet(ids), bytes, nowNanos, logging));
+    queue.add(new Held(new LongOpenHashSet(ids), recall, bytes, nowNanos, logging));
     if (queue.size() == 1) {
       logDue(incarnation);
     }
@@ -129,7 +140,10 @@ final class OpenParts {
     held.remove(incarnation);
   }
 
-  private void logAllDue() {
+  void logAllDue() {
+    if (held.isEmpty()) {
+ return;
+}
     for (long incarnation : held.keySet().toLongArray()) {
       logDue(incarnation);
     }
@@ -142,11 +156,14 @@ final class OpenParts {
       long[] openSince =
           first.ids().longStream().filter(objects::containsKey).map(objects::get).toArray();
       long sinceNanos = LongStream.of(openSince).reduce(first.sinceNanos(), Math::min);
-      if (openSince.length > 0 && nowNanos - sinceNanos < PATIENCE_NANOS) {
+      long recallNanos = first.recall().getAsLong();
+      boolean isCovered = recallNanos != CoverCheck.CLEAR;
+      if ((openSince.length > 0 && nowNanos - sinceNanos < PATIENCE_NANOS)
+          || (isCovered && recallNanos < RECALL_PATIENCE_NANOS)) {
         held.put(incarnation, queue);
         return;
       }
-      queue.removeFirst().logging().log(openSince.length > 0);
+      queue.removeFirst().logging().log(openSince.length > 0 || isCovered);
     }
   }
 

@@ -46,6 +46,7 @@ public final class CopyTracker {
   private record Refresh(NodeStream stream, Want want) {}
 
   public final Watchers watchers;
+  public final Covers covers;
 
   private final ObjectStore store;
   private final PartWaits waits;
@@ -57,6 +58,10 @@ public final class CopyTracker {
   private final Followers followers = new Followers();
   private final Int2ObjectOpenHashMap<NodeCopies> nodes = new Int2ObjectOpenHashMap<>();
   private final LongList warming = new LongArrayList();
+
+  /** The objects of the last answer to a want. */
+  private final LongList brought = new LongArrayList();
+
   private final List<Push> due = new ArrayList<>();
   private final List<Refresh> refreshes = new ArrayList<>();
 
@@ -79,6 +84,7 @@ public final class CopyTracker {
     this.store = store;
     this.neighbours = new Neighbours(store);
     this.watchers = new Watchers(store, budgetBytes);
+    this.covers = new Covers(store, () -> budgetBytes.getAsLong() / 2);
     this.histories = new PatchHistories(store, budgetBytes.getAsLong());
   }
 
@@ -99,10 +105,11 @@ public final class CopyTracker {
   }
 
   public void tick() {
+    long budget = budgetBytes.getAsLong();
     if (4 * (followers.size() - followed) > followed) {
       followers.sweepNextSlice(number -> !nodes.containsKey(number));
     }
-    while (followers.bytes() > budgetBytes.getAsLong()) {
+    while (followers.bytes() > Math.max(budget / 2, budget - covers.bytes())) {
       followers.emptyNextSlice(this::stopFollowing);
     }
   }
@@ -130,6 +137,7 @@ public final class CopyTracker {
       whenSettled(want.id(), node.stream, () -> answerUnlessFollowed(node, want));
     } else if (follow(node, want.id())) {
       bringUpToDate(node, want);
+      covers.tell(node.stream, brought);
     }
   }
 
@@ -244,11 +252,15 @@ public final class CopyTracker {
     } else {
       follow(node, want.id());
       bringUpToDate(node, want);
+      if (want.stamp() != Want.NO_COPY) { // A node that reads with no lock has no use for covers.
+        covers.tell(node.stream, brought);
+      }
     }
   }
 
   private void bringUpToDate(NodeCopies node, Want want) {
     long id = want.id();
+    brought.clear();
     // Stamp 0 names no one version: a bucket is back at it whenever it is emptied.
     if (want.stamp() > 0 && want.stamp() == store.stamp(id)) {
       node.stream.outbox.now().unchanged(id, want.stamp());
@@ -258,6 +270,7 @@ public final class CopyTracker {
       }
       send(node, id, store.read(id));
     }
+    brought.add(id);
   }
 
   /** Sends just what a version lacks, if that is known. */
@@ -271,10 +284,14 @@ public final class CopyTracker {
 
   /** These go first, so that the thread that waits for the object wakes with all in place. */
   public void sendNeighbours(NodeCopies node, long start) {
+    brought.clear();
     neighbours.walk(
         start,
         id -> id != start && followIfSettled(node, id),
-        (id, version) -> send(node, id, version));
+        (id, version) -> {
+send(node, id, version);
+brought.add(id);
+});
   }
 
   /** Returns the object that a bucket's saved entry leads to, or 0. */
@@ -334,6 +351,19 @@ public final class CopyTracker {
     }
   }
 
+  /** Ends an object's cover. Its followers hear of that before any later grant. */
+  public void uncover(long id) {
+    covers.end(id);
+    followers.forEach(
+        id,
+        number -> {
+          NodeCopies node = nodes.get(number);
+          if (node != null) {
+            node.stream.outbox.soon().uncovered(id);
+          }
+        });
+  }
+
   /** Prepares for changes to these objects. */
   public void foresee(LongList ids) {
     followers.warm(ids);
@@ -381,6 +411,7 @@ public final class CopyTracker {
 
   public void freed(LongList ids) {
     ids.forEach(id -> outdate(id, 0, 0));
+    ids.forEach(covers::forget);
     due.clear();
   }
 

@@ -79,6 +79,15 @@ final class Followers {
     return true;
   }
 
+  /** Reports an object's followers. {@code action} must not use the table. */
+  void forEach(long id, IntConsumer action) {
+    for (int at = runs.seek(id) - 1; at >= 0; at--) {
+      if ((runs.get(at) & bit(id)) != 0) {
+        action.accept(number(runs.get(at)));
+      }
+    }
+  }
+
   /** Returns whether the pair was there. */
   boolean remove(long id, int number) {
     int at = indexOf(id, number);

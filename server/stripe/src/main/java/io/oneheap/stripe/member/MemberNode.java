@@ -21,6 +21,9 @@ public final class MemberNode {
   /** Stands for this member in tables. Not reused within a view. */
   public final int number;
 
+  /** The highest stamp as of which this view has let the node read its covered copies. */
+  public long coverLimit;
+
   private Life life = Life.LIVE;
   private @Nullable NodeStream stream;
 

@@ -1,5 +1,7 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.stripe.locks.CoverRecalls;
+
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
@@ -73,6 +75,7 @@ public final class ActiveView implements StateObserver {
   final Resolver resolver;
   final CopyTracker copies;
   final LockTable locks;
+  final CoverRecalls coverRecalls;
   final OpenSnapshots snapshots;
   final PastReader moments;
   final Cycles cycles;
@@ -120,13 +123,14 @@ public final class ActiveView implements StateObserver {
     LeaseLength lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
     this.clock = new Clock(saved, log, calendar, settings);
     this.streams = new NodeStreams(clock::through);
-    this.batches = new BatchLogger(saved, clock, log, settings, this::check, this::beforeLogging);
+    this.batches = new BatchLogger(saved, clock, log, settings, this::check, this::recallCovers, this::beforeLogging);
     this.resolver = new Resolver(saved, log, batches, others, settings, meters);
     PartWaits waits = new PartWaits(saved);
     this.absences = new Absences(saved.store(), clock);
     LongSupplier trackingBytes = () -> Capacity.trackingBytes(settings, saved.store());
     this.copies = new CopyTracker(saved.store(), waits, absences, outboxes, trackingBytes);
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
+    this.coverRecalls = new CoverRecalls(copies, locks.holders, clock, batches::logAllDue);
     this.grantBudget = new GrantBudget(locks.holders, trackingBytes);
     this.snapshots = new OpenSnapshots(saved.store(), settings, isStriped);
     this.moments =
@@ -209,6 +213,7 @@ public final class ActiveView implements StateObserver {
     time.tick();
     admissions.tick(renewableNanos);
     resolver.tick(elapsedNanos);
+    coverRecalls.tick(elapsedNanos);
     batches.tick(elapsedNanos);
     locks.tick();
     grantBudget.tick(elapsedNanos);
@@ -234,6 +239,7 @@ public final class ActiveView implements StateObserver {
     meters.savedThrough(saved.lastStamp());
     absences.resume();
     copies.sendRefreshes();
+    copies.covers.appliedThrough(saved.lastStamp());
     copies.watchers.answer();
     streams.endPass();
     moves.afterPass();
@@ -263,6 +269,10 @@ public final class ActiveView implements StateObserver {
     if (Answers.isRun(changes)) {
       calls.check(changes);
     }
+  }
+
+  private long recallCovers(LongList ids, List<Long> heldLocks) {
+    return coverRecalls.recall(ids, heldLocks);
   }
 
   private void beforeLogging(Input changes) {

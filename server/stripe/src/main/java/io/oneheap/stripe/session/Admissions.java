@@ -290,6 +290,7 @@ final class Admissions {
     MemberNode member = node.member;
     active.notices.info("Node {} {}", member, cause);
     member.expiryLogged();
+    active.clock.seen(member.coverLimit); // It may have read its copies as of that stamp.
     active.batches.expiring(member.incarnation);
     active.log.append(out -> Records.expiry(out, member.incarnation));
     if (node.session != null) {

@@ -1,5 +1,7 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.protocol.message.CoverMessages;
+
 import static io.oneheap.stripe.session.NodeSession.expect;
 
 import io.oneheap.protocol.Answers;
@@ -280,6 +282,22 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void cover(long lock, long[] ids) {
+    NodeStream stream = session.stream();
+    stream.checkBacklog();
+    expect(ids.length <= CoverMessages.MAX_OBJECTS, "so large a cover");
+    if (active().isStriped) {
+      active().copies.covers.propose(stream, lock, ids, active().clock.lastGiven());
+    }
+  }
+
+  @Override
+  public void coversReturned(long ticket) {
+    MemberNode holder = session.welcomedNode().member;
+    active().coverRecalls.returned(holder, ticket);
+  }
+
+  @Override
   public void watch(long id, long stamp) {
     NodeStream stream = session.stream();
     active().copies.watchers.watch(stream, id, stamp);
@@ -390,6 +408,7 @@ final class NodeMessages implements ToStripe {
   @Override
   public void leave() {
     AdmittedNode leaver = session.welcomedNode();
+    leaver.member.coverLimit = 0; // It has shown its highest stamp, and reads no more.
     active().admissions.expire(leaver, "left");
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.session;
 
+
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
@@ -84,6 +85,7 @@ public final class NodeSession {
   private @Nullable ActiveView active;
   private @Nullable AdmittedNode admitted;
   private boolean renewing;
+  private long toldCoverLimit;
   private @Nullable Long nextRenewal;
 
   public NodeSession(
@@ -308,6 +310,7 @@ public final class NodeSession {
     }
     renewing = true;
     active().log.afterConfirmation(() -> answerRenewal(stream, sentAt));
+    active().clock.renewing();
   }
 
   /** Waits for a mirror's word, since an active that was replaced lacks the latest changes. */
@@ -342,6 +345,11 @@ public final class NodeSession {
   private void answerRenewal(NodeStream stream, long sentAt) {
     if (phase != Phase.WELCOMED) {
       return;
+    }
+    if (active().isStriped && active().clock.savedCeiling() > toldCoverLimit) {
+      toldCoverLimit = active().clock.savedCeiling();
+      checkedInNode().member.coverLimit = toldCoverLimit;
+      outbox.now().coverLimit(toldCoverLimit);
     }
     stream.afterThrough().renewed(sentAt);
     sinceAnswer.heard();

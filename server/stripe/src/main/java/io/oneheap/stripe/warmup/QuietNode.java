@@ -25,6 +25,18 @@ abstract class QuietNode implements ToNode {
   public void busy(long lock, int number) {}
 
   @Override
+  public void covered(long lock, long[] ids) {}
+
+  @Override
+  public void uncovered(long id) {}
+
+  @Override
+  public void recallCovers(long ticket) {}
+
+  @Override
+  public void coverLimit(long stamp) {}
+
+  @Override
   public void changed(long id, long stamp) {}
 
   @Override

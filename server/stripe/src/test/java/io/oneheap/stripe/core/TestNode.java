@@ -331,6 +331,18 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
+  public void covered(long lock, long[] ids) {}
+
+  @Override
+  public void uncovered(long id) {}
+
+  @Override
+  public void recallCovers(long ticket) {}
+
+  @Override
+  public void coverLimit(long stamp) {}
+
+  @Override
   public void changed(long id, long stamp) {
     heard.add("changed " + name(id));
   }

@@ -37,6 +37,7 @@ public final class Census {
           "StripeLink.servers",
           "ServerCore.callers",
           "Neighbours.references",
+          "CopyTracker.brought",
           "AcceptedLinks.callers",
           "AcceptedLinks.newestById",
           "Witnesses.seenById",

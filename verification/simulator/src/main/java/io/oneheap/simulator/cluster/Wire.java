@@ -107,7 +107,7 @@ public final class Wire implements Connection, Connection.Listener {
 
   /** These would bury the rest of a trace. */
   private static final Set<String> UPKEEP =
-      Set.of("ping", "pong", "role", "tenures", "renew", "renewed");
+      Set.of("ping", "pong", "role", "tenures", "renew", "renewed", "coverLimit");
 
   final int stripe;
   public final Valve toServer = new Valve();

@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.cache;
 
+import io.oneheap.node.object.Cover;
+
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.link.Timeline;
@@ -237,8 +239,23 @@ public final class Copies {
 
   private void unfollow(Handle handle) {
     if (handle.followed) {
-      handle.followed = false;
+      stopFollowing(handle);
       handle.goodThrough = timelineOf(handle).through();
+    }
+  }
+
+  /** The stripe tells only its followers that an object has lost its cover. A bucket never does. */
+  private static void stopFollowing(Handle handle) {
+    handle.followed = false;
+    if (handle.cover != null && !Ids.isBucket(handle.id())) {
+      handle.cover = null;
+    }
+  }
+
+  public void onUncovered(long id) {
+    Handle handle = cache.peek(id);
+    if (handle != null && handle.followed) {
+      handle.cover = Cover.NONE;
     }
   }
 
@@ -319,7 +336,7 @@ public final class Copies {
   /** Forgets an evicted copy. An unsaved image is the only one there is, so it stays. */
   public void letGo(Handle handle) {
     if (handle.followed) {
-      handle.followed = false;
+      stopFollowing(handle);
       dropped.add(handle.id());
     }
     if (handle.creation == Creation.SAVED) {

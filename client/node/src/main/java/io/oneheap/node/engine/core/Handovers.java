@@ -127,6 +127,7 @@ final class Handovers {
     } else if (node.batches.areOverOn(source) && memberships.areServing(target.bit())) {
       // From now on the target may own the locks, and it waits only for its own lease.
       source.lease.endBy(target.lease.endNanos());
+      source.limitCovers(0); // The target knows of none.
       lull.isAnswered = true;
       source.link.send(stripe -> stripe.batchesEnded(lull.tenure));
     }

@@ -269,6 +269,32 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void covered(long lock, long[] objects) {
+    link.expectActive();
+    node.grants.onCovered(lock, objects);
+  }
+
+  @Override
+  public void uncovered(long object) {
+    link.expectActive();
+    node.copies.onUncovered(object);
+  }
+
+  @Override
+  public void recallCovers(long ticket) {
+    link.expectActive();
+    link.send(stripe -> stripe.coversReturned(ticket));
+  }
+
+  @Override
+  public void coverLimit(long stamp) {
+    link.expectActive();
+    if (!membership.isLeaving() && node.handovers.acceptsRenewalFrom(membership)) {
+      membership.limitCovers(stamp);
+    }
+  }
+
+  @Override
   public void changed(long object, long stamp) {
     link.expectActive();
     node.watches.onChanged(membership, object, stamp);

@@ -321,6 +321,9 @@ public final class Calls {
     call.sentAtTick = ticks;
     call.sentAtMicros = strand.holds.count() > 0 ? memberships.nowMicros() : 0;
     occupants.calls(strand, lock);
+    for (Lock held : Batches.locksOf(strand)) {
+      call.fate.suspendCoverOf(held);
+    }
     open.put(++lastNumber, call);
     byStrand.put(strand, call);
     called |= call.owner.bit();

@@ -44,6 +44,9 @@ public final class Membership {
   private boolean stopped;
   private Runnable onRemoved = () -> {};
 
+  /** The highest stamp as of which a covered copy may be read. */
+  private volatile long coverLimit;
+
   /** Whether the stripe was removed while the lease was good. */
   private boolean isReleased;
 
@@ -175,6 +178,15 @@ public final class Membership {
     onStamp(stamp);
   }
 
+  long coverLimit() {
+    return coverLimit;
+  }
+
+  /** With 0, no cover counts until the next renewal. */
+  public void limitCovers(long stamp) {
+    coverLimit = stamp;
+  }
+
   public void onEra(long saved) {
     era = saved;
   }
@@ -224,6 +236,7 @@ public final class Membership {
   /** The request goes behind the unacknowledged batches, so they still get their results. */
   public void leave() {
     leaving = true;
+    limitCovers(0);
     lease.end();
     link.send(ToStripe::leave);
   }

@@ -1,5 +1,9 @@
 package io.oneheap.node.engine.link;
 
+import io.oneheap.node.object.Creation;
+
+import io.oneheap.node.object.Handle;
+
 import static java.util.stream.Collectors.joining;
 
 import io.oneheap.node.object.Waiter;
@@ -247,6 +251,24 @@ public final class Memberships {
   /** Hangs up on the stripes that do not count yet, as the node leaves. */
   public void stopDialling() {
     follower.uncounted().forEach(Membership::stop);
+  }
+
+  /**
+   * Returns a stamp up to which an object's good copy lacks no change but the node's own overlays.
+   * Any thread may ask, before it loads the copy.
+   *
+   * <p>A cover ends with a message from this node, and a private object is created by one. That
+   * will follow the node's highest stamp, and so whatever then changes the object has a later one.
+   *
+   * @param through how far the owner's stream has come
+   */
+  public long goodThrough(Handle handle, Membership owner, long through) {
+    long highest = stamps.highest();
+    if (handle.creation == Creation.PRIVATE) {
+      return isStriped() ? Math.max(through, highest) : through;
+    }
+    long covered = Math.min(highest, owner.coverLimit());
+    return covered > through && handle.isCoveredAt(through) ? covered : through;
   }
 
   /** Returns a stamp that every stripe's stream has reached. */

@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.locks;
 
+import io.oneheap.node.object.Cover;
+
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.cache.Wants;
 import io.oneheap.node.engine.link.Membership;
@@ -102,6 +104,9 @@ public final class Grants {
     lock.handedOn(changes.now());
     if (Ids.isBucket(id)) {
       lock.cameEmpty = isEmpty(lock.handle);
+      if (memberships.isStriped() && Ids.coversItself(id)) {
+        lock.handle.cover = lock.cover();
+      }
       guesses.granted(lock.handle);
     } else {
       guesses.valueGranted(id);
@@ -109,6 +114,21 @@ public final class Grants {
     writeGrants += mode == Mode.WRITE ? 1 : 0;
     lock.wakeAhead();
     advance(lock);
+  }
+
+  /** Hears that a lock covers some objects. Its grant may be about to follow. */
+  public void onCovered(long lockId, long[] ids) {
+    Handle locked = cache.peek(lockId);
+    if (locked == null || !locked.isCached()) {
+      return;
+    }
+    Cover cover = (locked.lock != null ? locked.lock : lockOf(locked)).cover();
+    for (long id : ids) {
+      Handle handle = cache.peek(id);
+      if (handle != null && handle.followed) {
+        handle.cover = cover;
+      }
+    }
   }
 
   public void onRecall(long id, Mode keep) {
@@ -190,6 +210,7 @@ public final class Grants {
   }
 
   private void forget(Lock lock) {
+    lock.forget();
     Lock last = all.remove(all.size() - 1);
     if (last != lock) {
       last.place = lock.place;

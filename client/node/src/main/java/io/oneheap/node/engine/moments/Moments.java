@@ -159,6 +159,9 @@ public final class Moments {
         view.awaitedStamp = view.awaitedStamp == 0 ? needed : view.awaitedStamp;
         stripes |= view.shown.stripes();
       }
+      if (memberships.isStriped() && needed > owner.timeline.through() && !view.servesCalls()) {
+        CoverRequests.ask(strand, handle, owner.link);
+      }
       memberships.haveReached(stripes, needed, strand.waiter);
     } else {
       owner.stampWaits.ask(view.limit());
@@ -245,7 +248,7 @@ public final class Moments {
       int stripe = Long.numberOfTrailingZeros(left);
       Timeline timeline = memberships.get(stripe).timeline;
       if (timeline.isUnchangedSince(
-          shown.unchangedThrough(stripe),
+          shown.heardThrough(stripe),
           strand.reads.noted.shown,
           shown::mayInclude,
           strand.inherited)) {
@@ -382,15 +385,16 @@ public final class Moments {
     Membership owner = memberships.of(handle.id());
     long through = owner.timeline.through();
     long since = handle.shape() == Slots.COLLECTED ? 0 : handle.since;
-    if (view.admits(owner.stripe, since, through)) {
+    long good = handle.hasOverlays ? through : memberships.goodThrough(handle, owner, through);
+    if (view.admits(owner.stripe, since, through, good)) {
       return true;
     } else if (!view.isInMoment()) {
       return false;
-    } else if (view.admits(owner.stripe, strand.inherited.since(handle), through)) {
+    } else if (view.admits(owner.stripe, strand.inherited.since(handle), through, good)) {
       return true;
     }
     moveOn(strand); // Even if that pins the moment, it may be at a later stamp.
-    return view.admits(owner.stripe, since, through);
+    return view.admits(owner.stripe, since, through, good);
   }
 
   private @Nullable Slots past(Strand strand, Handle handle) {

@@ -1,0 +1,159 @@
+package io.oneheap.stripe.copies;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.member.NodeStream;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+
+/**
+ * Which lock covers each object, during one view. Nodes propose that, and any choice is safe. An
+ * object that is once changed without its lock is not covered again.
+ *
+ * <p>A bucket is not listed, since its own lock always covers it.
+ */
+public final class Covers {
+  public static final long NO_LOCK = 0;
+
+  /** Stands for the lock of an object that has lost its cover. No object has this id. */
+  private static final long NEVER = 1;
+
+  /** An answer waits for the batches that were logged, unchecked, before the cover began. */
+  private record Answer(long afterStamp, LongList added, Runnable send) {}
+
+  private final ObjectStore store;
+  private final LongSupplier budgetBytes;
+
+  /** A run's entries are pairs: a lock, and a bit for each object of the run that it covers. */
+  private final RunEntries runs = new RunEntries();
+
+  private final ArrayDeque<Answer> answers = new ArrayDeque<>();
+
+  /** The objects that those answers have added. No node may hear of them yet. */
+  private final LongSet untold = new LongOpenHashSet();
+
+  private final LongList telling = new LongArrayList();
+
+  Covers(ObjectStore store, LongSupplier budgetBytes) {
+    this.store = store;
+    this.budgetBytes = budgetBytes;
+  }
+
+  long bytes() {
+ return runs.bytes();
+}
+
+  public boolean isEmpty() {
+    return runs.bytes() == 0;
+  }
+
+  /** Takes a node's proposal. {@code lastLogged} is the stamp at the log's end. */
+  public void propose(NodeStream stream, long lock, long[] ids, long lastLogged) {
+    LongList added = new LongArrayList(ids.length);
+    boolean hasRoom = runs.bytes() < budgetBytes.getAsLong();
+    for (long id : ids) {
+      if (hasRoom && indexOf(id) < 0 && isLikelyToLast(id, lock)) {
+        add(id, lock);
+        added.add(id);
+      }
+    }
+    untold.addAll(added);
+    answers.add(
+        new Answer(lastLogged, added, stream.setAside(() -> tell(stream, LongList.of(ids)))));
+  }
+
+  private boolean isLikelyToLast(long id, long lock) {
+    return !Ids.isBucket(id)
+        && Ids.partition(id) == Ids.partition(lock)
+        && store.stamp(id) != 0
+        && store.locks(id).mayInclude(id, lock);
+  }
+
+  /** Sends the answers that have waited for the log to be applied up to this stamp. */
+  public void appliedThrough(long stamp) {
+    while (!answers.isEmpty() && answers.getFirst().afterStamp() <= stamp) {
+      Answer answer = answers.removeFirst();
+      answer.added().forEach((long id) -> untold.remove(id));
+      answer.send().run();
+    }
+  }
+
+  /** Tells a node which of these objects are covered, with one message for each lock in a row. */
+  void tell(NodeStream stream, LongList ids) {
+    long lock = NO_LOCK;
+    for (int i = 0; i < ids.size() && !isEmpty(); i++) {
+      long id = ids.getLong(i);
+      long next = lockOf(id);
+      if (next != NO_LOCK && isTold(id)) {
+        if (next != lock) {
+          send(stream, lock);
+          lock = next;
+        }
+        telling.add(id);
+      }
+    }
+    send(stream, lock);
+  }
+
+  private boolean isTold(long id) {
+    return !untold.contains(id);
+  }
+
+  private void send(NodeStream stream, long lock) {
+    if (!telling.isEmpty()) {
+      stream.outbox.soon().covered(lock, telling.toLongArray());
+      telling.clear();
+    }
+  }
+
+  /** Returns the lock that covers an object, or {@link #NO_LOCK}. */
+  public long lockOf(long id) {
+    int at = indexOf(id);
+    return at < 0 || runs.get(at) == NEVER ? NO_LOCK : runs.get(at);
+  }
+
+  void end(long id) {
+    forget(id);
+    add(id, NEVER);
+  }
+
+  void forget(long id) {
+    int at = indexOf(id);
+    if (at >= 0 && runs.get(at + 1) == bit(id)) {
+      runs.remove(at + 1);
+      runs.remove(at);
+    } else if (at >= 0) {
+      runs.set(at + 1, runs.get(at + 1) & ~bit(id));
+    }
+  }
+
+  private void add(long id, long lock) {
+    int at = runs.seek(id) - 2;
+    while (at >= 0 && runs.get(at) != lock) {
+      at -= 2;
+    }
+    if (at < 0) {
+      runs.add(lock);
+      runs.add(bit(id));
+    } else {
+      runs.set(at + 1, runs.get(at + 1) | bit(id));
+    }
+  }
+
+  /** Goes to an id's run, and returns where its pair begins, or a negative number. */
+  private int indexOf(long id) {
+    int at = runs.seek(id) - 2;
+    while (at >= 0 && (runs.get(at + 1) & bit(id)) == 0) {
+      at -= 2;
+    }
+    return at;
+  }
+
+  private static long bit(long id) {
+    return 1L << Ids.placeInRun(id);
+  }
+}

@@ -1,0 +1,64 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.Sabotage.NOTHING;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.simulator.Sabotage.Cut;
+import io.oneheap.simulator.trace.Promise;
+import org.junit.jupiter.api.Test;
+
+/** Switches off one safeguard of covers at a time, and sees that the checker notices. */
+class CoverSabotageTest {
+  @Test
+  void aCoverThatOutlastsItsGrantShowsNewThenOld() {
+    assertBreaks(
+        Promise.NEVER_NEW_THEN_OLD,
+        new Cut("node.object.Lock", "setGranted", "granted", NOTHING),
+        "aCoverEndsWithItsGrant");
+  }
+
+  @Test
+  void withoutTheWaitForARecallTheHolderSeesHalfABatch() {
+    assertBreaks(
+        Promise.NEVER_NEW_THEN_OLD,
+        new Cut("stripe.locks.CoverRecalls", "recall", "send", NOTHING),
+        "aWriteUnderAnotherLockWaitsUntilTheHolderHasHeard");
+  }
+
+  @Test
+  void aNodeThatKeepsARecalledCoverSeesHalfABatch() {
+    assertBreaks(
+        Promise.NEVER_NEW_THEN_OLD,
+        new Cut("node.engine.core.StripeReceiver", "uncovered", "onUncovered", NOTHING),
+        "theObjectIsNotCoveredAgain");
+  }
+
+  @Test
+  void unlessTheClockPassesItsLimitASilentHolderSeesHalfABatch() {
+    assertBreaks(
+        Promise.NEVER_NEW_THEN_OLD,
+        new Cut("stripe.locks.CoverRecalls", "end", "seen", NOTHING),
+        "aSilentHolderIsPassedWithinASecond");
+  }
+
+  @Test
+  void aCoverThatIsToldEarlyHidesABatch() {
+    assertBreaks(
+        Promise.NEVER_NEW_THEN_OLD,
+        new Cut("stripe.session.NodeMessages", "cover", "lastGiven", 0L),
+        "aCoverIsToldOnlyBehindTheBatchesThatWereAlreadyLogged");
+  }
+
+  @Test
+  void unlessAnExpiryPassesTheLimitAMomentIsTorn() {
+    assertBreaks(
+        Promise.MOMENT_IS_ONE_STATE,
+        new Cut("stripe.session.Admissions", "expire", "seen", NOTHING),
+        "aChangeAfterAnExpiryFallsAfterTheMomentsThatReadUnderTheCover");
+  }
+
+  private static void assertBreaks(Promise promise, Cut cut, String story) {
+    assertThatThrownBy(() -> new Sabotage(cut).play(CoverScenariosTest.class, story))
+        .hasMessageContaining(promise.name());
+  }
+}
