@@ -1,5 +1,7 @@
 package io.oneheap.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,13 +14,32 @@ import java.util.List;
  * @param callers other nodes' incarnations on this stripe, which must still be live
  * @param done every part that the writer has sent to this stripe, up to this number, is decided on
  *     all its participants, and that is saved. So nobody will ask about it again.
+ * @param reads for a speculation, what it has read on this stripe
+ * @param decides whether all the other parts are prepared, so that this one is applied at once
  */
 public record Part(
-    List<Participant> participants, List<Long> locks, List<Long> callers, long done) {
+    List<Participant> participants, List<Long> locks, List<Long> callers, long done, @Nullable ReadSet reads, boolean decides) {
   /** Stands for the stamp of a batch that was aborted. */
   public static final long ABORTED = 0;
 
+  public Part(List<Participant> participants, List<Long> locks, List<Long> callers, long done) {
+    this(participants, locks, callers, done, null, false);
+  }
+
+  /** Returns the ticket of the part that decides the batch, or 0 if none does. */
+  public long ticket() {
+    for (Participant participant : participants) {
+      if (Participant.isTicket(participant.number())) {
+        return participant.number();
+      }
+    }
+    return 0;
+  }
+
   public Output write(Output out) {
+    if (reads != null) { // No other part begins with 0, since each has participants.
+      reads.write(out.writeVar(0)).writeBoolean(decides);
+    }
     out.writeVar(participants.size());
     participants.forEach(participant -> participant.write(out));
     out.writeVar(locks.size());
@@ -29,8 +50,11 @@ public record Part(
   }
 
   public static Part read(Input in) {
+    int count = in.readCount(Ids.PARTITIONS);
+    ReadSet reads = count == 0 ? ReadSet.read(in) : null;
+    boolean decides = count == 0 && in.readBoolean();
     List<Participant> participants = new ArrayList<>(2);
-    for (int left = in.readCount(Ids.PARTITIONS); left > 0; left--) {
+    for (int left = count == 0 ? in.readCount(Ids.PARTITIONS) : count; left > 0; left--) {
       participants.add(Participant.read(in));
     }
     List<Long> locks = new ArrayList<>(2);
@@ -41,6 +65,6 @@ public record Part(
     for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
       callers.add(in.readFixed());
     }
-    return new Part(participants, locks, callers, in.readVar());
+    return new Part(participants, locks, callers, in.readVar(), reads, decides);
   }
 }

@@ -84,9 +84,15 @@ public record ReadSet(long lock, List<Entry> entries) {
     int count = in.readCount(MAX_ENTRIES);
     List<Entry> entries = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      entries.add(new Entry(in.readVar() ^ lock, in.readVar(), in.readBoolean(), in.readSized()));
+      entries.add(new Entry(in.readVar() ^ lock, in.readVar(), in.readBoolean(), readSlots(in)));
     }
     return new ReadSet(lock, entries);
+  }
+
+  /** A part keeps its whole entries until it is decided, so they must not keep its record. */
+  private static Input readSlots(Input in) {
+    Input slots = in.readSized();
+    return slots.hasRemaining() ? slots : new Input(new byte[0]);
   }
 
   @Override

@@ -65,7 +65,7 @@ final class RandomRun {
     if (world.oneIn(2)) {
       simulation.counts.open();
     }
-    if (stripes == 1 && seed % 3 == 0 && !simulation.storeMayFill()) {
+    if ((stripes == 1 ? seed % 3 : seed % 5 / 2) == 0 && !simulation.storeMayFill()) {
       simulation.train.open(world.oneIn(2));
     }
     RandomWorkload workload = new RandomWorkload(simulation);

@@ -28,7 +28,7 @@ class SpeculationSabotageTest {
     assertStoryBreaks(
         "nothingIsSavedWhileAnotherNodeIsInsideTheLock",
         Promise.ONE_WRITER,
-        new Sabotage.Cut("stripe.session.NodeMessages", "speculation", "lendToBatch", true));
+        new Sabotage.Cut("stripe.session.NodeMessages", "takeLock", "lendToBatch", true));
   }
 
   @Test
@@ -36,7 +36,7 @@ class SpeculationSabotageTest {
     assertStoryBreaks(
         "theLockPassesOnOnlyOnceTheSpeculationIsSaved",
         Promise.ONE_WRITER,
-        new Sabotage.Cut("stripe.session.NodeMessages", "speculation", "lendToBatch", true));
+        new Sabotage.Cut("stripe.session.NodeMessages", "takeLock", "lendToBatch", true));
   }
 
   @Test
@@ -44,7 +44,7 @@ class SpeculationSabotageTest {
     assertStoryBreaks(
         "aWriteUnderTheWrongLockDoesNotReplaceItsOwnNodesAddition",
         Promise.NO_LOST_UPDATE,
-        new Sabotage.Cut("stripe.commit.SavedState", "speculation", "disown", Sabotage.NOTHING));
+        new Sabotage.Cut("stripe.commit.SavedState", "speculate", "disown", Sabotage.NOTHING));
   }
 
   @Test
@@ -54,6 +54,24 @@ class SpeculationSabotageTest {
         Promise.NEVER_NEW_THEN_OLD,
         new Sabotage.Cut(
             "stripe.session.ActiveView", "speculationSaved", "outdateWritten", Sabotage.NOTHING));
+  }
+
+  @Test
+  void withoutTheBarALateDecidingPartTakesEffectAfterItsAbort() {
+    var cut = new Sabotage.Cut("stripe.commit.SavedState", "part", "isTicketBarred", false);
+    String story = "aDecidingPartThatComesAfterTheQuestionIsRefused";
+
+    assertThatThrownBy(() -> new Sabotage(cut).play(StripeSpeculationScenariosTest.class, story))
+        .hasMessageContaining(Promise.CALLED_ONCE.name());
+  }
+
+  @Test
+  void unlessItsReadsAreReservedAWriterGetsInBeforeTheOutcome() {
+    var cut = new Sabotage.Cut("stripe.commit.BatchLogger", "logPart", "withReads", new Sabotage.Argument(0));
+    String story = "whatItHasOnlyReadOnAnotherStripeStaysUntilTheOutcome";
+
+    assertThatThrownBy(() -> new Sabotage(cut).play(StripeSpeculationScenariosTest.class, story))
+        .hasMessageContaining("is done");
   }
 
   private static void assertStoryBreaks(String story, Promise promise, Sabotage.Cut cut) {

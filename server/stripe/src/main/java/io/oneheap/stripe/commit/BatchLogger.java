@@ -1,5 +1,9 @@
 package io.oneheap.stripe.commit;
 
+import java.util.function.BooleanSupplier;
+
+import org.jspecify.annotations.Nullable;
+
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
@@ -113,19 +117,48 @@ public final class BatchLogger {
     openParts.logAllDue();
   }
 
-  /** Returns false for a resend. Otherwise {@link #logSpeculation} must follow. */
-  public boolean acceptSpeculation(Sent sent, BatchWindow window) {
-    boolean isNew = !window.hasLogged(sent.number());
-    if (isNew) {
-      accept(sent, window);
+  /**
+   * Takes a speculation on this stripe's lock.
+   *
+   * @param part null, unless other stripes have prepared its other parts
+   * @param takeLock returns whether the lock is free, and if so keeps it until the batch is saved
+   */
+  public void speculation(
+      Sent sent, ReadSet reads, @Nullable Part part, BatchWindow window, BooleanSupplier takeLock) {
+    if (window.hasLogged(sent.number())) {
+      return;
+    } else if (part != null) {
+      checkPlace(sent, part);
     }
-    return isNew;
+    own.check(reads.lock());
+    checkReads(sent, reads);
+    LongList ids = accept(sent, window);
+    inTurn(
+        sent,
+        ids,
+        LongList.of(),
+        isCovered -> {
+          boolean blocked = isCovered || openParts.meets(ids, reads) || !takeLock.getAsBoolean();
+          Records.Batch batch = stamped(sent);
+          log.append(
+              part == null
+                  ? out -> Records.speculation(out, batch, reads, blocked)
+                  : out -> Records.part(out, batch, part, blocked));
+        });
   }
 
-  /** Nothing is held back, since its heap has no parts. */
-  public void logSpeculation(Sent sent, ReadSet reads, boolean blocked) {
-    Records.Batch batch = stamped(sent);
-    log.append(out -> Records.speculation(out, batch, reads, blocked));
+  private void checkReads(Sent sent, ReadSet reads) {
+    if (Answers.isRun(sent.changes())) {
+      throw new MalformedException("such a speculation is out of place");
+    }
+    reads.check();
+    reads.entries().forEach(entry -> own.check(entry.id()));
+  }
+
+  /** Returns whether an undecided part is a speculation's. */
+  public boolean isSpeculation(PartId id) {
+    PreparedPart prepared = saved.parts().undecided(id);
+    return prepared != null && prepared.part.reads() != null;
   }
 
   public void part(Sent sent, Part part, BatchWindow window) {
@@ -133,6 +166,13 @@ public final class BatchLogger {
       return;
     }
     checkPlace(sent, part);
+    ReadSet reads = part.reads();
+    if (reads != null) {
+      checkReads(sent, reads);
+      if (!reads.entries().stream().allMatch(ReadSet.Entry::isWhole)) {
+        throw new MalformedException("part " + sent.number() + " relies on single slots");
+      }
+    }
     boolean fits = hasMemoryFor(sent);
     // Only a run's refusal needs what it holds, to decline its calls.
     Sent kept = fits || Answers.isRun(sent.changes()) ? sent : sent.emptied();
@@ -232,7 +272,7 @@ public final class BatchLogger {
             .filter(stripe -> stripe < saved.stripes().places())
             .distinct()
             .count();
-    Participant self = new Participant(settings.stripe(), sent.incarnation(), sent.number());
+    Participant self = new Participant(settings.stripe(), sent.incarnation(), part.decides() ? part.ticket() : sent.number());
     if (stripes < 2
         || stripes < part.participants().size()
         || !part.participants().contains(self)) {
@@ -252,7 +292,7 @@ public final class BatchLogger {
 
   private void logPart(Sent sent, Part part, LongList ids, boolean fits) {
     Records.Batch batch = stamped(sent);
-    boolean blocked = !fits || !openParts.tryOpen(batch, ids);
+    boolean blocked = !fits || !openParts.tryOpen(batch, OpenParts.withReads(ids, part.reads()));
     log.append(out -> Records.part(out, batch, part, blocked));
   }
 

@@ -1,5 +1,11 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.ReadSet;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+import org.jspecify.annotations.Nullable;
+
 import java.util.function.LongSupplier;
 
 import io.oneheap.stripe.log.PartId;
@@ -56,7 +62,7 @@ final class OpenParts {
 
   OpenParts(SavedParts inherited) {
     for (PreparedPart part : inherited.undecided()) {
-      open(part.batch, part.ids);
+      open(part.batch, withReads(part.ids, part.part.reads()));
     }
   }
 
@@ -81,6 +87,21 @@ final class OpenParts {
     if (queue.size() == 1) {
       logDue(incarnation);
     }
+  }
+
+  /** Returns the objects that something changes, and those that must stay as it has read them. */
+  static LongList withReads(LongList changed, @Nullable ReadSet reads) {
+    if (reads == null) {
+      return changed;
+    }
+    LongList all = new LongArrayList(changed);
+    reads.entries().forEach(entry -> all.add(entry.id()));
+    return all;
+  }
+
+  /** Returns whether an open part has any object that a speculation has read or changed. */
+  boolean meets(LongList changed, ReadSet reads) {
+    return !open.isEmpty() && meet(withReads(changed, reads), objects.keySet());
   }
 
   /** Opens a part, unless it meets another, or a waiting batch that it could keep out for ever. */

@@ -1,5 +1,11 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.Participant;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
@@ -46,6 +52,10 @@ public final class SavedParts {
       new Long2ObjectLinkedOpenHashMap<>();
 
   private final Set<PartId> barred = new LinkedHashSet<>();
+
+  /** By incarnation, the ticket up to which every deciding part is barred. */
+  private final Long2LongMap barredTickets = new Long2LongLinkedOpenHashMap();
+
   private long reservedBytes;
 
   SavedParts(Roster roster) {
@@ -99,6 +109,13 @@ public final class SavedParts {
   /** Returns the stamp of a part that is not undecided: its commit's, or {@link Part#ABORTED}. */
   public long outcome(PartId id) {
     TreeMap<Long, Commit> own = commits.get(id.incarnation());
+    if (own != null && Participant.isTicket(id.number())) {
+      return own.values().stream()
+          .filter(each -> each.part().ticket() == id.number())
+          .mapToLong(Commit::stamp)
+          .findAny()
+          .orElse(Part.ABORTED);
+    }
     Commit commit = own == null ? null : own.get(id.number());
     return commit == null ? Part.ABORTED : commit.stamp();
   }
@@ -150,10 +167,14 @@ public final class SavedParts {
     }
     reservedBytes -= part.growthBytes;
     if (stamp != Part.ABORTED) {
-      // Its locks may be thousands, and are of no more use.
-      keep(id, new Commit(stamp, new Part(part.part.participants(), List.of(), List.of(), 0)));
+      committed(id, part.part, stamp);
     }
     return part;
+  }
+
+  void committed(PartId id, Part part, long stamp) {
+    // Its locks may be thousands, and are of no more use.
+    keep(id, new Commit(stamp, new Part(part.participants(), List.of(), List.of(), 0)));
   }
 
   private void keep(PartId id, Commit commit) {
@@ -167,8 +188,20 @@ public final class SavedParts {
             ? id.number() > roster.live(id.incarnation()).lastBatch()
             : !roster.hasExpired(id.incarnation());
     if (mayCome) {
+      addBar(id);
+    }
+  }
+
+  private void addBar(PartId id) {
+    if (Participant.isTicket(id.number())) {
+      barredTickets.mergeLong(id.incarnation(), id.number(), Math::max);
+    } else {
       barred.add(id);
     }
+  }
+
+  boolean isTicketBarred(long incarnation, long ticket) {
+    return ticket <= barredTickets.get(incarnation);
   }
 
   /** A part has come. Returns whether it was barred. */
@@ -177,6 +210,7 @@ public final class SavedParts {
   }
 
   void expired(long incarnation) {
+    barredTickets.remove(incarnation);
     barred.removeIf(id -> id.incarnation() == incarnation);
   }
 
@@ -209,6 +243,8 @@ public final class SavedParts {
       }
     }
     barred.forEach(id -> id.write(chunk.get().writeByte(BARRED)));
+    barredTickets.forEach(
+        (writer, ticket) -> new PartId(writer, ticket).write(chunk.get().writeByte(BARRED)));
   }
 
   void restore(Input chunk) {
@@ -217,7 +253,7 @@ public final class SavedParts {
       switch (kind) {
         case UNDECIDED -> prepare(PreparedPart.read(chunk));
         case COMMITTED -> keep(PartId.read(chunk), new Commit(chunk.readVar(), Part.read(chunk)));
-        case BARRED -> barred.add(PartId.read(chunk));
+        case BARRED -> addBar(PartId.read(chunk));
         default -> throw new IllegalStateException("A snapshot has a part of the kind " + kind);
       }
     }

@@ -251,6 +251,11 @@ public final class SavedState implements Records.Visitor {
 
   @Override
   public void speculation(ReadSet reads, boolean blocked, Records.Batch batch) {
+    speculate(reads, blocked, batch, null);
+  }
+
+  /** With a part, the result is also the outcome of the other stripes' parts. */
+  private void speculate(ReadSet reads, boolean blocked, Records.Batch batch, @Nullable Part part) {
     Incarnation sender = advance(batch);
     Input changes =
         checkPremises(batch, sender, false) == null && !blocked
@@ -266,20 +271,31 @@ public final class SavedState implements Records.Visitor {
     count(batch, sender, false, outcome);
     if (outcome.refusal() == null) {
       sender.trail.disown(batch, reads);
+      if (part != null) {
+        parts.committed(PartId.of(batch), part, batch.stamp());
+      }
     }
     if (observer != null) {
-      observer.speculationSaved(batch, reads, changes != null ? changes : batch.changes(), outcome);
+      observer.speculationSaved(batch, reads, changes != null ? changes : batch.changes(), outcome, part != null);
     }
   }
 
   @Override
   public void part(Part part, boolean blocked, Records.Batch batch) {
+    parts.forget(batch.incarnation(), 0, part.done());
+    boolean isAborted = parts.removeBar(PartId.of(batch)) || blocked;
+    ReadSet reads = part.reads();
+    if (reads != null && part.decides()) {
+      speculate(reads, isAborted || parts.isTicketBarred(batch.incarnation(), part.ticket()), batch, part);
+      return;
+    }
     Incarnation sender = advance(batch);
     boolean isRun = Answers.isRun(batch.changes());
-    parts.forget(sender.id, 0, part.done());
     Refusal refusal = checkPremises(batch, sender, isRun);
-    if (parts.removeBar(PartId.of(batch)) || blocked) {
+    if (isAborted) {
       refusal = Refusal.ABORTED;
+    } else if (reads != null && store.changesNow(reads, batch.changes()) == null) {
+      refusal = Refusal.CONFLICT;
     } else if (!part.callers().stream().allMatch(roster::isLive)) {
       refusal = Refusal.DEPENDS_ON_REFUSED;
     }

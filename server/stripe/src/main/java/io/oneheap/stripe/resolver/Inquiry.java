@@ -27,7 +27,7 @@ final class Inquiry {
     this.firstWaitNanos = waitNanos;
     this.waitNanos = waitNanos;
     awaited.addAll(part.participants());
-    awaited.remove(own);
+    awaited.removeIf(each -> each.stripe() == own.stripe());
   }
 
   /** Counts a stripe's answer, and returns whether all have now answered. */

@@ -316,7 +316,7 @@ public final class ActiveView implements StateObserver {
   /** The order is that of {@link #resultSaved}. The writer's next speculation needs new copies. */
   @Override
   public void speculationSaved(
-      Records.Batch batch, ReadSet reads, Input changes, ObjectStore.Outcome outcome) {
+      Records.Batch batch, ReadSet reads, Input changes, ObjectStore.Outcome outcome, boolean isPart) {
     AdmittedNode writer = admissions.get(batch.incarnation());
     NodeStream stream = writer.member.stream();
     Refusal refusal = outcome.refusal();
@@ -326,7 +326,10 @@ public final class ActiveView implements StateObserver {
     copies.changed(changes, outcome, stream);
     moves.changed(batch.stamp(), batch.premises(), changes, outcome);
     if (stream != null) {
-      if (refusal == null) {
+      if (refusal == null && isPart) {
+        stream.outbox.now().decided(batch.number(), batch.stamp());
+        stream.tellThrough();
+      } else if (refusal == null) {
         stream.tellSaved(batch.number(), batch.stamp());
       } else {
         stream.outbox.now().refused(batch.number(), refusal);
@@ -363,7 +366,8 @@ public final class ActiveView implements StateObserver {
     copies.changed(part.batch.changes(), outcome, stream);
     moves.changed(stamp, part.batch.premises(), part.batch.changes(), outcome);
     if (stream != null) {
-      stream.outbox.now().decided(part.id.number(), stamp);
+      // A speculation's thread has heard from the stripe that decided it.
+      (part.part.reads() != null ? stream.outbox.soon() : stream.outbox.now()).decided(part.id.number(), stamp);
       stream.tellThrough();
     }
     formers.decided(part.id);

@@ -1,5 +1,7 @@
 package io.oneheap.stripe.session;
 
+import org.jspecify.annotations.Nullable;
+
 import io.oneheap.protocol.message.CoverMessages;
 
 import static io.oneheap.stripe.session.NodeSession.expect;
@@ -86,25 +88,28 @@ final class NodeMessages implements ToStripe {
   @Override
   public void speculation(
       long number, long confirmed, ReadSet reads, Premises premises, Input changes) {
-    BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
+    speculate(sent(number, confirmed, premises, changes), reads, null);
+  }
+
+  private void speculate(BatchLogger.Sent sent, ReadSet reads, @Nullable Part part) {
     AdmittedNode node = session.checkedInNode();
-    expect(!Answers.isRun(changes), "such a speculation");
-    reads.check();
-    if (active().batches.acceptSpeculation(sent, node.batches)) {
-      // A node that is checking in may have yet to claim the lock. On several stripes, this one
-      // left before the heap grew.
-      boolean isFree =
-          session.isWelcomed()
-              && !active().isStriped
-              && active().locks.lendToBatch(node.locks, reads.lock(), number);
-      active().batches.logSpeculation(sent, reads, !isFree);
-    }
+    active().batches.speculation(sent, reads, part, node.batches, () -> takeLock(node, reads.lock(), sent.number()));
+  }
+
+  /** A node that is checking in may have yet to claim the lock. */
+  private boolean takeLock(AdmittedNode node, long lock, long batch) {
+    return session.isWelcomed() && active().locks.lendToBatch(node.locks, lock, batch);
   }
 
   @Override
   public void part(long number, long confirmed, Part part, Premises premises, Input changes) {
     BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
-    active().batches.part(sent, part, session.checkedInNode().batches);
+    ReadSet reads = part.reads();
+    if (reads != null && part.decides()) {
+      speculate(sent, reads, part);
+    } else {
+      active().batches.part(sent, part, session.checkedInNode().batches);
+    }
   }
 
   private BatchLogger.Sent sent(long number, long confirmed, Premises premises, Input changes) {
@@ -121,10 +126,11 @@ final class NodeMessages implements ToStripe {
     AdmittedNode writer = session.checkedInNode();
     expect(stamp >= 0, "an outcome");
     PartId id = new PartId(writer.member.incarnation, number);
+    boolean readsOn = stamp != Part.ABORTED && !active().batches.isSpeculation(id);
     active().batches.outcome(id, stamp, writer.batches);
     active().calls.outcomeHeard(id, stamp);
-    if (session.isWelcomed() && stamp != Part.ABORTED) {
-      session.stream().reach(stamp); // Its writer's next read needs this stamp.
+    if (session.isWelcomed() && readsOn) {
+      session.stream().reach(stamp); // Its writer's next read needs this stamp, unless it is covered.
     }
   }
 

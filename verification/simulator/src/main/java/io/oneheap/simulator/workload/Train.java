@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Train {
   public static final long LOCK = id(0);
   static final long SEATS = id(1);
-  public static final List<Long> CARTS = List.of(id(2), id(3), id(4));
+  public static final List<Long> CARTS = List.of(Ids.inPartition(id(2), 1), Ids.inPartition(id(3), 2), id(4));
   static final int SEAT_COUNT = 6;
 
   // The slots of the lock's object, and of a cart.
@@ -114,7 +114,7 @@ public final class Train {
     return Ids.of(Ids.WELL_KNOWN_SERIALS - 2 - index, 0);
   }
 
-  /** Creates the objects. The heap must have one stripe, and room. */
+  /** Creates the objects. The heap must have room. */
   public void open(boolean withTips) {
     SimulatedNode node = cluster.node("founder");
     Traveller founder = new Traveller(cluster, node, this);

@@ -48,6 +48,9 @@ public final class Traveller extends Worker {
   /** A script sets this to read the train ahead of the lock, so that a run drafts its changes. */
   public boolean readsFirst;
 
+  /** A script sets this to have the section read one more object. */
+  public long alsoReads;
+
   private final Train train;
   private @Nullable Booking open;
   private int incarnation;
@@ -267,6 +270,9 @@ public final class Traveller extends Worker {
     Booking booking = sale.booking;
     if (booking.counts) {
       readAll(seen);
+    }
+    if (alsoReads != 0) {
+      get(alsoReads, NOTE, unused -> {});
     }
     get(SEATS, booking.seat, marker -> sale.inSeat = train.saleOf(marker));
     set(SEATS, booking.seat, sale.batch.marker, false);

@@ -105,7 +105,7 @@ class SpeculationIT {
   @ParameterizedTest
   @ValueSource(strings = {"monitor", "explicit", "explicit from the show", "numbered"})
   void noSeatIsSoldTwiceAndNoCountIsLost(String way) {
-    boolean speculates = isOneStripe() && List.of("monitor", "explicit").contains(way);
+    boolean speculates = List.of("monitor", "explicit").contains(way);
     int[] shows = {0};
     // While one node's sections are still too new to speculate, they hold up the other's.
     Await.within(
@@ -281,7 +281,7 @@ class SpeculationIT {
     }
     second.run(heap -> assertThat(heap.root(root, Store::new).state()).isEqualTo(plain.state()));
     // It gets no more rounds than the others, so it shows that theirs are enough to speculate.
-    if (isOneStripe() && section.get(1).equals("idCounter")) {
+    if (section.get(1).equals("idCounter")) {
       assertThat(speculated()).isGreaterThan(before);
     }
   }
@@ -336,9 +336,5 @@ class SpeculationIT {
     return Stream.of(first, second)
         .mapToLong(node -> node.<Long>call(heap -> heap.statistics().sectionsSpeculated()))
         .sum();
-  }
-
-  static boolean isOneStripe() {
-    return Integer.getInteger("stripes", 1) == 1;
   }
 }

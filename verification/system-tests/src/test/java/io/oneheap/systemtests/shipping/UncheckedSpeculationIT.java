@@ -128,7 +128,7 @@ class UncheckedSpeculationIT {
         Duration.ofMinutes(1),
         () -> {
           assertThat(speculates(used, used + rounds[0]++)).isFalse();
-          return speculates("nothing", used + rounds[0]++) || !SpeculationIT.isOneStripe();
+          return speculates("nothing", used + rounds[0]++);
         });
   }
 

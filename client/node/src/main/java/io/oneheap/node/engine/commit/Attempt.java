@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.commit;
 
+import org.jspecify.annotations.Nullable;
+
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Refusal;
@@ -9,6 +11,9 @@ import java.util.List;
 /**
  * One sending of a {@link SpanningBatch}. It is saved exactly when all its parts are prepared, and
  * its stamp is then their highest vote. It lasts until every stripe has saved the outcome.
+ *
+ * <p>A speculation's part on the stripe of its lock leaves last, once the others have voted. That
+ * stripe then decides at once, and so reserves nothing that other speculations need.
  */
 final class Attempt {
   private static final long UNDECIDED = -1;
@@ -19,6 +24,11 @@ final class Attempt {
   private final SpanningBatch owner;
   private long stamp = UNDECIDED;
 
+  /** The deciding part, until it is sent. */
+  private @Nullable Unsent last;
+
+  private record Unsent(Window window, Share share, long incarnation) {}
+
   Attempt(SpanningBatch owner) {
     this.owner = owner;
   }
@@ -27,6 +37,23 @@ final class Attempt {
     SentPart part = new SentPart(window, share, this);
     parts.add(part);
     participants.add(new Participant(share.stripe, part.incarnation, part.number));
+  }
+
+  void addLast(Window window, Share share, long ticket) {
+    last = new Unsent(window, share, window.membership.id());
+    participants.add(new Participant(share.stripe, window.membership.id(), ticket));
+  }
+
+  /** Nothing can commit the batch without this part, so the node is still free to abort it. */
+  private void sendLast(Unsent unsent) {
+    last = null;
+    if (owner.isGivenUp() || unsent.window.membership.id() != unsent.incarnation) {
+      decide(Part.ABORTED, false);
+    } else {
+      SentPart part = new SentPart(unsent.window, unsent.share, this);
+      parts.add(part);
+      part.sendFirst();
+    }
   }
 
   boolean isDecided() {
@@ -56,8 +83,17 @@ final class Attempt {
       return;
     }
     owner.onVote(voter);
-    if (parts.stream().allMatch(part -> part.vote != 0)) {
-      decide(parts.stream().mapToLong(part -> part.vote).max().orElseThrow(), true);
+    long highest = 0;
+    for (SentPart part : parts) {
+      if (part.vote == 0) {
+        return;
+      }
+      highest = Math.max(highest, part.vote);
+    }
+    if (last != null) {
+      sendLast(last);
+    } else {
+      decide(highest, true);
     }
   }
 

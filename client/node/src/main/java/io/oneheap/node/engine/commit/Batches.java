@@ -145,7 +145,11 @@ public final class Batches {
   /** Does {@link #encode(Strand, Callers)}, and uses what was prepared if that is still current. */
   public @Nullable EncodedBatch encode(
       Strand strand, @Nullable Callers callers, @Nullable EncodedBatch prepared) {
-    long lockStripes = lockStripesOf(strand, callers);
+    return encode(strand, callers, prepared, lockStripesOf(strand, callers));
+  }
+
+  private @Nullable EncodedBatch encode(
+      Strand strand, @Nullable Callers callers, @Nullable EncodedBatch prepared, long lockStripes) {
     if (!hasBases(strand) || (lockStripes != 0 && !mayLeave(strand, lockStripes))) {
       return null;
     }
@@ -158,6 +162,11 @@ public final class Batches {
             && !(memberships.unchecked != 0 && encoded.storesAny(this::isUnchecked))
             && spanning.areClearOf(encoded);
     return ready ? encoded : null;
+  }
+
+  /** Does {@link #encode(Strand, Callers)} for a batch in which these stripes take part too. */
+  public @Nullable EncodedBatch encodeWith(Strand strand, long stripes) {
+    return encode(strand, null, null, stripes | lockStripesOf(strand, null));
   }
 
   /** Returns whether an object's stripe has yet to say, after an expiry, whether it is gone. */

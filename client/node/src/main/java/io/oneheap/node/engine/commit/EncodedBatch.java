@@ -137,11 +137,14 @@ public final class EncodedBatch {
   }
 
   /**
-   * Makes a batch on one stripe a speculation's, with its changes to objects that have no draft.
+   * Makes this a speculation's batch, with its changes to objects that have no draft. Those lie on the stripe of its lock.
    */
   public void addSpeculation(ReadSet reads, Output changes) {
-    Share share = shares.get(0);
-    share.reads = reads;
+    for (int i = 0; i < shares.size(); i++) {
+      shares.get(i).reads = new ReadSet(reads.lock(), on(shares.get(i), reads.entries(), ReadSet.Entry::id));
+    }
+    Share share = shareOf(memberships.stripeOf(reads.lock()));
+    share.decides = true;
     share.changes.writeBytes(changes.toInput());
     bytes += changes.size();
     writeLocks = new ArrayList<>(writeLocks);

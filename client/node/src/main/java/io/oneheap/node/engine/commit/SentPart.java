@@ -32,8 +32,13 @@ final class SentPart extends Sent {
 
   @Override
   void send(ToStripe stripe) {
-    Part part = new Part(attempt.participants, share.locks, share.callers, window.done());
+    Part part = new Part(attempt.participants, share.locks, share.callers, window.done(), share.reads, share.decides);
     stripe.part(number, confirmed, part, share.premises, share.changes.toInput());
+  }
+
+  void sendFirst() {
+    window.add(this);
+    window.membership.link.send(this::send);
   }
 
   /** Tells the stripe the outcome, if that is known and the stripe may lack it. */

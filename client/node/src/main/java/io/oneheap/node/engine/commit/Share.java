@@ -22,6 +22,9 @@ final class Share {
   /** Set for a speculation. */
   @Nullable ReadSet reads;
 
+  /** Whether this is a speculation's share on the stripe of its lock. */
+  boolean decides;
+
   int bytes;
 
   // For a part: the locks held on this stripe, and the other nodes that must be live there.

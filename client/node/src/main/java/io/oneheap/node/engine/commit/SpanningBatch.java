@@ -34,6 +34,7 @@ final class SpanningBatch {
   private Attempt attempt = new Attempt(this);
   private int attempts;
   private int pauseTicks;
+  private boolean isGivenUp;
 
   /** If set, the batch fails with this in place of another attempt. */
   private @Nullable Supplier<HeapException> failure;
@@ -46,24 +47,30 @@ final class SpanningBatch {
     this.all = all;
     this.results = results;
     this.sinceNanos = nowNanos;
-    // The abort has declined a run's calls.
-    this.failure = encoded.callers == null ? null : Failures.refused(Refusal.ABORTED);
+    // The abort has declined a run's calls, and a speculation's thread runs it again.
+    this.failure = encoded.callers == null && shares.get(0).reads == null ? null : Failures.refused(Refusal.ABORTED);
   }
 
   void send() {
     attempts++;
     attempt = new Attempt(this);
     for (Share share : shares) {
-      attempt.add(all.windows.get(share.stripe), share);
+      if (share.decides) {
+        attempt.addLast(all.windows.get(share.stripe), share, all.nextTicket());
+      } else {
+        attempt.add(all.windows.get(share.stripe), share);
+      }
     }
-    for (SentPart part : attempt.parts) {
-      part.window.add(part);
-      part.window.membership.link.send(part::send);
-    }
+    attempt.parts.forEach(SentPart::sendFirst);
+  }
+
+  boolean isGivenUp() {
+    return isGivenUp;
   }
 
   /** Has the batch fail unless its present attempt is saved. */
   void giveUp(Supplier<HeapException> cause) {
+    isGivenUp = true;
     failure = failure == null ? cause : failure;
     retryIfDue();
   }
@@ -82,7 +89,7 @@ final class SpanningBatch {
   void onRefusal(SentPart part, Refusal reason) {
     // A lock may have expired on another stripe and passed on. Then that is what to report.
     boolean mayHaveLostLock = failure == Failures.EXPIRED || !all.hasLeases(stripes);
-    if (!batch.isSettled() && !(reason == Refusal.CONFLICT && mayHaveLostLock)) {
+    if (!batch.isSettled() && part.share.reads == null && !(reason == Refusal.CONFLICT && mayHaveLostLock)) {
       failure = results.explain(batch, part.share, reason);
     }
   }

@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.commit;
 
+import io.oneheap.protocol.Participant;
+
 import io.oneheap.node.engine.cache.Copies;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
@@ -30,6 +32,7 @@ public final class SpanningBatches {
   private final Results results;
   private final Set<SpanningBatch> open = new LinkedHashSet<>();
   private final Set<Strand> waiting = new LinkedHashSet<>();
+  private long nextTicket = Participant.FIRST_TICKET;
 
   public SpanningBatches(
       Memberships memberships,
@@ -92,6 +95,10 @@ public final class SpanningBatches {
     open.add(spanning);
     spanning.send();
   }
+
+  long nextTicket() {
+ return nextTicket++;
+}
 
   boolean maySend(long stripes) {
     return windows.haveRoom(stripes) && hasLeases(stripes);

@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.delegation;
 
+import io.oneheap.node.object.Lock;
+
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
@@ -96,7 +98,7 @@ public final class Speculations {
         record == null
             ? lock.isShipped || Affinity.isPassing(lock)
             : !record.isResting(memberships.wallNanos());
-    return promises && !lock.isIdleHere() && !memberships.isStriped() && strand.maySpeculate();
+    return promises && !lock.isIdleHere() && strand.maySpeculate();
   }
 
   /**
@@ -112,7 +114,7 @@ public final class Speculations {
     }
     Edit draft = strand.drafts.get(handle);
     object.isKnown = draft != null || handle.creation != Creation.SAVED || hasRead(strand, handle);
-    object.isWhole |= object.isKnown || handle.scope != Scope.FIELDS;
+    object.isWhole |= object.isKnown || handle.scope != Scope.FIELDS || !isBeside(run, handle);
     Slots copy = handle.copy();
     if (copy == null || (object.isWhole && !isLatest(handle))) {
       run.obstacle = handle;
@@ -127,6 +129,11 @@ public final class Speculations {
 
     object.beginWith(draft == null ? copy : draft.over(copy));
     return true;
+  }
+
+  /** Only the stripe of the lock checks single slots. */
+  private boolean isBeside(Speculation run, Handle handle) {
+    return memberships.stripeOf(handle.id()) == memberships.stripeOf(run.lock.id());
   }
 
   private static boolean hasRead(Strand strand, Handle handle) {
@@ -155,9 +162,7 @@ public final class Speculations {
         return null;
       }
       checks.throwIfFailed(strand); // It may have lost a lock while it waited.
-      if (memberships.isStriped()) {
-        return Verdict.UNFIT; // The heap has grown since the run began.
-      } else if (!areWholeObjectsUnchanged(run)) {
+      if (!areWholeObjectsUnchanged(run)) {
         return refused(run);
       } else if (memberships.unchecked != 0 || !send(strand, run)) {
         drafting.undo(strand);
@@ -210,15 +215,23 @@ public final class Speculations {
   /** Returns false if the batch cannot leave now. Its writes to drafts must then be undone. */
   private boolean send(Strand strand, Speculation run) {
     strand.drafts.beginUndoable();
+    long stripes = memberships.of(run.lock.id()).bit();
     for (SpeculatedObject object : run.objects) {
+      if (!object.isWhole && !isBeside(run, object.handle)) {
+        return false; // One of them has moved since the run.
+      }
+      stripes |= object.creation == Creation.SAVED ? memberships.of(object.handle.id()).bit() : 0;
       if (object.isKnown) { // The thread may have made or written it, and never read it.
         strand.reads.addLatest(object.handle);
       }
     }
+    if (memberships.isStriped() && !memberships.areServing(stripes)) {
+      return false; // The other stripes' parts would hold up their objects.
+    }
     ReadSet reads = readSetOf(run);
     boolean fits =
         reads != null && changes.writeWithin(Answers.PARCEL_BYTES, () -> write(strand, run));
-    EncodedBatch encoded = fits && writesAlone(run) ? batches.encode(strand, null) : null;
+    EncodedBatch encoded = fits && writesAlone(run) ? batches.encodeWith(strand, stripes) : null;
     if (reads == null || encoded == null) {
       return false;
     }
@@ -233,9 +246,19 @@ public final class Speculations {
     }
     run.batch = requireNonNull(strand.dependencies.newestUnsettled());
     run.batch.isSpeculation = true;
+    suspendCovers(strand, run, run.batch);
     strand.dependencies = before;
     run.sentAtMicros = strand.holds.count() > 0 ? memberships.nowMicros() : 0;
     return true;
+  }
+
+  /** The writes to single slots have no overlay, and one of the thread's locks may cover them. */
+  private void suspendCovers(Strand strand, Speculation run, Batch batch) {
+    for (Lock held : memberships.isStriped() ? Batches.locksOf(strand) : List.<Lock>of()) {
+      if (isBeside(run, held.handle)) {
+        batch.suspendCoverOf(held);
+      }
+    }
   }
 
   /** Another thread's draft would be checked against the run's, which may never take effect. */
