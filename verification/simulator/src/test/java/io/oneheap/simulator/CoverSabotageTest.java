@@ -30,7 +30,7 @@ class CoverSabotageTest {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD,
         new Cut("node.engine.core.StripeReceiver", "uncovered", "onUncovered", NOTHING),
-        "theObjectIsNotCoveredAgain");
+        "theHolderThenWaitsForTheInvalidation");
   }
 
   @Test

@@ -82,6 +82,18 @@ class CoverScenariosTest extends StripesStory {
   }
 
   @Test
+  void theHolderThenWaitsForTheInvalidation() {
+    coverOn(b);
+    Faults.Fault late = holdMessagesTo(b, 1);
+    var writer = waits(a.thread().increment(one.detail(), one.neighbour()));
+
+    b.lastWire(1).resumeUntil("recallCovers");
+    succeeds(writer);
+
+    seesOnlyLater(one.neighbour(), late);
+  }
+
+  @Test
   void theObjectIsNotCoveredAgain() {
     aWriteUnderAnotherLockWaitsUntilTheHolderHasHeard();
     coverOn(b);

@@ -222,15 +222,7 @@ class StripeMomentScenariosTest extends StripesStory {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMomentThatOpenedWithoutALeaseNeverShowsWhatWasReplacedLongBefore(boolean failsOver) {
-    var writer = join("writer");
-    sim.faults.cutOff(a, 1);
-    sim.faults.cutOff(b, 1);
-    sim.faults.cutOff(writer, 0);
-    cutStripesApart();
-    for (int i = 0; i < 30; i++) {
-      succeeds(writer.thread().increment(two.detail()));
-    }
-    sim.world.runFor(4 * SECOND);
+    changeStripeOneUnheard(4 * SECOND);
     List<HeapException> failures = new ArrayList<>();
     var reader =
         new TillWorker(sim, b, sim.tills) {
@@ -256,6 +248,31 @@ class StripeMomentScenariosTest extends StripesStory {
     sim.await("the call", reader.steps::isEmpty);
 
     assertThat(failures).singleElement().isInstanceOf(HeapUnavailableException.class);
+  }
+
+  /** The writer's expiry takes stripe 0 to its ceiling, which is above those changes. */
+  @Test
+  void oneThatOpenedAfterAnExpiryShowsTheChangesBeforeThat() {
+    changeStripeOneUnheard(0);
+    var reader = beginCall(b, one.detail(), two.detail());
+    succeeds(a.thread().increment(one.detail()));
+
+    sim.faults.healAll();
+
+    sees(reader, two.detail(), 30);
+  }
+
+  private void changeStripeOneUnheard(long afterNanos) {
+    var writer = join("writer");
+    sim.faults.cutOff(a, 1);
+    sim.faults.cutOff(b, 1);
+    sim.faults.cutOff(writer, 0);
+    cutStripesApart();
+    sim.world.runFor(afterNanos);
+    for (int i = 0; i < 30; i++) {
+      succeeds(writer.thread().increment(two.detail()));
+    }
+    sim.world.runFor(4 * SECOND);
   }
 
   @Test
