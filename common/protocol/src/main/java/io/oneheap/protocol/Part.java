@@ -1,9 +1,8 @@
 package io.oneheap.protocol;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one stripe must know about a batch over several stripes, besides its own share of the
@@ -18,7 +17,12 @@ import java.util.List;
  * @param decides whether all the other parts are prepared, so that this one is applied at once
  */
 public record Part(
-    List<Participant> participants, List<Long> locks, List<Long> callers, long done, @Nullable ReadSet reads, boolean decides) {
+    List<Participant> participants,
+    List<Long> locks,
+    List<Long> callers,
+    long done,
+    @Nullable ReadSet reads,
+    boolean decides) {
   /** Stands for the stamp of a batch that was aborted. */
   public static final long ABORTED = 0;
 

@@ -67,7 +67,9 @@ class SpeculationSabotageTest {
 
   @Test
   void unlessItsReadsAreReservedAWriterGetsInBeforeTheOutcome() {
-    var cut = new Sabotage.Cut("stripe.commit.BatchLogger", "logPart", "withReads", new Sabotage.Argument(0));
+    var cut =
+        new Sabotage.Cut(
+            "stripe.commit.BatchLogger", "logPart", "withReads", new Sabotage.Argument(0));
     String story = "whatItHasOnlyReadOnAnotherStripeStaysUntilTheOutcome";
 
     assertThatThrownBy(() -> new Sabotage(cut).play(StripeSpeculationScenariosTest.class, story))

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each stripe's stream comes at its own pace. So the node has a <i>floor</i>, the highest stamp
  * that any of its threads has seen or is ordered after, and a thread reads a copy only once its
- * stripe has reached that, or a grant covers the copy. It takes the floor as each read begins, so that a wait for it ends. A
- * moment starts at the floor, and moves up as it meets newer copies.
+ * stripe has reached that, or a grant covers the copy. It takes the floor as each read begins, so
+ * that a wait for it ends. A moment starts at the floor, and moves up as it meets newer copies.
  *
  * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
  * lock and send nothing. The core uses the rest, while that thread is in a call on it.
@@ -263,7 +263,11 @@ public final class ReadView {
       // What is noted outlives a call, and then serves its section only if it was at the floor.
       long vouched = inSnapshot ? -1L : limit() == floor ? holds.stripes() : 0;
       boolean heedsFloor = memberships.isStriped() && !inSnapshot && !servesCalls;
-      noted.checked(isBehind ? 0 : 1L << handle.stripe, limit(), vouched, heedsFloor ? floor : Long.MAX_VALUE);
+      noted.checked(
+          isBehind ? 0 : 1L << handle.stripe,
+          limit(),
+          vouched,
+          heedsFloor ? floor : Long.MAX_VALUE);
       noted.add(handle);
     }
     return source;
@@ -425,8 +429,8 @@ public final class ReadView {
   }
 
   /**
-   * Returns whether the thread may read a copy that is good from {@code since} up to {@code
-   * good}. If so, its floor and its moment have risen to that copy.
+   * Returns whether the thread may read a copy that is good from {@code since} up to {@code good}.
+   * If so, its floor and its moment have risen to that copy.
    *
    * @param through how far its stripe had come, which is less than that for a covered copy
    */

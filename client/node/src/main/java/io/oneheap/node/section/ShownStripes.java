@@ -43,7 +43,10 @@ public final class ShownStripes {
     return lowest;
   }
 
-  /** Notes a read of a copy that was loaded after its stripe had reached {@code through}, and that lasts up to {@code good}. */
+  /**
+   * Notes a read of a copy that was loaded after its stripe had reached {@code through}, and that
+   * lasts up to {@code good}.
+   */
   void add(int stripe, long through, long good) {
     if ((stripes >>> stripe & 1) == 0) {
       if (stripe >= unchangedThrough.length) { // The strand is older than the node's first join.

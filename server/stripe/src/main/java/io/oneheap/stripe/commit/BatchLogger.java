@@ -1,9 +1,5 @@
 package io.oneheap.stripe.commit;
 
-import java.util.function.BooleanSupplier;
-
-import org.jspecify.annotations.Nullable;
-
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
@@ -23,7 +19,9 @@ import io.oneheap.stripe.settings.Ownership;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks nodes' batches, parts and outcomes, stamps them and appends them to the log, during one
@@ -232,7 +230,8 @@ public final class BatchLogger {
 
   /** Runs an action once all that a node has sent so far is logged. */
   public void afterHeldBack(long incarnation, Runnable action) {
-    openParts.inTurn(incarnation, LongList.of(), () -> CoverCheck.CLEAR, 0, blocked -> action.run());
+    openParts.inTurn(
+        incarnation, LongList.of(), () -> CoverCheck.CLEAR, 0, blocked -> action.run());
   }
 
   public long heldBackBytes() {
@@ -272,7 +271,9 @@ public final class BatchLogger {
             .filter(stripe -> stripe < saved.stripes().places())
             .distinct()
             .count();
-    Participant self = new Participant(settings.stripe(), sent.incarnation(), part.decides() ? part.ticket() : sent.number());
+    Participant self =
+        new Participant(
+            settings.stripe(), sent.incarnation(), part.decides() ? part.ticket() : sent.number());
     if (stripes < 2
         || stripes < part.participants().size()
         || !part.participants().contains(self)) {

@@ -1,26 +1,22 @@
 package io.oneheap.stripe.commit;
 
 import io.oneheap.protocol.ReadSet;
-
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-
-import org.jspecify.annotations.Nullable;
-
-import java.util.function.LongSupplier;
-
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts that are in the log while their outcomes are not, during one view. Nothing else may
@@ -40,14 +36,17 @@ final class OpenParts {
 
   /** Logs something whose turn has come. */
   interface Logging {
-    /** It is {@code blocked} if an open part still changes one of its objects, or a cover is out. */
+    /**
+     * It is {@code blocked} if an open part still changes one of its objects, or a cover is out.
+     */
     void log(boolean blocked);
   }
 
   private record Open(long vote, LongList ids, int bytes) {}
 
   /** What waits to be logged, until no open part changes any of {@code ids}. */
-  private record Held(LongSet ids, LongSupplier recall, int bytes, long sinceNanos, Logging logging) {}
+  private record Held(
+      LongSet ids, LongSupplier recall, int bytes, long sinceNanos, Logging logging) {}
 
   private final Map<PartId, Open> open = new HashMap<>();
 
@@ -69,7 +68,7 @@ final class OpenParts {
   /** Returns whether a node's next batch, which changes these objects, cannot simply be logged. */
   boolean holdsBack(long incarnation, LongList ids) {
     return (!held.isEmpty() && held.containsKey(incarnation))
- || (!open.isEmpty() && meet(ids, objects.keySet()));
+        || (!open.isEmpty() && meet(ids, objects.keySet()));
   }
 
   /**
@@ -163,8 +162,8 @@ final class OpenParts {
 
   void logAllDue() {
     if (held.isEmpty()) {
- return;
-}
+      return;
+    }
     for (long incarnation : held.keySet().toLongArray()) {
       logDue(incarnation);
     }

@@ -1,18 +1,15 @@
 package io.oneheap.stripe.commit;
 
-import io.oneheap.protocol.Participant;
-
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
+import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.stripe.log.PartId;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

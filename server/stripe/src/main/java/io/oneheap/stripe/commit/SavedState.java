@@ -276,7 +276,8 @@ public final class SavedState implements Records.Visitor {
       }
     }
     if (observer != null) {
-      observer.speculationSaved(batch, reads, changes != null ? changes : batch.changes(), outcome, part != null);
+      observer.speculationSaved(
+          batch, reads, changes != null ? changes : batch.changes(), outcome, part != null);
     }
   }
 
@@ -286,7 +287,11 @@ public final class SavedState implements Records.Visitor {
     boolean isAborted = parts.removeBar(PartId.of(batch)) || blocked;
     ReadSet reads = part.reads();
     if (reads != null && part.decides()) {
-      speculate(reads, isAborted || parts.isTicketBarred(batch.incarnation(), part.ticket()), batch, part);
+      speculate(
+          reads,
+          isAborted || parts.isTicketBarred(batch.incarnation(), part.ticket()),
+          batch,
+          part);
       return;
     }
     Incarnation sender = advance(batch);

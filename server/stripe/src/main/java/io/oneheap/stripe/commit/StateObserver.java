@@ -20,7 +20,11 @@ public interface StateObserver {
 
   /** {@code changes} are those of the batch, with its additions worked out if it took effect. */
   void speculationSaved(
-      Records.Batch batch, ReadSet reads, Input changes, ObjectStore.Outcome outcome, boolean isPart);
+      Records.Batch batch,
+      ReadSet reads,
+      Input changes,
+      ObjectStore.Outcome outcome,
+      boolean isPart);
 
   void prepared(PreparedPart part);
 

@@ -289,9 +289,9 @@ public final class CopyTracker {
         start,
         id -> id != start && followIfSettled(node, id),
         (id, version) -> {
-send(node, id, version);
-brought.add(id);
-});
+          send(node, id, version);
+          brought.add(id);
+        });
   }
 
   /** Returns the object that a bucket's saved entry leads to, or 0. */

@@ -44,8 +44,8 @@ public final class Covers {
   }
 
   long bytes() {
- return runs.bytes();
-}
+    return runs.bytes();
+  }
 
   public boolean isEmpty() {
     return runs.bytes() == 0;

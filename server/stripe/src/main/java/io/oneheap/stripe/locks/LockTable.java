@@ -301,7 +301,10 @@ public final class LockTable {
    * Returns that still ride are no obstacle, since their batches are earlier in the log.
    */
   public boolean lendToBatch(NodeLocks node, long lock, long batch) {
-    if (queues.containsKey(lock) || vouchedFor != null || clock.awaitsCeiling() || parts.holdsUp(lock)) {
+    if (queues.containsKey(lock)
+        || vouchedFor != null
+        || clock.awaitsCeiling()
+        || parts.holdsUp(lock)) {
       return false;
     }
     warmed += speculators.warm(lock);

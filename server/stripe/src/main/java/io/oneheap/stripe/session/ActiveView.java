@@ -1,7 +1,5 @@
 package io.oneheap.stripe.session;
 
-import io.oneheap.stripe.locks.CoverRecalls;
-
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
@@ -23,6 +21,7 @@ import io.oneheap.stripe.delegation.CallRouter;
 import io.oneheap.stripe.garbage.Cycles;
 import io.oneheap.stripe.garbage.GarbageCollector;
 import io.oneheap.stripe.link.OtherStripes;
+import io.oneheap.stripe.locks.CoverRecalls;
 import io.oneheap.stripe.locks.GrantBudget;
 import io.oneheap.stripe.locks.LockTable;
 import io.oneheap.stripe.locks.Tokens;
@@ -123,7 +122,9 @@ public final class ActiveView implements StateObserver {
     LeaseLength lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
     this.clock = new Clock(saved, log, calendar, settings);
     this.streams = new NodeStreams(clock::through);
-    this.batches = new BatchLogger(saved, clock, log, settings, this::check, this::recallCovers, this::beforeLogging);
+    this.batches =
+        new BatchLogger(
+            saved, clock, log, settings, this::check, this::recallCovers, this::beforeLogging);
     this.resolver = new Resolver(saved, log, batches, others, settings, meters);
     PartWaits waits = new PartWaits(saved);
     this.absences = new Absences(saved.store(), clock);
@@ -316,7 +317,11 @@ public final class ActiveView implements StateObserver {
   /** The order is that of {@link #resultSaved}. The writer's next speculation needs new copies. */
   @Override
   public void speculationSaved(
-      Records.Batch batch, ReadSet reads, Input changes, ObjectStore.Outcome outcome, boolean isPart) {
+      Records.Batch batch,
+      ReadSet reads,
+      Input changes,
+      ObjectStore.Outcome outcome,
+      boolean isPart) {
     AdmittedNode writer = admissions.get(batch.incarnation());
     NodeStream stream = writer.member.stream();
     Refusal refusal = outcome.refusal();
@@ -367,7 +372,8 @@ public final class ActiveView implements StateObserver {
     moves.changed(stamp, part.batch.premises(), part.batch.changes(), outcome);
     if (stream != null) {
       // A speculation's thread has heard from the stripe that decided it.
-      (part.part.reads() != null ? stream.outbox.soon() : stream.outbox.now()).decided(part.id.number(), stamp);
+      (part.part.reads() != null ? stream.outbox.soon() : stream.outbox.now())
+          .decided(part.id.number(), stamp);
       stream.tellThrough();
     }
     formers.decided(part.id);

@@ -1,12 +1,7 @@
 package io.oneheap.stripe.session;
 
-import org.jspecify.annotations.Nullable;
-
-import io.oneheap.protocol.message.CoverMessages;
-
 import static io.oneheap.stripe.session.NodeSession.expect;
 
-import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
@@ -20,6 +15,7 @@ import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.CoverMessages;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.stripe.commit.BatchLogger;
 import io.oneheap.stripe.copies.NodeCopies;
@@ -30,6 +26,7 @@ import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.settings.Ownership;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each message of a {@link NodeSession} is in its place, and passes it to its feature
@@ -93,7 +90,10 @@ final class NodeMessages implements ToStripe {
 
   private void speculate(BatchLogger.Sent sent, ReadSet reads, @Nullable Part part) {
     AdmittedNode node = session.checkedInNode();
-    active().batches.speculation(sent, reads, part, node.batches, () -> takeLock(node, reads.lock(), sent.number()));
+    active()
+        .batches
+        .speculation(
+            sent, reads, part, node.batches, () -> takeLock(node, reads.lock(), sent.number()));
   }
 
   /** A node that is checking in may have yet to claim the lock. */
@@ -130,7 +130,8 @@ final class NodeMessages implements ToStripe {
     active().batches.outcome(id, stamp, writer.batches);
     active().calls.outcomeHeard(id, stamp);
     if (session.isWelcomed() && readsOn) {
-      session.stream().reach(stamp); // Its writer's next read needs this stamp, unless it is covered.
+      session.stream()
+          .reach(stamp); // Its writer's next read needs this stamp, unless it is covered.
     }
   }
 

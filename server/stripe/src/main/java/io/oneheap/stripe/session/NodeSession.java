@@ -1,6 +1,5 @@
 package io.oneheap.stripe.session;
 
-
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;

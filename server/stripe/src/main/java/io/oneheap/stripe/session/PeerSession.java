@@ -14,8 +14,10 @@ import io.oneheap.stripe.log.PartId;
 public record PeerSession(ActiveView active, int from) implements ToPeer {
   @Override
   public void ask(Participant asker, Participant asked, boolean bars) {
-    // An answer would bar a part that is only slow. The other stripe asks again. But one with a ticket may never be sent.
-    if (Participant.isTicket(asked.number()) || !active.admissions.isArriving(asked.incarnation(), asked.number())) {
+    // An answer would bar a part that is only slow. The other stripe asks again. But one with a
+    // ticket may never be sent.
+    if (Participant.isTicket(asked.number())
+        || !active.admissions.isArriving(asked.incarnation(), asked.number())) {
       active.resolver.asked(from, asker, PartId.of(asked), bars);
     }
   }

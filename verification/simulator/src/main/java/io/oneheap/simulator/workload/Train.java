@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Train {
   public static final long LOCK = id(0);
   static final long SEATS = id(1);
-  public static final List<Long> CARTS = List.of(Ids.inPartition(id(2), 1), Ids.inPartition(id(3), 2), id(4));
+  public static final List<Long> CARTS =
+      List.of(Ids.inPartition(id(2), 1), Ids.inPartition(id(3), 2), id(4));
   static final int SEAT_COUNT = 6;
 
   // The slots of the lock's object, and of a cart.

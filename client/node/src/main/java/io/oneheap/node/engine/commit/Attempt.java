@@ -1,12 +1,11 @@
 package io.oneheap.node.engine.commit;
 
-import org.jspecify.annotations.Nullable;
-
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sending of a {@link SpanningBatch}. It is saved exactly when all its parts are prepared, and

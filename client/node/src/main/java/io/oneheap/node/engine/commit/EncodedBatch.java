@@ -137,11 +137,13 @@ public final class EncodedBatch {
   }
 
   /**
-   * Makes this a speculation's batch, with its changes to objects that have no draft. Those lie on the stripe of its lock.
+   * Makes this a speculation's batch, with its changes to objects that have no draft. Those lie on
+   * the stripe of its lock.
    */
   public void addSpeculation(ReadSet reads, Output changes) {
     for (int i = 0; i < shares.size(); i++) {
-      shares.get(i).reads = new ReadSet(reads.lock(), on(shares.get(i), reads.entries(), ReadSet.Entry::id));
+      shares.get(i).reads =
+          new ReadSet(reads.lock(), on(shares.get(i), reads.entries(), ReadSet.Entry::id));
     }
     Share share = shareOf(memberships.stripeOf(reads.lock()));
     share.decides = true;

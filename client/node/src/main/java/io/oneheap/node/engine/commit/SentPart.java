@@ -32,7 +32,14 @@ final class SentPart extends Sent {
 
   @Override
   void send(ToStripe stripe) {
-    Part part = new Part(attempt.participants, share.locks, share.callers, window.done(), share.reads, share.decides);
+    Part part =
+        new Part(
+            attempt.participants,
+            share.locks,
+            share.callers,
+            window.done(),
+            share.reads,
+            share.decides);
     stripe.part(number, confirmed, part, share.premises, share.changes.toInput());
   }
 

@@ -48,7 +48,10 @@ final class SpanningBatch {
     this.results = results;
     this.sinceNanos = nowNanos;
     // The abort has declined a run's calls, and a speculation's thread runs it again.
-    this.failure = encoded.callers == null && shares.get(0).reads == null ? null : Failures.refused(Refusal.ABORTED);
+    this.failure =
+        encoded.callers == null && shares.get(0).reads == null
+            ? null
+            : Failures.refused(Refusal.ABORTED);
   }
 
   void send() {
@@ -89,7 +92,9 @@ final class SpanningBatch {
   void onRefusal(SentPart part, Refusal reason) {
     // A lock may have expired on another stripe and passed on. Then that is what to report.
     boolean mayHaveLostLock = failure == Failures.EXPIRED || !all.hasLeases(stripes);
-    if (!batch.isSettled() && part.share.reads == null && !(reason == Refusal.CONFLICT && mayHaveLostLock)) {
+    if (!batch.isSettled()
+        && part.share.reads == null
+        && !(reason == Refusal.CONFLICT && mayHaveLostLock)) {
       failure = results.explain(batch, part.share, reason);
     }
   }

@@ -1,7 +1,5 @@
 package io.oneheap.node.engine.commit;
 
-import io.oneheap.protocol.Participant;
-
 import io.oneheap.node.engine.cache.Copies;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
@@ -11,6 +9,7 @@ import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.SectionChecks;
 import io.oneheap.node.section.Stalls;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Participant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,8 +96,8 @@ public final class SpanningBatches {
   }
 
   long nextTicket() {
- return nextTicket++;
-}
+    return nextTicket++;
+  }
 
   boolean maySend(long stripes) {
     return windows.haveRoom(stripes) && hasLeases(stripes);

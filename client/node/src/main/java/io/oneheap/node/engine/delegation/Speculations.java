@@ -1,7 +1,5 @@
 package io.oneheap.node.engine.delegation;
 
-import io.oneheap.node.object.Lock;
-
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
@@ -20,6 +18,7 @@ import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.SpeculationRecord;
 import io.oneheap.node.section.Failures;

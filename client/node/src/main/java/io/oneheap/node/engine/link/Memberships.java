@@ -1,11 +1,9 @@
 package io.oneheap.node.engine.link;
 
-import io.oneheap.node.object.Creation;
-
-import io.oneheap.node.object.Handle;
-
 import static java.util.stream.Collectors.joining;
 
+import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Waiter;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Partitions;

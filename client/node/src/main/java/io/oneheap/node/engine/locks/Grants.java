@@ -1,13 +1,12 @@
 package io.oneheap.node.engine.locks;
 
-import io.oneheap.node.object.Cover;
-
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.cache.Wants;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.link.StripeLink;
 import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Cover;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
