@@ -131,6 +131,18 @@ final class ProtocolSamples {
             4),
         Premises.NONE,
         new Input(changes()));
+    to.part(
+        902,
+        6,
+        new Part(
+            List.of(new Participant(0, -7, Participant.FIRST_TICKET), new Participant(3, 8, 9)),
+            List.of(),
+            List.of(),
+            4,
+            new ReadSet(ID, List.of(new ReadSet.Entry(7, 8, false, new Input(new byte[0])))),
+            true),
+        Premises.NONE,
+        new Input(changes()));
     to.outcome(901, 11);
     to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
     to.guess(ID);

@@ -4,6 +4,7 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
@@ -103,6 +104,25 @@ class CoverScenariosTest extends StripesStory {
 
     assertThat(sim.trace.count("recallCovers")).isOne();
     seesOnlyLater(one.neighbour(), late);
+  }
+
+  @Test
+  void aWrongGuessAtAnObjectThatHasNeverChangedIsCorrected() {
+    var holder = ran(b.thread().lock(two.lock(), Mode.READ).read(two.field()));
+    raiseFloorOf(b);
+    succeeds(holder.read(two.field()).unlock(two.lock()));
+    LockedCell flag = sim.layout.volatiles.get(1);
+    succeeds(b.thread().increment(flag));
+    raiseFloorOf(b);
+    succeeds(b.thread().readLocked(flag));
+    aWhile();
+    raiseFloorOf(b);
+    long before = b.core.statistics().catchUps();
+
+    succeeds(b.thread().readLocked(flag));
+
+    assertThat(sim.trace.count("recallCovers")).isOne();
+    assertThat(b.core.statistics().catchUps()).isEqualTo(before);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.oneheap.stripe.copies;
 
 import io.oneheap.protocol.Ids;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -12,15 +13,16 @@ import java.util.function.LongSupplier;
 
 /**
  * Which lock covers each object, during one view. Nodes propose that, and any choice is safe. An
- * object that is once changed without its lock is not covered again.
+ * object that is changed without its lock is not covered again, unless that was its first change.
  *
  * <p>A bucket is not listed, since its own lock always covers it.
  */
 public final class Covers {
   public static final long NO_LOCK = 0;
 
-  /** Stands for the lock of an object that has lost its cover. No object has this id. */
+  // These stand for the lock of an object that has lost its cover. No object has such an id.
   private static final long NEVER = 1;
+  private static final long NOT_UNTIL_CHANGED = 2;
 
   /** An answer waits for the batches that were logged, unchecked, before the cover began. */
   private record Answer(long afterStamp, LongList added, Runnable send) {}
@@ -56,7 +58,8 @@ public final class Covers {
     LongList added = new LongArrayList(ids.length);
     boolean hasRoom = runs.bytes() < budgetBytes.getAsLong();
     for (long id : ids) {
-      if (hasRoom && indexOf(id) < 0 && isLikelyToLast(id, lock)) {
+      if (hasRoom && isFree(id) && isLikelyToLast(id, lock)) {
+        forget(id);
         add(id, lock);
         added.add(id);
       }
@@ -64,6 +67,15 @@ public final class Covers {
     untold.addAll(added);
     answers.add(
         new Answer(lastLogged, added, stream.setAside(() -> tell(stream, LongList.of(ids)))));
+  }
+
+  private boolean isFree(long id) {
+    int at = indexOf(id);
+    return at < 0 || (runs.get(at) == NOT_UNTIL_CHANGED && hasChanged(id));
+  }
+
+  private boolean hasChanged(long id) {
+    return !store.locks(id).equals(CommonLocks.UNCHANGED);
   }
 
   private boolean isLikelyToLast(long id, long lock) {
@@ -113,12 +125,12 @@ public final class Covers {
   /** Returns the lock that covers an object, or {@link #NO_LOCK}. */
   public long lockOf(long id) {
     int at = indexOf(id);
-    return at < 0 || runs.get(at) == NEVER ? NO_LOCK : runs.get(at);
+    return at < 0 || runs.get(at) <= NOT_UNTIL_CHANGED ? NO_LOCK : runs.get(at);
   }
 
   void end(long id) {
     forget(id);
-    add(id, NEVER);
+    add(id, hasChanged(id) ? NEVER : NOT_UNTIL_CHANGED);
   }
 
   void forget(long id) {

@@ -68,6 +68,10 @@ public final class CoverRecalls implements CoverCheck {
   private void uncover(long id, long lock, Recall recall) {
     copies.uncover(id);
     recall.ids().add(id);
+    Recall earlier = byObject.get(id);
+    if (earlier != null) { // This one takes its place.
+      earlier.limits().keySet().forEach(node -> recall.limits().put(node, node.coverLimit));
+    }
     for (NodeLocks holder : holders.grantees(lock)) {
       if (holder.member.isLive()) {
         recall.limits().put(holder.member, holder.member.coverLimit);
@@ -117,7 +121,12 @@ public final class CoverRecalls implements CoverCheck {
       clock.seen(limit);
     }
     byTicket.remove(recall.ticket());
-    recall.ids().forEach((long id) -> byObject.remove(id));
+    for (long id : recall.ids()) {
+      Recall latest = byObject.get(id);
+      if (latest != null && latest.ticket() == recall.ticket()) {
+        byObject.remove(id);
+      }
+    }
     onEnd.run();
   }
 }

@@ -10,6 +10,9 @@ public final class Appender {
   /** A log that has saved nothing for this long cannot be renewing leases in good time. */
   private static final long STALL_NANOS = 250_000_000;
 
+  /** An idle stripe forces no more than one record in this time for all its nodes' renewals. */
+  private static final long UPKEEP_NANOS = 10_000_000;
+
   private record Barrier(long record, Runnable action) {}
 
   private final Replica replica;
@@ -18,6 +21,8 @@ public final class Appender {
   private final SilenceTimer sinceProgress = new SilenceTimer();
   private long appended;
   private long applied;
+  private long lastUrgentRecord;
+  private long nanosSinceUpkeep = UPKEEP_NANOS;
 
   public Appender(Replica replica) {
     this.replica = replica;
@@ -44,6 +49,12 @@ public final class Appender {
    * applied, and a mirror has confirmed this view since now. If the view ends first, it never runs.
    */
   public void afterConfirmation(Runnable action) {
+    lastUrgentRecord = appended + 1;
+    afterSharedConfirmation(action);
+  }
+
+  /** Does {@link #afterConfirmation}, but may wait a little for others to share its record. */
+  public void afterSharedConfirmation(Runnable action) {
     barriers.add(new Barrier(appended + 1, action));
   }
 
@@ -54,7 +65,11 @@ public final class Appender {
       barriers.removeFirst().action().run();
     }
     // While a record is on its way, another may well follow it and serve in place of a no-op.
-    if (!barriers.isEmpty() && applied == appended) {
+    boolean isUrgent = lastUrgentRecord > applied;
+    if (!barriers.isEmpty()
+        && applied == appended
+        && (isUrgent || nanosSinceUpkeep >= UPKEEP_NANOS)) {
+      nanosSinceUpkeep = isUrgent ? nanosSinceUpkeep : 0;
       append(Records::noOp);
     }
     return appended > before;
@@ -62,6 +77,7 @@ public final class Appender {
 
   /** Counts a tick, and returns whether records have been waiting with none being saved. */
   public boolean isStalledAfter(long elapsedNanos) {
+    nanosSinceUpkeep += elapsedNanos;
     if (applied == appended) {
       sinceProgress.heard();
     }

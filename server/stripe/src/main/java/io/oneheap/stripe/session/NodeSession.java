@@ -308,7 +308,7 @@ public final class NodeSession {
       return;
     }
     renewing = true;
-    active().log.afterConfirmation(() -> answerRenewal(stream, sentAt));
+    active().log.afterSharedConfirmation(() -> answerRenewal(stream, sentAt));
     active().clock.renewing();
   }
 

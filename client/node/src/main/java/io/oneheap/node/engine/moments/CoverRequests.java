@@ -31,7 +31,7 @@ final class CoverRequests {
     }
     List<Handle> found = new ArrayList<>();
     add(read, found);
-    for (int i = 0; i < found.size(); i++) {
+    for (int i = 0; i < found.size() && !Ids.isGuard(lock.handle.id()); i++) {
       Slots slots = found.get(i).shape();
       for (Handle next : slots == null ? List.<Handle>of() : slots.references()) {
         if (found.size() < CoverMessages.MAX_OBJECTS && belongsTo(lock, next)) {
