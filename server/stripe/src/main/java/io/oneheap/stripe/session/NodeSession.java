@@ -84,6 +84,7 @@ public final class NodeSession {
   private @Nullable ActiveView active;
   private @Nullable AdmittedNode admitted;
   private boolean renewing;
+  private boolean hasRenewed;
   private long toldCoverLimit;
   private @Nullable Long nextRenewal;
 
@@ -302,13 +303,23 @@ public final class NodeSession {
 
   /** One renewal waits for the log at a time. Of those that arrive meanwhile, the last is next. */
   void renew(long sentAt) {
+    renew(sentAt, !hasRenewed);
+  }
+
+  /** A connection's first renewal is urgent, and so is one that has already waited. */
+  private void renew(long sentAt, boolean isUrgent) {
     NodeStream stream = stream();
     if (renewing) {
       nextRenewal = sentAt;
       return;
     }
     renewing = true;
-    active().log.afterSharedConfirmation(() -> answerRenewal(stream, sentAt));
+    hasRenewed = true;
+    if (isUrgent) {
+      active().log.afterConfirmation(() -> answerRenewal(stream, sentAt));
+    } else {
+      active().log.afterSharedConfirmation(() -> answerRenewal(stream, sentAt));
+    }
     active().clock.renewing();
   }
 
@@ -356,7 +367,7 @@ public final class NodeSession {
     Long next = nextRenewal;
     nextRenewal = null;
     if (next != null) {
-      renew(next);
+      renew(next, true);
     }
   }
 

@@ -253,8 +253,8 @@ public final class Copies {
 
   public void onUncovered(long id) {
     Handle handle = cache.peek(id);
-    if (handle != null && handle.followed) {
-      handle.cover = Cover.NONE;
+    if (handle != null) {
+      handle.cover = null;
     }
   }
 
