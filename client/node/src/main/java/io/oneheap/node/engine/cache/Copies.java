@@ -4,7 +4,6 @@ import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.link.Timeline;
 import io.oneheap.node.object.Batch;
-import io.oneheap.node.object.Cover;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
