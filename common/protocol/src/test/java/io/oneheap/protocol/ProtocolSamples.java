@@ -121,29 +121,7 @@ final class ProtocolSamples {
         5,
         new Premises(List.of(6L), List.of(new Premises.Base(7, 8, Premises.Scope.ENTRIES, -9))),
         new Input(changes()));
-    to.part(
-        901,
-        6,
-        new Part(
-            List.of(new Participant(0, -7, 901), new Participant(3, 8, 9)),
-            List.of(ID),
-            List.of(-10L),
-            4),
-        Premises.NONE,
-        new Input(changes()));
-    to.part(
-        902,
-        6,
-        new Part(
-            List.of(new Participant(0, -7, Participant.FIRST_TICKET), new Participant(3, 8, 9)),
-            List.of(),
-            List.of(),
-            4,
-            new ReadSet(ID, List.of(new ReadSet.Entry(7, 8, false, new Input(new byte[0])))),
-            true),
-        Premises.NONE,
-        new Input(changes()));
-    to.outcome(901, 11);
+    parts(to);
     to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
     to.guess(ID);
     to.withdraw(ID);
@@ -188,6 +166,32 @@ final class ProtocolSamples {
     to.decline(-29, 30);
     to.confirmCalls(33, new long[] {31, 32});
     to.inspected(50, new Input(body()));
+  }
+
+  private static void parts(ToStripe to) {
+    to.part(
+        901,
+        6,
+        new Part(
+            List.of(new Participant(0, -7, 901), new Participant(3, 8, 9)),
+            List.of(ID),
+            List.of(-10L),
+            4),
+        Premises.NONE,
+        new Input(changes()));
+    to.part(
+        902,
+        6,
+        new Part(
+            List.of(new Participant(0, -7, Participant.FIRST_TICKET), new Participant(3, 8, 9)),
+            List.of(),
+            List.of(),
+            4,
+            new ReadSet(ID, List.of(new ReadSet.Entry(7, 8, false, new Input(new byte[0])))),
+            true),
+        Premises.NONE,
+        new Input(changes()));
+    to.outcome(901, 11);
   }
 
   static void messages(ToNode to) {
