@@ -18,6 +18,10 @@ import java.util.List;
 /** One of every value, step and message, with the means to record them. */
 final class ProtocolSamples {
   private static final long ID = Ids.of(300, 5);
+  private static final Tenures TENURES =
+      Tenures.FIRST
+          .after(Partitions.parse("0,5-9"), 63, 77, 1)
+          .after(Partitions.parse("9,1023"), 0, 78, 2);
   private static final Origin ORIGIN =
       new Origin(
           58,
@@ -129,6 +133,9 @@ final class ProtocolSamples {
     to.await(ID);
     to.watch(ID, -1);
     to.unwatch(ID);
+    to.believes(TENURES);
+    to.callsEnded(77);
+    to.batchesEnded(77);
     to.cover(ID, new long[] {13, 14});
     to.coversReturned(60);
     to.subscribe(ID, Limits.PUSHES);
@@ -195,6 +202,11 @@ final class ProtocolSamples {
   }
 
   static void messages(ToNode to) {
+    to.tenures(Tenures.FIRST);
+    to.holdCalls(77);
+    to.holdBatches(77, 63);
+    to.goOn();
+    to.moved(TENURES);
     to.role(new Role(-1, 2, true, 1, Address.parseAll("a:1,[::1]:2,127.0.0.1:65535")));
     to.pong();
     to.rejected("no");
@@ -301,6 +313,10 @@ final class ProtocolSamples {
           comparable(shipment.drafts()));
     } else if (argument instanceof ReadSet reads) {
       return comparable(reads.write(new Output()).toInput());
+    } else if (argument instanceof Tenures table) {
+      return Partitions.ALL.stream()
+          .mapToObj(each -> table.of(each) + " on " + table.movedTo(each) + " at " + table.stamp())
+          .toList();
     } else if (argument instanceof Input in) {
       return HexFormat.of().formatHex(in.array(), in.position(), in.position() + in.remaining());
     }

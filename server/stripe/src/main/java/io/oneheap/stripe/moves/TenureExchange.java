@@ -109,6 +109,8 @@ final class TenureExchange {
         out -> Records.tenures(out, self, stamp, logged),
         () -> {
           unsavedHandovers--;
+          active.clock().through(); // The clock then forgets that stamp, even with no node to tell.
+
           waitNanos = 0;
           then.run();
         });

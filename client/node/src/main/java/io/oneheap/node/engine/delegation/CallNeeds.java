@@ -68,7 +68,9 @@ public final class CallNeeds {
     if (!memberships.haveReached(call.stripes, stamp, scout.waiter)) {
       return false;
     }
-    call.lacking.removeIf(Handle::hasGoodCopy);
+    if (!call.lacking.isEmpty()) { // One that came before the heap had two stripes has no list.
+      call.lacking.removeIf(Handle::hasGoodCopy);
+    }
     call.lacking.forEach(handle -> copies.fetchFor(scout, handle));
     return call.lacking.isEmpty() && memberships.areServing(call.stripes);
   }

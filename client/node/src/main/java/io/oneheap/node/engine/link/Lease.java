@@ -139,6 +139,13 @@ public final class Lease {
     return ended;
   }
 
+  /** Has no call's time limit count the time before a new stripe was needed. */
+  void lapseFromNow() {
+    if (!isValid()) {
+      endNanos = nowNanos();
+    }
+  }
+
   void makeEndless() {
     endNanos = nowNanos() + Long.MAX_VALUE / 4;
   }

@@ -222,6 +222,7 @@ public final class Memberships {
 
   void countUpTo(int stripe) {
     if (stripe >= count()) {
+      Arrays.stream(byPlace, count(), stripe + 1).forEach(added -> added.lease.lapseFromNow());
       members = Arrays.copyOf(byPlace, stripe + 1);
     }
   }
