@@ -13,10 +13,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one socket's frames, from any thread. Netty would write only on the socket's loop, which
@@ -24,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * nothing else is written.
  */
 final class Sender {
-  private static final int MAX_SPARE_BYTES = 64 << 10;
+  private static final int MAX_SPARE_BYTES = 128 << 10;
+  private static final int MAX_SPARES = 3;
+
+  /** A shorter frame costs less to copy than to swap. */
+  private static final int SWAPPED_BYTES = 512;
 
   /** The start of an array, which may be reused if it {@code isOwn}. */
   @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
@@ -37,7 +40,11 @@ final class Sender {
   private final Runnable onFailure;
   private final Runnable write = this::write;
   private final Queue<Frame> frames = new ConcurrentLinkedQueue<>();
-  private final AtomicReference<byte @Nullable []> spare = new AtomicReference<>();
+  private final Queue<byte[]> spares = new ConcurrentLinkedQueue<>();
+
+  /** How many of the queued frames have an array that was taken from their buffer. */
+  private final AtomicInteger swapped = new AtomicInteger();
+
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** Whether a write is due or under way, which will find any frame that is added meanwhile. */
@@ -71,14 +78,18 @@ final class Sender {
 
   /** Swaps the buffer's array for one that has been written, if it can. That saves a copy. */
   void sendAndClear(Output frame) {
-    byte[] other = frame.size() <= MAX_SPARE_BYTES / 2 ? spare.getAndSet(null) : null;
-    if (other != null) {
-      send(new Frame(frame.array(), frame.size(), frame.array().length <= MAX_SPARE_BYTES));
-      frame.restartIn(other);
-    } else {
-      send(new Frame(frame.toArray(), frame.size(), frame.size() <= MAX_SPARE_BYTES));
+    if (frame.size() < SWAPPED_BYTES
+        || frame.size() > MAX_SPARE_BYTES / 2
+        || swapped.get() >= MAX_SPARES) {
+      send(frame.toArray());
       frame.clear();
+      return;
     }
+    byte[] spare = spares.poll();
+    byte[] other = spare != null ? spare : new byte[2 * frame.size()];
+    swapped.incrementAndGet();
+    send(new Frame(frame.array(), frame.size(), true));
+    frame.restartIn(other);
   }
 
   private void send(Frame frame) {
@@ -168,9 +179,11 @@ final class Sender {
     for (; count > 0; count--) {
       Frame frame = frames.remove();
       buffer.writeInt(frame.length).writeBytes(frame.bytes, 0, frame.length);
-      byte[] kept = spare.get();
-      if (frame.isOwn && (kept == null || kept.length < frame.bytes.length)) {
-        spare.set(frame.bytes);
+      if (frame.isOwn) {
+        if (frame.bytes.length <= MAX_SPARE_BYTES) {
+          spares.add(frame.bytes);
+        }
+        swapped.decrementAndGet();
       }
     }
     return buffer;
