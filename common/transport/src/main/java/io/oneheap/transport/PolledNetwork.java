@@ -3,14 +3,11 @@ package io.oneheap.transport;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.ResourceLeakDetector;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,7 +21,6 @@ import java.util.concurrent.TimeUnit;
  */
 public final class PolledNetwork implements Network, Executor, AutoCloseable {
   private static final int OWN_WRITES = 2;
-  private static final int WRITERS = 2;
   private static final long CLOSE_SECONDS = 2;
 
   /** A selector rounds a shorter wait down to none. */
@@ -33,7 +29,8 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(Thread.currentThread(), NioIoHandler.newFactory());
   private final SocketNetwork sockets;
-  private final ExecutorService writers;
+  private final Writers writers;
+  private boolean sparesOwner;
   private int writesSincePoll;
   private int ownWrites = OWN_WRITES;
 
@@ -41,9 +38,7 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
     // Netty would take a stack trace for every hundredth buffer, on the owner's thread.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     sockets = new SocketNetwork(threadName + "-accept", 1, security, FrameMemory.DIRECT);
-    writers =
-        Executors.newFixedThreadPool(
-            WRITERS, new DefaultThreadFactory(threadName + "-write", true));
+    writers = new Writers(threadName + "-write");
   }
 
   /**
@@ -78,8 +73,17 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
     }
   }
 
+  /** Says whether to keep a processor busy, so that the owner neither writes nor wakes a writer. */
+  public void spareOwner(boolean spares) {
+    sparesOwner = spares;
+  }
+
   private void write(Runnable write) {
-    if (!loop.inEventLoop() || writesSincePoll++ < ownWrites) {
+    if (!loop.inEventLoop()) {
+      write.run();
+    } else if (sparesOwner) {
+      writers.executeAndLinger(write);
+    } else if (writesSincePoll++ < ownWrites) {
       write.run();
     } else {
       writers.execute(write);
@@ -90,6 +94,7 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored")
   public void close() {
+    sparesOwner = false;
     sockets.close();
     loop.runNow();
     loop.shutdownGracefully(0, CLOSE_SECONDS, TimeUnit.SECONDS);

@@ -30,6 +30,12 @@ final class CoreLoop implements Executor, AutoCloseable {
    */
   private static final long TIMED_POLL_NANOS = 50_000_000;
 
+  /** A saturated core whose passes are shorter than this on average still has time to spare. */
+  private static final long BACKLOG_NANOS = 150_000;
+
+  /** With fewer, a writer that stays awake would be in somebody's way. */
+  private static final int PROCESSORS_TO_SPARE_ONE = 4;
+
   private static final byte[] PEER_GREETING = Greeting.SERVER.prefix();
   private static final byte[] NODE_GREETING = Greeting.NODE.prefix();
   private static final Logger LOG = LoggerFactory.getLogger(CoreLoop.class);
@@ -45,6 +51,10 @@ final class CoreLoop implements Executor, AutoCloseable {
   private @Nullable ServerCore core;
 
   private @Nullable Throwable failure;
+  private final boolean hasSpareProcessor =
+      Runtime.getRuntime().availableProcessors() >= PROCESSORS_TO_SPARE_ONE;
+  private boolean isSaturated;
+  private long averagePassNanos;
   private boolean passing;
   private long passStartNanos;
   private long pollStartNanos;
@@ -121,16 +131,22 @@ final class CoreLoop implements Executor, AutoCloseable {
   }
 
   private void endPass(ServerCore driven, boolean mayTick) {
-    passing = false;
     long nowNanos = System.nanoTime();
+    long startNanos = passing ? passStartNanos : nowNanos;
+    passing = false;
     if (mayTick && nowNanos - tickAtNanos >= 0) {
-      driven.setSaturated(saturation.test(nowNanos));
+      isSaturated = saturation.test(nowNanos);
+      driven.setSaturated(isSaturated);
       driven.tick();
       heartbeat.ticked();
       tickAtNanos = nowNanos + ServerCore.TICK_NANOS;
     }
     driven.flush();
     heartbeat.passEnded();
+    if (isSaturated) {
+      averagePassNanos += (System.nanoTime() - startNanos - averagePassNanos) / 16;
+    }
+    network.spareOwner(hasSpareProcessor && isSaturated && averagePassNanos > BACKLOG_NANOS);
   }
 
   /** Delivers a connection's events, and notes whether it leads to another server. */

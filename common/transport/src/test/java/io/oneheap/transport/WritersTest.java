@@ -1,0 +1,50 @@
+package io.oneheap.transport;
+
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Each test hangs if a write is left in the queue. */
+@Timeout(60)
+class WritersTest {
+  private final Writers writers = new Writers("test-write");
+  private final Semaphore done = new Semaphore(0);
+
+  @AfterEach
+  void stop() {
+    writers.shutdown();
+  }
+
+  @Test
+  void noWriteIsLostAsTheThreadStopsLingering() throws InterruptedException {
+    Random random = new Random(1);
+    for (int round = 0; round < 1500; round++) {
+      int count = 1 + random.nextInt(3);
+      for (int i = 0; i < count; i++) {
+        writers.executeAndLinger(done::release);
+      }
+      done.acquire(count);
+      LockSupport.parkNanos(random.nextInt(800_000, 1_100_000));
+    }
+  }
+
+  @Test
+  void aLongWriteHoldsUpNoOther() throws InterruptedException {
+    Semaphore end = new Semaphore(0);
+    writers.executeAndLinger(
+        () -> {
+          done.release();
+          end.acquireUninterruptibly();
+        });
+    done.acquire();
+    Thread.sleep(1);
+
+    writers.executeAndLinger(done::release);
+
+    done.acquire();
+    end.release();
+  }
+}
