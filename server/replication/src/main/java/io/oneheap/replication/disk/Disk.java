@@ -12,7 +12,7 @@ public interface Disk {
     SNAPSHOTS
   }
 
-  /** Runs on another thread, so it may touch only the directory and what is thread-safe. */
+  /** Runs on another thread, so it may touch only the directory and values that never change. */
   @FunctionalInterface
   interface Task<T> {
     T run(Directory directory) throws IOException;

@@ -8,34 +8,31 @@ import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.BlockReader;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.disk.Disk;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One server's log. The disk does one write at a time. The next is already queued, and gathers
- * blocks until its turn comes, so the disk need not wait for a busy owner. Invariant: {@code start
- * <= forced <= end}, and all blocks past {@code forced} are in memory.
+ * One server's log. One write is in flight at a time, and carries every block that gathered during
+ * the last. Invariant: {@code start <= forced <= end}, and all blocks past {@code forced} are in
+ * memory.
  */
 public final class Log {
   public static final int MAX_WRITE_BYTES = 4 << 20;
-
-  /** One that has ended unnoticed, one that is under way, and one that gathers. */
-  private static final int MAX_WRITES = 3;
 
   private final DiskQueue disk;
   private final Timing timing;
   private final ReplicaSettings settings;
   private final Segments segments;
   private final NavigableMap<Long, Block> cache = new TreeMap<>();
-  private final ArrayDeque<LogWrite> writes = new ArrayDeque<>();
   private ViewHistory history;
   private long cachedBytes;
   private long start;
   private long forced;
-
+  private boolean writing;
+  private long writingEnd;
   private long progressNanos;
 
   public Log(
@@ -98,7 +95,7 @@ public final class Log {
   public void truncate(Point point) {
     history.endAt(point);
     forced = Math.min(forced, end());
-    writes.forEach(write -> write.endAt(Math.min(write.end(), end())));
+    writingEnd = Math.min(writingEnd, end());
     while (!cache.isEmpty() && cache.lastKey() >= end()) {
       cachedBytes -= cache.pollLastEntry().getValue().length();
     }
@@ -109,7 +106,7 @@ public final class Log {
     history = new ViewHistory(point);
     start = point.position();
     forced = start;
-    writes.forEach(write -> write.endAt(start));
+    writingEnd = start;
     cache.clear();
     cachedBytes = 0;
   }
@@ -138,7 +135,9 @@ public final class Log {
   /** Starts the next write, and frees memory and files. No reader is before {@code neededFrom}. */
   public void flush(long neededFrom, long maxSpareBytes) {
     segments.maintain(start, end(), maxSpareBytes);
-    queueBlocks();
+    if (!writing && forced < end()) {
+      write();
+    }
     while (!cache.isEmpty()) {
       Block oldest = cache.firstEntry().getValue();
       if (oldest.end() > forced
@@ -150,39 +149,30 @@ public final class Log {
     }
   }
 
-  private void queueBlocks() {
-    LogWrite last = writes.peekLast();
-    long from = last == null ? forced : fill(last);
-    if (from < end() && writes.size() < MAX_WRITES) {
-      long limit = Math.min(filesEnd(), from + MAX_WRITE_BYTES);
-      LogWrite write = new LogWrite(segments.map(), from, limit, last);
-      if (fill(write) > from) {
-        submit(write);
+  private void write() {
+    SegmentMap map = segments.map();
+    long from = forced;
+    long limit = Math.min(map.end(start), from + MAX_WRITE_BYTES);
+    List<Block> blocks = new ArrayList<>();
+    for (Block block : cache.tailMap(from).values()) {
+      if (block.end() > limit) {
+        break;
       }
+      blocks.add(block);
+      writingEnd = block.end();
     }
-  }
-
-  /** Adds the blocks that a write will take, and returns its end. */
-  private long fill(LogWrite write) {
-    boolean isOpen = true;
-    while (isOpen && write.end() < end()) {
-      isOpen = write.add(Objects.requireNonNull(cache.get(write.end())));
-    }
-    return write.end();
-  }
-
-  private void submit(LogWrite write) {
-    writes.add(write);
-    // After a failure the blocks are written again: a second force alone would prove nothing.
-    disk.change(
-        Disk.Lane.LOG,
-        write::run,
-        () -> {
-          if (write.isForced()) {
-            forced = writes.remove().end();
+    if (!blocks.isEmpty()) {
+      writing = true;
+      // After a failure the blocks are written again: a second force alone would prove nothing.
+      disk.change(
+          Disk.Lane.LOG,
+          directory -> map.writeAndForce(directory, from, Block.join(blocks)),
+          () -> {
+            writing = false;
+            forced = writingEnd;
             progressNanos = timing.nowNanos();
-          }
-        },
-        writes::clear);
+          },
+          () -> writing = false);
+    }
   }
 }
