@@ -3,6 +3,7 @@ package io.oneheap.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.protocol.Input;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.Bytes;
@@ -63,6 +64,32 @@ class LoneServerTest {
     try (ReplicaFixture rig = ReplicaFixture.alone(path, settings).settle()) {
       assertThat(rig.records).hasSize(1);
       assertThat(Arrays.mismatch(rig.records.get(0), largest)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aBlockGathersRecordsWhileTheDiskIsBusyButNotWhileItIsStuck() throws IOException {
+    ReplicaFixture.createHeap(path);
+    try (ReplicaFixture rig = ReplicaFixture.alone(path, ReplicaSettings.DEFAULTS).settle()) {
+      rig.replica.append(new Input(record(10)));
+      rig.passAfter(0);
+      rig.passAfter(300_000); // So long does a write take here.
+      rig.settle();
+
+      long first = rig.replica.append(new Input(record(10)));
+      rig.passAfter(0);
+      long sealed = rig.replica.status().end();
+      assertThat(sealed).isGreaterThan(first);
+      long last = 0;
+      for (int pass = 0; pass < 5; pass++) {
+        last = rig.replica.append(new Input(record(10)));
+        rig.passAfter(50_000);
+      }
+      assertThat(rig.replica.status().end()).isEqualTo(sealed);
+
+      rig.passAfter(1_000_000);
+      assertThat(rig.replica.status().end()).isGreaterThan(last);
+      assertThat(rig.settle().records).hasSize(7);
     }
   }
 

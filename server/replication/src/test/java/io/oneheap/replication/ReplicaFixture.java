@@ -86,6 +86,12 @@ final class ReplicaFixture implements Disk, StateMachine, AutoCloseable {
     return this;
   }
 
+  /** Runs one pass after some time, in which the disk finishes nothing. */
+  void passAfter(long nanos) {
+    nowNanos += nanos;
+    replica.flush();
+  }
+
   void save(byte[] record) {
     replica.append(new Input(record));
     settle();

@@ -62,6 +62,11 @@ public final class Timing {
     return lastReadNanos;
   }
 
+  /** Reads that clock afresh. */
+  public long readClockNanos() {
+    return clockNanos.getAsLong();
+  }
+
   public long since(long earlierNanos) {
     return nowNanos - earlierNanos;
   }

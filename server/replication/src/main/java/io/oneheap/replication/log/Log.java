@@ -34,6 +34,7 @@ public final class Log {
   private boolean writing;
   private long writingEnd;
   private long progressNanos;
+  private long lastWriteNanos;
 
   public Log(
       DiskQueue disk,
@@ -58,6 +59,15 @@ public final class Log {
 
   public long forced() {
     return forced;
+  }
+
+  public boolean isWriting() {
+    return writing;
+  }
+
+  /** Returns how long the last write took, until its owner heard of it. */
+  public long lastWriteNanos() {
+    return lastWriteNanos;
   }
 
   public long end() {
@@ -163,6 +173,7 @@ public final class Log {
     }
     if (!blocks.isEmpty()) {
       writing = true;
+      long startNanos = timing.clockNanos();
       // After a failure the blocks are written again: a second force alone would prove nothing.
       disk.change(
           Disk.Lane.LOG,
@@ -171,6 +182,7 @@ public final class Log {
             writing = false;
             forced = writingEnd;
             progressNanos = timing.nowNanos();
+            lastWriteNanos = timing.readClockNanos() - startNanos;
           },
           () -> writing = false);
     }

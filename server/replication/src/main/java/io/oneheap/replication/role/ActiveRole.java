@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ActiveRole {
   private static final long APART_NANOS = 10_000_000_000L;
 
+  /** A block gathers records for about this long at most, however slow this server's disk is. */
+  private static final long LONGEST_BLOCK_NANOS = 700_000;
+
   private final ReplicaContext context;
   private final ReplicaStorage storage;
   private final Log log;
@@ -47,6 +50,11 @@ public final class ActiveRole {
 
   private boolean serving;
   private @Nullable Switchover switchover;
+  private long sealedNanos;
+
+  /** Whether blocks have lately been saved within the time for which the next may gather. */
+  private boolean areSavesPrompt;
+
   private long followedNanos;
   private long reachedNanos;
   private long togetherNanos;
@@ -108,7 +116,7 @@ public final class ActiveRole {
       Link link = stream.link();
       boolean ready = link.isUp() && isInStep(stream) && link.report().fit();
       if (ready && (link.report().hasNodes() || !hasNodes) && acceptable.test(link.peer())) {
-        seal();
+        builder.flush();
         serving = false;
         switchover = new Switchover(context.timing(), stream, new Invite(view, slow), log.end());
         return OptionalInt.of(link.peer());
@@ -158,12 +166,28 @@ public final class ActiveRole {
   }
 
   /**
-   * Ends the block of this pass, so that it can be written and sent. Returns whether any was open.
+   * Ends the open block, so that it can be written and sent, and returns whether it did. While the
+   * last one is unsaved, the disks are mostly busy with it, and one more would only cost a message
+   * and a pass on each server. So the block gathers records meanwhile, for two writes' time at
+   * most.
    */
   boolean seal() {
+    long gatherNanos = Math.min(2 * log.lastWriteNanos(), LONGEST_BLOCK_NANOS);
+    boolean isEarly = context.timing().since(sealedNanos) < gatherNanos;
+    if (storage.saved() == log.end()) {
+      areSavesPrompt |= isEarly;
+    } else if (!isEarly) {
+      areSavesPrompt = false;
+    } else if (areSavesPrompt || log.isWriting()) { // It does not wait for a distant mirror.
+      return false;
+    }
     long before = log.end();
     builder.flush();
-    return log.end() > before;
+    if (log.end() == before) {
+      return false;
+    }
+    sealedNanos = context.timing().nowNanos();
+    return true;
   }
 
   void send(List<Link> links) {
