@@ -55,6 +55,27 @@ class StoreGarbageTest {
   }
 
   @Test
+  void anObjectThatHadNoReferenceIsReadAgainOnceItHasOneOrIsAMap() {
+    TestBatch batch = new TestBatch().on(ROOT);
+    batch.create(1, values(new Ref(mortal(0)), new Ref(mortal(1)), new Ref(mortal(2))));
+    for (int i = 0; i < 3; i++) {
+      batch.on(mortal(i)).create(1, values("text")); // As long as a reference.
+    }
+    apply(batch);
+    assertThat(markAndDoubt()).isEmpty();
+
+    batch = new TestBatch().on(mortal(0)).set(0, new Ref(mortal(3)));
+    batch.on(mortal(1)).set(100, new Ref(mortal(4)));
+    batch.on(Ids.bucket(1)).set(0, new Ref(mortal(2))).set(2, new Ref(mortal(5)));
+    for (int i = 3; i < 7; i++) {
+      batch.on(mortal(i)).create(1, values());
+    }
+    apply(batch);
+
+    assertThat(markAndDoubt()).containsExactly(mortal(6));
+  }
+
+  @Test
   void aLargeMapIsMarkedThroughItsBucketsAndFreedWithThem() {
     TestBatch batch = new TestBatch().on(ROOT).create(1, values(new Ref(mortal(0))));
     batch.on(mortal(0)).create(1, values());

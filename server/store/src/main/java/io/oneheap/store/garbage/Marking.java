@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class Marking {
   private static final int PAGE_BUCKETS = 64;
   private static final int COPIED_BYTES_PER_STEP = 1024;
+  private static final int VALUES_PER_STEP = 16;
+
+  /** A body up to this size is read in one go, so no batch can change it meanwhile. */
+  private static final int SHORT_BODY_BYTES = 2048;
+
   private static final long NO_MORE_ROOTS = Ids.of(Ids.WELL_KNOWN_SERIALS, 0);
 
   /** The objects that other stripes own. */
@@ -113,7 +118,11 @@ public final class Marking {
       cell.setGarbage(mark, cell.isDoubted());
       marked++;
       heldBytes += mark == rootedMark ? 0 : Cells.costBytes(cell.size());
-      push(id);
+      if (cell.isLeaf() && !maps.has(id)) {
+        stepsLeft--; // A batch that gives it a reference keeps what that leads to.
+      } else {
+        push(id);
+      }
     } else if (cell == null && elsewhere != null && Ids.isMortal(id) && elsewhere.has(id)) {
       elsewhere.keep(id);
     }
@@ -264,8 +273,25 @@ public final class Marking {
       body.clear();
       cell.copy(0, cell.size(), body);
       stepsLeft -= cell.size() / COPIED_BYTES_PER_STEP;
-      open(body.toInput());
+      if (cell.size() <= SHORT_BODY_BYTES) {
+        readWhole(cell);
+      } else {
+        open(body.toInput());
+      }
     }
+  }
+
+  /** Notes a body that has no reference, so that later markings need not read it. */
+  private void readWhole(Cell cell) {
+    Input whole = body.toInput();
+    Body.readWidth(whole);
+    int length = Body.readLength(whole);
+    Values.skipMany(whole, length, meet);
+    if (met.isEmpty()) {
+      cell.setLeaf();
+    }
+    keepMet();
+    stepsLeft -= 2 + length / VALUES_PER_STEP;
   }
 
   /** The rest of the map goes beneath its page, so that the stack stays low. */
@@ -296,17 +322,17 @@ public final class Marking {
 
   /** A value that is no reference costs far less than a lookup. */
   private void readSomeValues() {
-    for (int count = 0; count < 16 && values.hasRemaining(); count++) {
+    for (int count = 0; count < VALUES_PER_STEP && values.hasRemaining(); count++) {
       Values.skip(values, meet);
     }
     keepMet();
     stepsLeft--;
   }
 
-  /** Loads them together first, and their bodies too, since those are next on the stack. */
+  /** Loads their headers together first. */
   private void keepMet() {
     if (!met.isEmpty()) {
-      cells.warm(met);
+      cells.warmHeaders(met);
       met.forEach(keep);
       met.clear();
     }

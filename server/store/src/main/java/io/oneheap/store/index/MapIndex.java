@@ -108,6 +108,11 @@ public final class MapIndex {
     return maps.size();
   }
 
+  /** Returns whether a map has any entry here, hidden or not. */
+  public boolean has(long map) {
+    return maps.containsKey(map);
+  }
+
   public long entries(long map) {
     Contents contents = maps.get(map);
     return contents == null ? 0 : contents.entries - hiddenEntries(contents);
