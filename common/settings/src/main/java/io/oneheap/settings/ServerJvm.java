@@ -14,8 +14,11 @@ public final class ServerJvm {
   private static final long MIB = 1 << 20;
   private static final long LEAST_DIRECT_BYTES = 1024 * MIB;
 
-  /** With this, a saturated active is collected every few seconds. */
-  private static final long LARGEST_YOUNG_BYTES = 2048 * MIB;
+  /**
+   * With this, a saturated active is collected about twice a second. A pause moves whatever the
+   * tables have grown by since the last, so rarer ones would be longer.
+   */
+  private static final long LARGEST_YOUNG_BYTES = 256 * MIB;
 
   private static final long SMALLEST_YOUNG_BYTES = 64 * MIB;
 
@@ -108,7 +111,7 @@ public final class ServerJvm {
     }
     return List.of(
         "-Xmx" + (old + young) / MIB + "m",
-        "-Xms" + (young + young / 2) / MIB + "m",
+        "-Xms" + 4 * young / MIB + "m",
         "-Xmn" + young / MIB + "m");
   }
 

@@ -15,7 +15,7 @@ class ServerJvmTest {
   @Test
   void theCapacityAloneSizesHeapAndDirectMemory() {
     assertThat(ServerJvm.options(Optional.of(40 * GIB), List.of(), 64 * GIB))
-        .contains("-Xmx23040m", "-Xmn2048m", "-XX:MaxDirectMemorySize=" + 80 * GIB);
+        .contains("-Xmx21248m", "-Xmn256m", "-XX:MaxDirectMemorySize=" + 80 * GIB);
   }
 
   @Test

@@ -229,11 +229,21 @@ public final class IdTable {
     }
   }
 
-  /** Replaces a shard with one or two new ones, of this span and length. */
+  /**
+   * Replaces a shard with one or two of this span and length. A split goes on using the old array,
+   * since the JVM has to move each new one.
+   */
   private void rebuild(int first, int span, int length) {
     long[] old = shards[first];
+    boolean splits = length == old.length;
+    if (splits) {
+      old = old.clone();
+      Arrays.fill(shards[first], 0);
+    }
     for (int from = first, end = first + spans[first]; from < end; from += span) {
-      Arrays.fill(shards, from, from + span, new long[length]);
+      if (!splits || from > first) {
+        Arrays.fill(shards, from, from + span, new long[length]);
+      }
       Arrays.fill(masks, from, from + span, length - 1);
       Arrays.fill(spans, from, from + span, span);
       sizes[from] = 0;
