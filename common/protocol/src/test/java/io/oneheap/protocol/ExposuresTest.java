@@ -28,6 +28,28 @@ class ExposuresTest {
   }
 
   @Test
+  void rowsOfATableAndSetsOnTheWireAgreeWithPlainSets() {
+    Random random = new Random(1);
+    ExposureTable table = new ExposureTable();
+    Exposures[] plain = new Exposures[1500];
+    for (int row = 1; row < plain.length; row++) {
+      plain[table.newRow()] = Exposures.NONE;
+    }
+    for (int step = 0; step < 50_000; step++) {
+      int row = random.nextInt(1, plain.length);
+      Exposures more = Exposures.NONE;
+      for (int left = random.nextInt(4); left > 0; left--) {
+        more = more.plus(step + random.nextLong(3000), step + random.nextLong(3000));
+      }
+      table.add(row, more, step + 2500L);
+      plain[row] = plain[row].plus(more, step + 2500L);
+      Output wire = new Output();
+      table.get(row).write(wire);
+      assertThat(Exposures.read(wire.toInput()).withTimes(time -> time)).isEqualTo(plain[row]);
+    }
+  }
+
+  @Test
   void forgettingNeverLowersWhatIsOwed() {
     Random random = new Random(1);
     long[] owed = new long[200];
