@@ -58,6 +58,8 @@ public final class InliningLimit {
           "runtime/collections/buckets/",
           "runtime/collections/contents/SharedElements[.]holdsShared",
           "runtime/fields/FieldAccess[.](getObject|getLong|getToIndex|load|first.*|throughNode|set)$",
+          "runtime/monitors/ExplicitHolds[.]latestOutOfLine",
+          "runtime/sharing/(Graph|Sharing)",
           "runtime/sharing/BlockExposure[.]exposeOutOfLine",
           "runtime/sharing/QuietCode[.]isAllOf",
           "runtime/sharing/Shared[.]newShell",

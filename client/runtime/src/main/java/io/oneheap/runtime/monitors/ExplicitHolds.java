@@ -66,7 +66,12 @@ public final class ExplicitHolds {
 
   /** Returns a mark that stands for the latest hold, or null if there is none. */
   public static @Nullable Object latest() {
-    List<Taken> holds = everTaken ? CURRENT.get().holds : List.of();
+    return everTaken ? latestOutOfLine() : null;
+  }
+
+  /** Every {@code finally} clause asks, so the build keeps the compiler from inlining this. */
+  private static @Nullable Object latestOutOfLine() {
+    List<Taken> holds = CURRENT.get().holds;
     return holds.isEmpty() ? null : holds.get(holds.size() - 1);
   }
 
