@@ -313,6 +313,8 @@ final class ProtocolSamples {
           comparable(shipment.drafts()));
     } else if (argument instanceof ReadSet reads) {
       return comparable(reads.write(new Output()).toInput());
+    } else if (argument instanceof Part part && part.reads() != null) {
+      return comparable(part.write(new Output()).toInput());
     } else if (argument instanceof Tenures table) {
       return Partitions.ALL.stream()
           .mapToObj(each -> table.of(each) + " on " + table.movedTo(each) + " at " + table.stamp())
