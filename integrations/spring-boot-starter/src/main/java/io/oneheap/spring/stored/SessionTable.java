@@ -68,6 +68,10 @@ public final class SessionTable {
    * held while that is on its way.
    */
   public void add(StoredSession session) {
+    if (session.deadlineMillis() == StoredSession.NEVER) {
+      byId.put(session.id(), session); // The timetable has no page for it.
+      return;
+    }
     List<Lock> key = List.of(hooks.lockOfKey(byId, session.id()));
     timetable.file(session, filing -> heap.atomically(key, () -> listIfFiled(session, filing)));
   }
