@@ -2,13 +2,22 @@ package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code oneheap move} and {@code oneheap rebalance}, while two nodes share some locks. */
 class MovesIT {
   private static final int TALLIES = 16;
+  private static final int ENTRIES = 100;
 
   @RegisterExtension
   final TestCluster cluster = new TestCluster(spec -> spec.withStripes(2).withSize(1));
@@ -30,6 +40,8 @@ class MovesIT {
     List<Pending<Long>> work =
         nodes.stream().map(node -> node.<Long>submit(MovesIT::count)).toList();
     Cue.awaitFrom(nodes.get(1), work.get(1), "counting");
+    Pending<Void> filling = nodes.get(0).start(MovesIT::putAllAcrossTheMove);
+    Cue.awaitFrom(nodes.get(0), filling, "filling");
 
     assertThat(begin("move", "--partitions=9-3", "--to=1").finish().err())
         .contains("'9-3' names no partitions");
@@ -45,6 +57,7 @@ class MovesIT {
     assertThat(run("status")).contains("Stripe 0 has 1 of 1024", "Stripe 1 has 1023 of 1024");
     assertThat(run("roots")).contains("tally0", "tally" + (TALLIES - 1));
     nodes.forEach(node -> node.run(heap -> Cue.give("stop")));
+    filling.get();
     long counted = work.stream().mapToLong(Pending::get).sum();
     assertThat(
             cluster
@@ -55,6 +68,38 @@ class MovesIT {
                             .mapToLong(i -> Tally.of(heap, "tally" + i).read())
                             .sum()))
         .isEqualTo(counted);
+  }
+
+  /** The call begins with stripe 1, and waits there while stripe 0's keys come over. */
+  private static void putAllAcrossTheMove(Heap heap) throws Exception {
+    FrameworkHooks hooks = (FrameworkHooks) heap;
+    Map<Integer, Integer> map = heap.root("filled", ConcurrentHashMap::new);
+    int first =
+        IntStream.range(0, ENTRIES)
+            .filter(key -> hooks.stripeOf(hooks.lockOfKey(map, key)) == 1)
+            .findFirst()
+            .orElseThrow();
+    Map<Integer, Integer> entries = new LinkedHashMap<>(Map.of(first, first));
+    IntStream.range(0, ENTRIES).forEach(key -> entries.put(key, key));
+    FutureTask<Void> putAll = new FutureTask<>(() -> map.putAll(entries), null);
+    Semaphore begin = new Semaphore(0);
+    new Thread(
+            () -> {
+              begin.acquireUninterruptibly();
+              Cue.give("filling");
+              putAll.run();
+            })
+        .start();
+    Lock obstacle = hooks.lockOfKey(map, first);
+    obstacle.lock();
+    try {
+      begin.release();
+      assertThat(Await.within(Duration.ofMinutes(5), () -> Cue.isGiven("stop"))).isTrue();
+    } finally {
+      obstacle.unlock();
+    }
+    putAll.get();
+    assertThat(map.size()).isEqualTo(ENTRIES);
   }
 
   private static Long count(Heap heap) throws InterruptedException {

@@ -198,9 +198,11 @@ public final class BucketTable {
   void writeAll(Strand strand, long[] buckets, Change change, Runnable afterBatch) {
     DroppedFrames.watch(
         () -> {
-          for (int stripe : Arrays.stream(buckets).mapToInt(node::stripeOf).distinct().toArray()) {
+          // Asked only once, since a bucket may move to another stripe meanwhile.
+          int[] stripes = Arrays.stream(buckets).mapToInt(node::stripeOf).toArray();
+          for (int stripe : Arrays.stream(stripes).distinct().toArray()) {
             IntStream all = IntStream.range(0, buckets.length);
-            int[] indexes = all.filter(index -> node.stripeOf(buckets[index]) == stripe).toArray();
+            int[] indexes = all.filter(index -> stripes[index] == stripe).toArray();
             writeInWindows(strand, buckets, indexes, change, afterBatch);
           }
           return true;
