@@ -93,7 +93,7 @@ public final class Restriping {
         sources.stream().mapToLong(each -> each.seenStripes().inUse()).reduce(0, (a, b) -> a | b);
     tenures =
         sources.stream().map(each -> each.partitions().tenures()).reduce(tenures, Tenures::merge);
-
+    requireEveryOwner();
     inUse = StripesInUse.isGuess(inUse) ? 0 : inUse; // An earlier release's backups all open.
     for (int stripe = 0; stripe < sources.size(); stripe++) {
       if (((inUse >>> stripe & 1) != 0 && sources.get(stripe).roster().isEmpty())
@@ -106,6 +106,16 @@ public final class Restriping {
       }
     }
     return head;
+  }
+
+  private void requireEveryOwner() throws IOException {
+    for (int partition = 0; partition < Ids.PARTITIONS; partition++) {
+      if (tenures.hasMoved(partition) && tenures.movedTo(partition) >= sources.size()) {
+        throw new IOException(
+            "This backup lacks stripe %d, to which partitions have moved. Back up again."
+                .formatted(tenures.movedTo(partition)));
+      }
+    }
   }
 
   private boolean isBehind(int stripe) {

@@ -2,6 +2,7 @@ package io.oneheap.stripe.core;
 
 import static io.oneheap.stripe.core.Edits.edits;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
@@ -25,6 +26,7 @@ import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -76,6 +78,17 @@ class MovedDataTest {
 
     assertThat(restored.store().objects()).isOne();
     assertThat(restored.store().stamp(BUCKET)).isPositive();
+  }
+
+  /** A command may have had its list of stripes from before the target was added. */
+  @Test
+  void aBackupThatLacksTheTargetIsRefused() throws IOException {
+    order();
+    heap.await(() -> objectsOn(source) == 0);
+    Path file = Files.write(folder.resolve("backup"), TestBackup.of(List.of(source)));
+
+    assertThatThrownBy(() -> Restriping.requireEveryStripe(file))
+        .hasMessageContaining("lacks stripe 1");
   }
 
   @Test
