@@ -141,6 +141,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     Sender open = sender;
     if (open != null && !closing) {
       open.sendAndClear(frame);
+    } else {
+      frame.clear();
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import java.io.DataOutputStream;
@@ -64,6 +65,15 @@ class SocketNetworkTest {
       accepted.send(server.next(byte[].class));
       assertThat(Arrays.mismatch(node.next(byte[].class), frame)).isEqualTo(-1);
     }
+  }
+
+  @Test
+  void aClosedConnectionStillEmptiesItsSendersBuffer() throws Exception {
+    Connection dialled = dial();
+    dialled.close();
+    Output frame = new Output().writeByte(7);
+    dialled.sendAndClear(frame);
+    assertThat(frame.size()).isZero();
   }
 
   @Test
