@@ -89,6 +89,11 @@ Placed beside their ids' entries, with a page for each stripe, they add 5,514, 5
 - Keeping the search of `Identities` out of line. The compiled bytes of array loads did not fall.
 - Giving Spring the session's monitor as its mutex, so that reads under it need no mutex of the node's: perhaps 3% of the shop. Not tried, since a request that waits for a worker which takes that mutex would deadlock.
 
+## Mistakes
+
+- Listing a new session inside its filing left a session with no timeout unlisted, and so lost, since such a session is never filed. No test had covered that.
+- Without the proxy, a request that gives null for its headers threw.
+
 ## What is left
 
 - The target is not shown to be met. Warming up decides the full-size runs.

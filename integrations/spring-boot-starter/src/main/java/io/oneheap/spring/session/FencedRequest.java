@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.Locale;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each call on an asynchronous request through its {@link Fence}. Once that has closed, they
@@ -46,10 +47,16 @@ final class FencedRequest extends HttpServletRequestWrapper {
   /** Tomcat's enumerations read its headers as they go. */
   private <T> Enumeration<T> detached(Supplier<Enumeration<T>> live) {
     return fence.pass(
-        () -> Collections.enumeration(Collections.list(live.get())),
+        () -> copyOf(live.get()),
         () -> {
           throw Fence.uncheckedRefusal();
         });
+  }
+
+  /** The servlet API lets a request give null for its headers. */
+  @SuppressWarnings("NullAway")
+  private static <T> Enumeration<T> copyOf(@Nullable Enumeration<T> live) {
+    return live == null ? null : Collections.enumeration(Collections.list(live));
   }
 
   private static Object refuse(Method method) throws Exception {

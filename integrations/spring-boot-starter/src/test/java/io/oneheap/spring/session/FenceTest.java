@@ -2,6 +2,8 @@ package io.oneheap.spring.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import jakarta.servlet.http.HttpServletRequest;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,18 @@ class FenceTest {
     fence.closeIfFailed();
     write();
     assertThat(events).containsExactly("written");
+  }
+
+  @Test
+  void aRequestThatHidesItsHeadersStillDoes() {
+    var hiding =
+        (HttpServletRequest)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {HttpServletRequest.class},
+                (proxy, method, arguments) -> null);
+
+    assertThat((Object) new FencedRequest(hiding, fence, null).getHeaders("Accept")).isNull();
   }
 
   private void write() {
