@@ -6,6 +6,7 @@ import io.oneheap.runtime.jvm.Constructors;
 import io.oneheap.runtime.jvm.Initializer;
 import io.oneheap.runtime.jvm.Packages;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,9 @@ final class AddedFields {
     List<TypeTableFormat.Field> marked = new ArrayList<>(wanted);
     Constructors constructors = null;
     for (int number = 0; number < fields.length; number++) {
+      if (Modifier.isTransient(fields[number].getModifiers())) {
+        continue; // An older object may have had it, with another value that was not stored.
+      }
       TypeTableFormat.Field field = wanted.get(number);
       boolean isFilled = fields[number].getType().isPrimitive();
       if (!isFilled && field.slotIn(stored) < 0) {
