@@ -59,7 +59,7 @@ class StoreGarbageTest {
     TestBatch batch = new TestBatch().on(ROOT);
     batch.create(1, values(new Ref(mortal(0)), new Ref(mortal(1)), new Ref(mortal(2))));
     for (int i = 0; i < 3; i++) {
-      batch.on(mortal(i)).create(1, values("text")); // As long as a reference.
+      batch.on(mortal(i)).create(1, values("text"));
     }
     apply(batch);
     assertThat(markAndDoubt()).isEmpty();
