@@ -57,6 +57,24 @@ class CoverSabotageTest {
         "aChangeAfterAnExpiryFallsAfterTheMomentsThatReadUnderTheCover");
   }
 
+  @Test
+  void aCoverThatOutlastsAMoveShowsHalfABatch() {
+    Cut cut = new Cut("node.engine.core.Handovers", "answerIfDue", "limitCovers", NOTHING);
+    String story = "aNodeThatNeverHearsOfTheMoveHasGivenUpItsCovers";
+
+    assertThatThrownBy(() -> new Sabotage(cut).play(MoveScenariosTest.class, story))
+        .hasMessageContaining(Promise.NEVER_NEW_THEN_OLD.name());
+  }
+
+  @Test
+  void unlessACallSuspendsItsCallersCoversItsNodeReadsPastIt() {
+    Cut cut = new Cut("node.engine.delegation.Calls", "send", "suspendCoverOf", NOTHING);
+    String story = "theCallersGrantDoesNotVouchForWhatItsCallHasChanged";
+
+    assertThatThrownBy(() -> new Sabotage(cut).play(StripeCallScenariosTest.class, story))
+        .hasMessageContaining("is done");
+  }
+
   private static void assertBreaks(Promise promise, Cut cut, String story) {
     assertThatThrownBy(() -> new Sabotage(cut).play(CoverScenariosTest.class, story))
         .hasMessageContaining(promise.name());

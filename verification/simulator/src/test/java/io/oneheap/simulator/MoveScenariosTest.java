@@ -58,6 +58,27 @@ class MoveScenariosTest extends StripesStory {
   }
 
   @Test
+  void aNodeThatNeverHearsOfTheMoveHasGivenUpItsCovers() {
+    begin(plainSetup().withGroups(3).withStripes(3));
+    var three = sim.layout.groups.get(2);
+    SimulatedThread holder = ran(a.thread().lock(one.lock()).read(one.field()));
+    succeeds(a.thread().increment(three.detail()).increment(three.detail()));
+    succeeds(holder.read(one.field()).unlock(one.lock()));
+    orderAndRunUntil("ready");
+    for (int stripe = 0; stripe < 2; stripe++) {
+      sim.faults.cutOff(a, stripe);
+      sim.faults.cutStripes(stripe, 2, true, true);
+    }
+    awaitMove();
+
+    succeeds(b.thread().increment(three.detail(), three.neighbour()));
+    SimulatedThread reader = waits(a.thread().read(three.detail()).read(three.neighbour()));
+
+    sim.faults.healAll();
+    sees(reader, three.neighbour(), 1);
+  }
+
+  @Test
   void aBatchWhoseNodeMissedTheMoveTakesEffectOnce() {
     begin(plainSetup().withStripes(3));
     long elsewhere = sim.layout.groups.get(2).lock();

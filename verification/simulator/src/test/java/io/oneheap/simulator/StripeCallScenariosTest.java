@@ -39,6 +39,24 @@ class StripeCallScenariosTest extends StripesStory {
     isShipped();
   }
 
+  @Test
+  void theCallersGrantDoesNotVouchForWhatItsCallHasChanged() {
+    heatTheLock();
+    offerAndHoldUpTheBody();
+    Faults.Fault late = holdMessagesTo(a, 1);
+    transfer.isHeldUp = false;
+    until("answered", a, 0);
+
+    Payer reader = sim.transfers.payer(a);
+    reader.read(reader.strand, HOT, version -> {});
+    reader.read(reader.strand, WALLET, version -> {});
+    aWhile();
+
+    assertThat(reader.isIdle()).as("the reader is done").isFalse();
+    late.heal();
+    isShipped();
+  }
+
   @Test // S-override, S-second
   void aDeclineDoesNotOverrideARunThatIsPrepared() {
     heatTheLock();

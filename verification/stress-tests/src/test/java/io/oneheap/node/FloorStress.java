@@ -1,5 +1,13 @@
 package io.oneheap.node;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
+import io.oneheap.protocol.Mode;
+
+import io.oneheap.node.object.Creation;
+
+import io.oneheap.node.object.Lock;
+
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -33,6 +41,7 @@ public final class FloorStress {
   /** A node with one cached object, whose only slot holds its stamp. */
   private static final class Cached {
     private final Handle handle = Handle.create(1, 1);
+    private final Stamps stamps = new Stamps();
     private final Membership member;
     private final Strand strand;
 
@@ -41,7 +50,6 @@ public final class FloorStress {
           (address, listener) -> {
             throw new UnsupportedOperationException();
           };
-      Stamps stamps = new Stamps();
       SplittableRandom random = new SplittableRandom(0);
       StripeLink link = new StripeLink(List.of(), stamps, none, () -> 0, random);
       member = new Membership(0, "", link, new Lease(() -> 0, () -> 0), random);
@@ -86,6 +94,36 @@ public final class FloorStress {
     @Actor
     public void core() {
       node.change(2);
+    }
+
+    @Actor
+    public void reader(J_Result result) {
+      result.r1 = node.read();
+    }
+  }
+
+  /** A grant brings the new copy, and the stream stays below the floor. */
+  @JCStressTest
+  @Outcome(
+      id = {"2", "-1"},
+      expect = ACCEPTABLE)
+  @Outcome(expect = FORBIDDEN, desc = "The cover vouched for the copy from before its grant.")
+  @State
+  public static class UnderACover {
+    private final Cached node = new Cached(3);
+    private final Lock lock = new Lock(node.handle, 0, new Long2ObjectOpenHashMap<>(0));
+
+    public UnderACover() {
+      node.handle.creation = Creation.SAVED;
+      node.handle.cover = lock.cover();
+      node.stamps.raise(3);
+      node.member.limitCovers(3);
+    }
+
+    @Actor
+    public void core() {
+      node.change(2);
+      lock.grant(Mode.READ, 1, 0);
     }
 
     @Actor

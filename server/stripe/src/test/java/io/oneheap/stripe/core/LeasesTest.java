@@ -42,6 +42,21 @@ class LeasesTest {
   }
 
   @Test
+  void theRenewalsOfIdleNodesShareTheirRecords() {
+    var nodes = IntStream.range(0, 20).mapToObj(each -> stripe.node()).toList();
+    nodes.forEach(node -> node.say(s -> s.renew(1)));
+    long start = stripe.status().log().lastPosition();
+    a.say(s -> s.renew(1));
+    long record = stripe.status().log().lastPosition() - start;
+
+    nodes.forEach(node -> node.say(s -> s.renew(2)));
+    stripe.tick(2 * ServerSettings.TICK_NANOS);
+
+    assertThat(nodes).allSatisfy(node -> assertThat(node.renewals).contains(2L));
+    assertThat(stripe.status().log().lastPosition() - start).isLessThanOrEqualTo(3 * record);
+  }
+
+  @Test
   void aSilentNodeLosesItsLocksAfterAWholeLeaseAndNoSooner() {
     a.take(1, WRITE);
     a.frozen = true;
