@@ -67,12 +67,12 @@ class CoverSabotageTest {
   }
 
   @Test
-  void unlessACallSuspendsItsCallersCoversItsNodeReadsPastIt() {
+  void unlessACallSuspendsItsCallersCoversTheyVouchForAnOldCopy() {
     Cut cut = new Cut("node.engine.delegation.Calls", "send", "suspendCoverOf", NOTHING);
     String story = "theCallersGrantDoesNotVouchForWhatItsCallHasChanged";
 
     assertThatThrownBy(() -> new Sabotage(cut).play(StripeCallScenariosTest.class, story))
-        .hasMessageContaining("is done");
+        .hasMessageContaining("the old copy is covered");
   }
 
   private static void assertBreaks(Promise promise, Cut cut, String story) {

@@ -72,7 +72,10 @@ class MoveScenariosTest extends StripesStory {
     awaitMove();
 
     succeeds(b.thread().increment(three.detail(), three.neighbour()));
-    SimulatedThread reader = waits(a.thread().read(three.detail()).read(three.neighbour()));
+    aWhile();
+    SimulatedThread reader = a.thread();
+    sees(reader.read(three.detail()), three.detail(), 3);
+    waits(reader.read(three.neighbour()));
 
     sim.faults.healAll();
     sees(reader, three.neighbour(), 1);

@@ -42,19 +42,22 @@ class StripeCallScenariosTest extends StripesStory {
   @Test
   void theCallersGrantDoesNotVouchForWhatItsCallHasChanged() {
     heatTheLock();
+    assertThat(isWalletCovered()).isTrue();
     offerAndHoldUpTheBody();
     Faults.Fault late = holdMessagesTo(a, 1);
     transfer.isHeldUp = false;
     until("answered", a, 0);
 
-    Payer reader = sim.transfers.payer(a);
-    reader.read(reader.strand, HOT, version -> {});
-    reader.read(reader.strand, WALLET, version -> {});
     aWhile();
 
-    assertThat(reader.isIdle()).as("the reader is done").isFalse();
+    assertThat(isWalletCovered()).as("the old copy is covered").isFalse();
     late.heal();
     isShipped();
+    assertThat(isWalletCovered()).isTrue();
+  }
+
+  private boolean isWalletCovered() {
+    return a.handle(WALLET).isCoveredAt(a.core.memberships().get(1).timeline.through());
   }
 
   @Test // S-override, S-second

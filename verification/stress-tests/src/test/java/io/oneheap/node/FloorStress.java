@@ -1,13 +1,5 @@
 package io.oneheap.node;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-
-import io.oneheap.protocol.Mode;
-
-import io.oneheap.node.object.Creation;
-
-import io.oneheap.node.object.Lock;
-
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -16,12 +8,16 @@ import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.link.Stamps;
 import io.oneheap.node.engine.link.StripeLink;
+import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.NotedUses;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.net.Network;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.openjdk.jcstress.annotations.Actor;
