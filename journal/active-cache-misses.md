@@ -15,6 +15,10 @@ Shares are of the active's thread, in its profile.
 | Those, and 72d3d5d5, which was writing a snapshot | 9.9, 9.4, 9.6 | 9.8, 9.7, 9.7 |
 | The start, and 65700b34, with no core for an awake writer | 10.9, 9.4, 9.7 | 7.1, 7.0, 5.1 |
 
+At the end, three servers on five cores served 130,000 and 134,000 requests a second. At 100,000 a change's median was 2.1 ms, and its p99 55.
+The last twelve pauses took 2.1 to 3.7 ms on the active, and 1.3 to 5.8 on its mirrors.
+With real nodes at full size, 72d3d5d5 showed no clear gain: 100, 122 and 145 thousand a second, against 128, 132 and 109.
+
 ## Roofline
 
 A microbenchmark read random places in 1 GB of huge pages, on the same machine.
