@@ -190,7 +190,7 @@ public final class OperatorSession implements ToServer {
   public void holdings() {
     ActiveView active = currentActive.get();
     if (active == null) {
-      refuse("It is not the active.");
+      refuse("The stripe has another active now.");
     } else {
       answer(active.moves.report()::write);
     }
