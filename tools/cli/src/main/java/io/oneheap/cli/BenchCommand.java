@@ -56,6 +56,18 @@ final class BenchCommand extends Subcommand {
   List<Integer> threads = new ArrayList<>();
 
   @Option(
+      names = "--logging",
+      paramLabel = "PERCENT",
+      description = "For hot: the share of sections that log a line." + DEFAULT)
+  int logging;
+
+  @Option(
+      names = "--in-place",
+      paramLabel = "PERCENT",
+      description = "For hot: the share of sections that cannot be shipped." + DEFAULT)
+  int inPlace;
+
+  @Option(
       names = "--rate",
       paramLabel = "N",
       split = ",",
@@ -163,8 +175,20 @@ final class BenchCommand extends Subcommand {
     requireRange("--seconds", seconds, 1, MAX_SECONDS);
     requireRange("--sessions", sessions, nodeCount, 100_000_000);
     Scale scale =
-        new Scale(nodeCount, Collections.max(counts), sessions, seed, seatStep.isPlain(this));
+        new Scale(
+            nodeCount,
+            Collections.max(counts),
+            sessions,
+            seed,
+            seatStep.isPlain(this),
+            logging,
+            inPlace);
     Subject subject = subject();
+    requireRange("--logging", logging, 0, 100);
+    requireRange("--in-place", inPlace, 0, 100 - logging);
+    require(
+        logging + inPlace == 0 || (workload == WorkloadKind.HOT && subject.peer() == null),
+        "--logging and --in-place apply only to hot, on OneHeap");
     Jvm jvm =
         NodeMachineOptions.pinned(this, "--server-cpus", serverCpus).plusOptions(serverOptions);
     Plan plan = plan(scale, counts, subject.isLocal());

@@ -1,7 +1,10 @@
 package io.oneheap.bench.workload;
 
+import com.larkspur.BookingService;
 import com.larkspur.SeatMap;
+import com.larkspur.bench.AwkwardSections;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /** Every thread changes a seat and the revision of one seat map. Each seat has a counter. */
@@ -9,9 +12,39 @@ final class Hot implements Workload {
   private static final int TRAIN = 0;
 
   private final Desk desk;
+  private final Function<SplittableRandom, IntConsumer> blockers;
 
   Hot(Desk desk) {
+    this(desk, random -> desk.blocker(TRAIN));
+  }
+
+  private Hot(Desk desk, Function<SplittableRandom, IntConsumer> blockers) {
     this.desk = desk;
+    this.blockers = blockers;
+  }
+
+  /** Mixes in the sections that log or must run in place, if the scale has any. */
+  static Hot mixed(BookingService service, Desk desk, Scale scale) {
+    int awkwardPercent = scale.loggingPercent() + scale.inPlacePercent();
+    if (awkwardPercent == 0) {
+      return new Hot(desk);
+    }
+    return new Hot(
+        desk,
+        random -> {
+          IntConsumer plain = desk.blocker(TRAIN);
+          SeatMap seatMap = service.seatMap(TRAIN);
+          return number -> {
+            int draw = random.nextInt(100);
+            if (draw < scale.loggingPercent()) {
+              AwkwardSections.toggleAndLog(seatMap, number);
+            } else if (draw < awkwardPercent) {
+              AwkwardSections.toggleInPlace(seatMap, number);
+            } else {
+              plain.accept(number);
+            }
+          };
+        });
   }
 
   @Override

@@ -55,6 +55,7 @@ public enum WorkloadKind {
     Desk desk = new HeapDesk(service);
     return switch (this) {
       case DAY -> new Day(service, desk, scale);
+      case HOT -> Hot.mixed(service, desk, scale);
       case FANOUT -> new Fanout(service.notice(), desk, scale);
       case SPILL -> new Spill(service, desk, heap::statistics, scale);
       default -> open(desk, scale);

@@ -80,7 +80,7 @@ final class BlockOutliner {
     List<MethodNode> twins = new ArrayList<>();
     blocks.forEach(block -> twins.add(twinOf(block, twins.size())));
     for (int i = 0; i < blocks.size(); i++) {
-      weaveOffer(blocks.get(i), twins.get(i));
+      weaveOffer(blocks.get(i), twins.get(i), new Checks(owner, hierarchy));
     }
     return twins;
   }
@@ -198,12 +198,12 @@ final class BlockOutliner {
     return code;
   }
 
-  private void weaveOffer(Block block, MethodNode twin) {
+  private void weaveOffer(Block block, MethodNode twin, Checks checks) {
     AbstractInsnNode entry = flow.code[block.entry()];
     Types types = block.types();
     Temporary lock = Temporary.in(method, Code.OBJECT);
     InsnList inputs = Code.listOf(LocalsCode.create());
-    block.inputs().stream().forEach(v -> inputs.add(LocalsCode.add(types.locals().get(v), v)));
+    block.inputs().stream().forEach(v -> inputs.add(addInput(block, v, checks)));
     InsnList code = Code.listOf(new InsnNode(DUP));
     if (formOf(block) == Site.Form.EXPLICIT) {
       code.add(Code.listOf(lock.store(), lock.load()));
@@ -218,6 +218,27 @@ final class BlockOutliner {
       code.add(Code.listOf(new InsnNode(POP), new VarInsnNode(ALOAD, Locking.variableOf(entry))));
     }
     method.instructions.insertBefore(entry, code);
+  }
+
+  private InsnList addInput(Block block, int variable, Checks checks) {
+    return onlyGivesOutlets(block, variable, checks)
+        ? Code.listOf(
+            new VarInsnNode(ALOAD, variable),
+            LocalsCode.call("addOwner", LocalsCode.LOCALS, Code.OBJECT))
+        : LocalsCode.add(block.types().locals().get(variable), variable);
+  }
+
+  /** Such an input need not travel, so a service may have any other fields beside its logger. */
+  private boolean onlyGivesOutlets(Block block, int variable, Checks checks) {
+    List<AbstractInsnNode> uses =
+        block.instructions().stream()
+            .mapToObj(i -> flow.code[i])
+            .filter(each -> each instanceof VarInsnNode use && use.var == variable)
+            .toList();
+    return !uses.isEmpty()
+        && uses.stream()
+            .allMatch(
+                use -> use.getOpcode() == ALOAD && checks.outletReadBy(use.getNext()) != null);
   }
 
   /** Takes the lock and the outputs from the stack. */

@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.H_INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
@@ -24,6 +25,7 @@ import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.runtime.shipping.OutletType;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -78,6 +80,14 @@ final class Checks {
   private static final List<String> ENUM_TABLES =
       List.of("$VALUES", "ENUM$VALUES", "$SwitchMap$", "$EnumSwitchMapping$");
 
+  /** The constants of these classes are the same everywhere. */
+  private static final Pattern LOG_LEVELS =
+      Pattern.compile(
+          "(java/util/logging/|java/lang/System\\$Logger\\$|org/(slf4j/event|apache/logging/log4j)/)Level");
+
+  /** A library's interface that has no code. */
+  private static final String LOG4J_SUPPLIER = "org/apache/logging/log4j/util/Supplier";
+
   private final String owner;
   private final Hierarchy hierarchy;
   private final Predicate<String> isWatched;
@@ -102,7 +112,7 @@ final class Checks {
     if (instruction instanceof MethodInsnNode call) {
       return ofCall(call);
     } else if (instruction instanceof FieldInsnNode access) {
-      return ofField(access);
+      return ofAnyField(access);
     } else if (instruction instanceof InvokeDynamicInsnNode call) {
       return ofDynamicCall(call);
     } else if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
@@ -115,11 +125,45 @@ final class Checks {
     return null;
   }
 
+  /** Returns the name of the final field from which an instruction reads an outlet, or null. */
+  @Nullable String outletReadBy(@Nullable AbstractInsnNode instruction) {
+    if (!(instruction instanceof FieldInsnNode access) || !readsOutlet(access)) {
+      return null;
+    }
+    Outline declarer = declarerOf(access);
+    FieldNode field = declarer == null ? null : declarer.field(access.name, access.desc);
+    if (declarer == null || field == null || (field.access & ACC_FINAL) == 0) {
+      return null;
+    }
+    boolean isKnown =
+        declarer.reach() == Reach.INSTANCES || declarer.name().equals("java/lang/System");
+    return isKnown ? nameOf(declarer.name(), field.name) : null;
+  }
+
+  private static boolean readsOutlet(FieldInsnNode access) {
+    return (access.getOpcode() == GETSTATIC || access.getOpcode() == GETFIELD)
+        && OutletType.named(Type.getType(access.desc).getInternalName()) != null;
+  }
+
+  private @Nullable Outline declarerOf(FieldInsnNode access) {
+    return hierarchy
+        .findSupertype(access.owner, each -> each.field(access.name, access.desc) != null)
+        .orElse(null);
+  }
+
+  private @Nullable Check ofAnyField(FieldInsnNode access) {
+    if (access.getOpcode() == GETFIELD && readsOutlet(access)) { // A copy of its object lacks it.
+      return new Check.Trap("does more than call a final " + nameOf(access.owner, access.name));
+    }
+    return access.getOpcode() == GETSTATIC && isLogLevel(access.owner) ? null : ofField(access);
+  }
+
+  private static boolean isLogLevel(String type) {
+    return type.endsWith("Level") && LOG_LEVELS.matcher(type).matches();
+  }
+
   private @Nullable Check ofField(FieldInsnNode access) {
-    Outline declarer =
-        hierarchy
-            .findSupertype(access.owner, each -> each.field(access.name, access.desc) != null)
-            .orElse(null);
+    Outline declarer = declarerOf(access);
     FieldNode field = declarer == null ? null : declarer.field(access.name, access.desc);
     String name = nameOf(access.owner, access.name);
     if (declarer == null || field == null) {
@@ -210,7 +254,7 @@ final class Checks {
 
   /** An executor runs the code of this class itself only once the class is ready. */
   private @Nullable Check ofClass(String name) {
-    if (!isWatched.test(name)) {
+    if (!isWatched.test(name) || isLogLevel(name)) {
       return null;
     }
     Predicate<Outline> needsCheck =
@@ -336,7 +380,8 @@ final class Checks {
   /** Nothing guards what a method reference calls, so a section may not make one that needs it. */
   private @Nullable Check ofLambda(InvokeDynamicInsnNode lambda) {
     String type = Type.getReturnType(lambda.desc).getInternalName();
-    if (hierarchy.findSupertype(type, Checks::hasUnguardedCode).isPresent()) {
+    if (!type.equals(LOG4J_SUPPLIER)
+        && hierarchy.findSupertype(type, Checks::hasUnguardedCode).isPresent()) {
       return new Check.Trap("makes a " + type.replace('/', '.'));
     }
     Handle target = (Handle) lambda.bsmArgs[1];

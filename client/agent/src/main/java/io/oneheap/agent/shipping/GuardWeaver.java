@@ -43,7 +43,7 @@ final class GuardWeaver {
     this.code = method.instructions;
   }
 
-  static void weave(MethodNode method, Checks checks, Hierarchy hierarchy) {
+  static void weave(MethodNode method, Checks checks, OutletUses outlets, Hierarchy hierarchy) {
     GuardWeaver weaver = new GuardWeaver(method);
     Set<LabelNode> catches = new LinkedHashSet<>();
     for (TryCatchBlockNode range : method.tryCatchBlocks) {
@@ -54,7 +54,8 @@ final class GuardWeaver {
         catches.add(range.handler);
       }
     }
-    weaver.weave(checks);
+    weaver.weave(checks, outlets);
+    outlets.weaveStandIns();
     catches.forEach(weaver::weaveCatch);
   }
 
@@ -76,11 +77,11 @@ final class GuardWeaver {
     }
   }
 
-  private void weave(Checks checks) {
+  private void weave(Checks checks, OutletUses outlets) {
     boolean trapped = false; // Then no twin gets further, until another path joins.
     for (AbstractInsnNode instruction : code.toArray()) {
       trapped &= !(instruction instanceof FrameNode);
-      Check check = checks.of(instruction);
+      Check check = outlets.checkOf(instruction, checks);
       // A delegated call passes a trap, and notes the constants that it reads.
       if (check != null && (!trapped || check instanceof Check.Constant)) {
         insertBefore(instruction, guardFor(check));

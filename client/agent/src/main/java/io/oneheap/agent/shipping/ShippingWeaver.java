@@ -12,8 +12,10 @@ import io.oneheap.runtime.shipping.Initialisers;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Site;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -29,6 +31,7 @@ public final class ShippingWeaver {
   private final Checks checks;
   private final SealWeaver seals;
   private final AdditionWeaver additions;
+  private final Map<MethodNode, OutletUses> outlets = new HashMap<>();
   private final Set<String> tooLarge;
   private final Set<MethodNode> mayLoopForEver = new HashSet<>();
 
@@ -89,6 +92,11 @@ public final class ShippingWeaver {
         }
       }
     }
+    node.methods.forEach(this::outletsOf);
+  }
+
+  private OutletUses outletsOf(MethodNode method) {
+    return outlets.computeIfAbsent(method, any -> new OutletUses(node.name, method, checks));
   }
 
   /** Comes before the passes that replace calls and fields. */
@@ -104,7 +112,7 @@ public final class ShippingWeaver {
     } else if (method.name.startsWith("$SWITCH_TABLE$")) { // ecj's, for a switch on an enum.
       GuardWeaver.weaveClassUses(method, checks);
     } else if (hasRoom(method)) {
-      GuardWeaver.weave(method, checks, hierarchy);
+      GuardWeaver.weave(method, checks, outletsOf(method), hierarchy);
       seals.weaveBlocks(method);
       if (mayLoopForEver.contains(method)) {
         method.instructions.insert(GuardWeaver.hook("mayLoopForEver"));

@@ -5,7 +5,9 @@ import io.oneheap.OutcomeUnknownException;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.ListIterator;
 import org.jspecify.annotations.Nullable;
 
 /** How a twin's outcome travels: whether it threw, and then the exception or the outputs. */
@@ -39,18 +41,38 @@ final class Answer {
         thrown = ownConstant(constant, thrown);
       }
     } catch (HeapException e) {
-      String message =
-          "The call of %s took effect, but this node cannot read its outcome. %s"
-              .formatted(site.describe(), e.getMessage());
-      // The releases that this unwinds must repeat it, and not say that the work was dropped.
-      throw Shared.node()
-          .fail(
-              Shared.node().strand(),
-              e instanceof UnshareableException
-                  ? new UnshareableException(message)
-                  : new OutcomeUnknownException(message));
+      throw unreadable(site, e);
     }
     throw thrown;
+  }
+
+  /** Does the same for an answer that starts with {@link RecordedCalls}, and makes those. */
+  static Locals openShipped(Parcel parcel, Site site, @Nullable Object[] answer) throws Throwable {
+    RecordedCalls recorded = new RecordedCalls();
+    ListIterator<@Nullable Object> values = Arrays.asList(answer).listIterator();
+    try {
+      recorded.unpack(values, parcel, site);
+    } catch (HeapException e) {
+      throw unreadable(site, e);
+    }
+    try {
+      return open(parcel, site, Arrays.copyOfRange(answer, values.nextIndex(), answer.length));
+    } finally {
+      recorded.make();
+    }
+  }
+
+  private static Throwable unreadable(Site site, HeapException e) {
+    String message =
+        "The call of %s took effect, but this node cannot read its outcome. %s"
+            .formatted(site.describe(), e.getMessage());
+    // The releases that this unwinds must repeat it, and not say that the work was dropped.
+    return Shared.node()
+        .fail(
+            Shared.node().strand(),
+            e instanceof UnshareableException
+                ? new UnshareableException(message)
+                : new OutcomeUnknownException(message));
   }
 
   /** Returns the copy if this node's version has no such constant. */

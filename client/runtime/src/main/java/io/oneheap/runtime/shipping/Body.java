@@ -1,5 +1,7 @@
 package io.oneheap.runtime.shipping;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.HeapException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.spi.ExecutorThread;
@@ -10,14 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a shipped section on an executor, or of a speculation, under all the guards. */
 final class Body extends ServedBody {
-  /** These two causes end in a name, from which the caller learns what to do next time. */
+  /** These causes end in a name, from which the caller learns what to do next time. */
   static final String READS = "reads a final field that differs between nodes: ";
 
   static final String STORES = "stores an unshared ";
+  static final String CALLS = "calls a logger or a meter that its caller has not described: ";
 
   private static final long LIMIT_MILLIS = 200;
   private static final int LOOPS_BETWEEN_CLOCK_READS = 1024;
   private static final int MAX_CAUSES = 16;
+
+  final RecordedCalls recorded = new RecordedCalls();
 
   /** Null for a speculation, which runs on its own node with its own inputs. */
   private final @Nullable Surroundings surroundings;
@@ -25,6 +30,7 @@ final class Body extends ServedBody {
   private final long startNanos = System.nanoTime();
   private List<Object> inputs = List.of();
   private List<Object> copiedInputs = List.of();
+  private @Nullable Outlets outlets;
   private int loops;
 
   Body(Handle lock, @Nullable Surroundings surroundings) {
@@ -39,6 +45,7 @@ final class Body extends ServedBody {
 
   /** Takes the parcel that has brought the inputs. */
   void begin(Parcel parcel) {
+    outlets = parcel.outlets;
     copiedInputs = parcel.copiedObjects();
     inputs = parcel.copies();
     inputs.forEach(this::reaching);
@@ -103,6 +110,22 @@ final class Body extends ServedBody {
         throw trap("stores " + constant.name + ", of which each node has its own");
       }
     }
+  }
+
+  /** Takes the object that has the field, or null if that is static, and the field's value here. */
+  StandIn standInFor(OutletField field, @Nullable Object owner, @Nullable Object value) {
+    if (surroundings == null) {
+      return new StandIn(this, field, requireNonNull(value), field.levelsOf(value));
+    }
+    Long key = requireNonNull(outlets).keyOf(field, owner);
+    if (key == null) {
+      throw trap("calls " + field.name + ", which is neither static nor in an unshared input");
+    }
+    Long levels = surroundings.levelsOf(key);
+    if (levels == null) {
+      throw trap(CALLS + field.name);
+    }
+    return new StandIn(this, field, key, levels);
   }
 
   void looped() {

@@ -2,6 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ public final class Locals {
     return this;
   }
 
+  /** Adds an input of which the twin uses nothing but {@linkplain OutletType outlets}. */
+  public Locals addOwner(@Nullable Object value) {
+    return add(value == null || Shared.handleOf(value) != null ? value : new Outlets.Owner(value));
+  }
+
   public Locals add(int value) {
     return add((Object) value);
   }
@@ -44,7 +50,8 @@ public final class Locals {
   }
 
   public @Nullable Object nextObject() {
-    return values.get(position++);
+    Object value = values.get(position++);
+    return value instanceof Outlets.Owner owner ? owner.instance() : value;
   }
 
   public int nextInt() {

@@ -114,6 +114,7 @@ public final class Offers {
 
   private static @Nullable Locals ship(Handle lock, Site site, Locals inputs) throws Throwable {
     StackRoom.forOperation(); // Once the section has taken effect, its outcome must arrive.
+    int lessons = site.lessons();
     Parcel parcel = new Parcel(site);
     @Nullable Object[] message;
     try {
@@ -130,8 +131,12 @@ public final class Offers {
     Outcome outcome = node.shipping.offer(node.strand(), lock, message);
     if (outcome.values() != null) {
       site.offers.succeeded();
-      return Answer.open(parcel, site, ChangedCollections.takeFrom(outcome.values()));
-    } else if (outcome.cause() != null && !learn(site, outcome.cause())) {
+      return Answer.openShipped(parcel, site, ChangedCollections.takeFrom(outcome.values()));
+    } else if (outcome.cause() != null) {
+      learn(site, outcome.cause());
+      if (site.lessons() > lessons) { // Perhaps from another thread's offer.
+        return ship(lock, site, inputs);
+      }
       site.failed(outcome.cause());
     }
     return null;
@@ -141,8 +146,10 @@ public final class Offers {
       throws Parcel.CannotSend {
     List<@Nullable Object> message = new ArrayList<>();
     message.add(parcel.plain(site.name));
+    List<@Nullable Object> packed = new ArrayList<>(inputs.values.size());
+    parcel.packInto(packed, inputs.values); // The surroundings describe the inputs' outlets.
     Surroundings.packInto(message, parcel, site);
-    parcel.packInto(message, inputs.values);
+    message.addAll(packed);
     return message.toArray();
   }
 
@@ -151,6 +158,9 @@ public final class Offers {
    * program can notice, since it never changes.
    */
   private static boolean shareWhatIsStored(Parcel parcel, Site site, Handle lock) {
+    if (parcel.copiedObjects().stream().anyMatch(Outlets::areIn)) {
+      return false; // Its outlet may be one that cannot be shared.
+    }
     @Nullable Object[] stored =
         parcel.copiedObjects().stream()
             .filter(copy -> site.storedClasses.contains(copy.getClass().getName()))
@@ -161,12 +171,14 @@ public final class Offers {
     return stored.length > 0;
   }
 
-  /** Returns whether the next offer can avoid this trap. */
-  private static boolean learn(Site site, String cause) {
+  /** Notes what the next offer needs in order to avoid this trap, if anything can. */
+  private static void learn(Site site, String cause) {
     if (cause.startsWith(Body.STORES)) {
-      return site.storedClasses.add(cause.substring(Body.STORES.length()));
+      site.storedClasses.add(cause.substring(Body.STORES.length()));
+    } else if (cause.startsWith(Body.CALLS)) {
+      site.outlets.addIfAbsent(OutletField.named(cause.substring(Body.CALLS.length())));
+    } else if (cause.startsWith(Body.READS)) {
+      site.constants.addIfAbsent(FinalField.named(cause.substring(Body.READS.length())));
     }
-    return cause.startsWith(Body.READS)
-        && site.constants.addIfAbsent(FinalField.named(cause.substring(Body.READS.length())));
   }
 }

@@ -52,6 +52,7 @@ final class Parcel {
   private static final int PART_OF_CONSTANT = -5;
   private static final int JDK_CONSTANT = -6;
   private static final int LIKE_CONSTANT = -7;
+  private static final int BLANK = -8;
 
   /** The most that a value takes on the wire, apart from its characters and parts. */
   private static final int VALUE_BYTES = 12;
@@ -69,6 +70,8 @@ final class Parcel {
       super(what, null, false, false);
     }
   }
+
+  final Outlets outlets = new Outlets();
 
   private final boolean onlyRecords;
   private final List<Object> copies = new ArrayList<>(4);
@@ -160,6 +163,10 @@ final class Parcel {
       throw new CannotSend("objects that nest too deep");
     } else if (value == null || HeapBoxes.isCached(value)) {
       return value;
+    } else if (value instanceof Outlets.Owner owner) {
+      outlets.addOwner(owner.instance());
+      return new Composite(
+          MARKED, new @Nullable Object[] {BLANK, plain(owner.instance().getClass().getName())});
     }
     for (int number = 0; number < copies.size(); number++) {
       if (copies.get(number) == value && Shared.handleOf(value) == null) {
@@ -235,7 +242,7 @@ final class Parcel {
           ? copy
           : new Composite(MARKED, new @Nullable Object[] {JDK_CONSTANT, plain(name), copy});
     } else if (kind instanceof Layout layout && canCopy(value, layout)) {
-      return packObject(layout, packAll(layout.realValues(value), depth));
+      return packFields(value, layout, depth);
     } else if (constantsRead != null
         && kind instanceof Kind container
         && (value instanceof ArrayList || container instanceof ArrayKind)) {
@@ -266,6 +273,15 @@ final class Parcel {
                         && !Shared.isSlotValue(part)
                         && Shared.handleOf(part) == null
                         && holdsUnshared(Shared.partsOfValue(part)));
+  }
+
+  private Composite packFields(Object value, Layout layout, int depth) throws CannotSend {
+    if (constantsRead != null || !Outlets.areIn(value)) {
+      return packObject(layout, packAll(layout.realValues(value), depth));
+    }
+    Composite copy = packObject(layout, packAll(Outlets.leaveOut(value, layout), depth));
+    outlets.addOwner(value);
+    return copy;
   }
 
   private boolean canCopy(Object value, Layout layout) {
@@ -339,6 +355,8 @@ final class Parcel {
         return copies.get((Integer) requireNonNull(parts.get(1)));
       } else if (mark == LIKE_CONSTANT) {
         return unpackLikeConstant(parts);
+      } else if (mark == BLANK) {
+        return outlets.addBlankOwner((String) requireNonNull(parts.get(1)));
       }
       copy =
           switch (mark) {
@@ -411,6 +429,10 @@ final class Parcel {
     for (int i = 1; i < parts.size(); i += 2) {
       values.put((Integer) requireNonNull(parts.get(i)), unpack(parts.get(i + 1)));
     }
-    return layout.instanceWith(values);
+    Object copy = layout.instanceWith(values);
+    if (Outlets.areIn(copy)) {
+      outlets.addOwner(copy);
+    }
+    return copy;
   }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.engine.delegation.Run;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.spi.ExecutorThread;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +83,11 @@ public final class Serving {
       throw thrown;
     }
     parcel.beginAnswer(body.constantsRead);
-    return body.changed.appendTo(
-        thrown == null ? Answer.ofOutputs(parcel, outputs) : Answer.ofThrown(parcel, site, thrown),
-        parcel);
+    List<@Nullable Object> answer = new ArrayList<>();
+    body.recorded.packInto(answer, parcel, site);
+    Collections.addAll(
+        answer,
+        thrown == null ? Answer.ofOutputs(parcel, outputs) : Answer.ofThrown(parcel, site, thrown));
+    return body.changed.appendTo(answer.toArray(), parcel);
   }
 }

@@ -75,6 +75,9 @@ public final class Site {
   /** The final fields that the section has been found to read. */
   final CopyOnWriteArrayList<FinalField> constants = new CopyOnWriteArrayList<>();
 
+  /** The fields whose loggers, streams and meters it has been found to call. */
+  final CopyOnWriteArrayList<OutletField> outlets = new CopyOnWriteArrayList<>();
+
   /** The names of the classes whose unshared instances it has been given, and has stored. */
   final Set<String> storedClasses = ConcurrentHashMap.newKeySet();
 
@@ -144,6 +147,11 @@ public final class Site {
   /** Returns the method as errors name it. */
   String describe() {
     return description;
+  }
+
+  /** Counts what this node has learnt of the section's needs. */
+  int lessons() {
+    return constants.size() + outlets.size() + storedClasses.size();
   }
 
   /** Notes an offer that was in vain. */

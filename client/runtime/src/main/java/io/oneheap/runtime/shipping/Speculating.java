@@ -66,6 +66,7 @@ final class Speculating {
       if (verdict == Verdict.SAVED) {
         site.speculations.succeeded();
         body.changed.noteAsOwn();
+        body.recorded.make();
         return outputs;
       }
     }
@@ -83,7 +84,7 @@ final class Speculating {
     List<Object> objects = new ArrayList<>(inputs.values.size());
     try {
       for (Object input : inputs.values) {
-        if (input == null || Shared.isSlotValue(input)) {
+        if (input == null || Shared.isSlotValue(input) || input instanceof Outlets.Owner) {
           continue;
         }
         if (IS_FLAT.get(input.getClass()) || Shared.handleOf(input) != null) {

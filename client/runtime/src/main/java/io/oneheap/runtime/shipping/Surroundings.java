@@ -2,6 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What a shipped section would find on its caller's node, apart from its inputs.
  *
  * @param digest see {@link CodeDigest}
- * @param constants the hashes of the {@link FinalField}s that the section is known to read
+ * @param constants the hashes of the {@link FinalField}s that the section is known to read, and the
+ *     descriptions of its {@link Outlets}
  */
 record Surroundings(long digest, List<@Nullable Object> constants) {
   private static final int FIXED_VALUES = 2;
@@ -20,11 +22,13 @@ record Surroundings(long digest, List<@Nullable Object> constants) {
     if (!CodeDigest.covers(site.owner)) {
       throw new Parcel.CannotSend("code that its class loader does not list");
     }
-    List<FinalField> constants = List.copyOf(site.constants);
+    List<@Nullable Object> constants = new ArrayList<>(0);
+    site.constants.forEach(constant -> constants.add(constant.hash()));
+    site.outlets.forEach(field -> parcel.outlets.describe(field, constants));
     message.add(parcel.plain(CodeDigest.current()));
     message.add(parcel.plain(constants.size()));
-    for (FinalField constant : constants) {
-      message.add(parcel.plain(constant.hash()));
+    for (Object constant : constants) {
+      message.add(parcel.plain(constant));
     }
   }
 
@@ -34,6 +38,16 @@ record Surroundings(long digest, List<@Nullable Object> constants) {
     return new Surroundings(
         (Long) requireNonNull(message[start]),
         Arrays.asList(message).subList(first, first + count));
+  }
+
+  /** Returns the levels that are on in an outlet, or null if the caller has not described it. */
+  @Nullable Long levelsOf(long key) {
+    for (Object constant : constants) {
+      if (constant instanceof Long bits && (bits & ~OutletField.LEVELS) == key) {
+        return bits & OutletField.LEVELS;
+      }
+    }
+    return null;
   }
 
   /** Returns how many values of a message they take. */

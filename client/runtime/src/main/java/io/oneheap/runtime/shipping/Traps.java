@@ -46,6 +46,27 @@ public final class Traps {
     }
   }
 
+  /**
+   * Follows the read of an {@linkplain OutletType outlet} that is only called, and returns what to
+   * call.
+   *
+   * @param owner null if the field is static
+   * @param source the class and the method that read it
+   */
+  public static @Nullable Object outlet(
+      @Nullable Object owner, @Nullable Object value, String field, String source) {
+    Body body = Body.current();
+    if (body == null) {
+      Seals.breakOpen();
+      return value;
+    }
+    try {
+      return body.standInFor(OutletField.named(field), owner, value).create(source);
+    } catch (RuntimeException e) {
+      throw body.trap("cannot record calls on " + field + ": " + e);
+    }
+  }
+
   private static boolean isImmutable(String field) {
     try {
       return FinalField.named(field).hash() != null;
