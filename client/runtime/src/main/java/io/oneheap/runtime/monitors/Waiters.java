@@ -1,5 +1,6 @@
 package io.oneheap.runtime.monitors;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static java.util.Objects.requireNonNull;
@@ -20,7 +21,8 @@ import java.util.Objects;
  * <p>They are one entry in a bucket that the lock guards. The first waiter adds it, with a new
  * <i>generation</i>. A signal removes it, which wakes them all: waking only one would lose the
  * signal if that one died. The last waiter to give up removes it too, so an idle lock stores
- * nothing.
+ * nothing. The entry counts nodes, and each node counts its own threads. So threads that wake and
+ * wait again save one change for each node.
  *
  * <p>A generation is an empty object that only its waiters hold, and it stands where an entry names
  * its map. So once their nodes have all died, the stripe collects it and the bucket with it.
@@ -75,8 +77,13 @@ public final class Waiters {
     Slots version = node.read(strand, bucket);
     int entry = find(version);
     if (entry != ABSENT) {
-      node.set(strand, bucket, entry + COUNT, count(version, entry) + 1);
-      return node.resolve(version, entry + GENERATION);
+      Handle present = node.resolve(version, entry + GENERATION);
+      if (threadsIn(present).get() == 0) {
+        node.set(strand, bucket, entry + COUNT, count(version, entry) + 1);
+      }
+      strand.writes().add(); // Even with no change, it publishes what came before.
+      threadsIn(present).incrementAndGet();
+      return present;
     }
     Handle generation = node.create(node.newId(Ids.partition(bucket.id())), 0);
     node.define(generation, Slots.of());
@@ -85,7 +92,16 @@ public final class Waiters {
     node.set(strand, bucket, GENERATION, generation);
     node.set(strand, bucket, KEY, key);
     node.set(strand, bucket, COUNT, 1L);
+    threadsIn(generation).incrementAndGet();
     return generation;
+  }
+
+  /**
+   * A failed section can leave the two counts at odds. That loses no signal: the entry then goes
+   * early, which wakes everyone, or stays until the next signal.
+   */
+  private static AtomicInteger threadsIn(Handle generation) {
+    return (AtomicInteger) generation.attach(new AtomicInteger());
   }
 
   /** Returns when the generation has ended or the time has passed. The join must be saved. */
@@ -108,6 +124,9 @@ public final class Waiters {
     int entry = find(version, generation);
     if (entry == ABSENT) {
       return true;
+    } else if (threadsIn(generation).decrementAndGet() > 0) {
+      node.strand().writes().add();
+      return false;
     }
     long others = count(version, entry) - 1;
     if (others == 0) {
