@@ -1,5 +1,6 @@
 package io.oneheap.agent.application;
 
+import java.util.function.Supplier;
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
@@ -270,10 +271,15 @@ public final class ArrayWeaver {
     List<Temporary> loans = new ArrayList<>();
     String callee = declarer.replace('/', '.') + "." + call.name;
     List<Temporary> arguments = Stream.of(parameters).map(p -> Temporary.in(method, p)).toList();
+    List<Temporary> indexes = List.of();
     for (int i = 0; i < parameters.length; i++) {
       Temporary argument = arguments.get(i);
       before.insert(argument.store());
       before.add(argument.load());
+      if (indexes.contains(argument)) {
+        before.add(loans.get(loans.size() - 1).load());
+        before.add(Code.hook(ArrayCalls.class, "index", INT_TYPE, INT_TYPE, OBJECT));
+      }
       if (!mayBeArray[i]) {
         continue;
       } else if (call.name.startsWith("deep") && declarer.startsWith("java/util/")) {
@@ -288,13 +294,11 @@ public final class ArrayWeaver {
         before.add(Code.hook(ArrayMirror.class, "show", VOID_TYPE, OBJECT));
       } else if (parameters[i].getSort() == Type.ARRAY
           && ArrayCallees.letsGo(declarer, call.name)) {
-        loans.add(
-            lend(
-                call,
-                argument,
-                FilledRange.push(declarer, call.name, arguments, i),
-                before,
-                after));
+        int at = i;
+        Supplier<UsedRange> range = () -> UsedRange.of(declarer, call.name, arguments, at);
+        boolean isFilled = FilledRange.isFilled(declarer, call.name, i);
+        loans.add(lend(call, argument, range, isFilled, before, after));
+        indexes = range.get().indexes();
       } else {
         before.add(new LdcInsnNode(callee));
         String hook = ArrayCallees.mayKeepUnguarded(call, declarer) ? "giveAway" : "refuseIfShared";
@@ -344,20 +348,22 @@ public final class ArrayWeaver {
   private Temporary lend(
       MethodInsnNode call,
       Temporary argument,
-      @Nullable InsnList filled,
+      Supplier<UsedRange> range,
+      boolean isFilled,
       InsnList before,
       InsnList after) {
     Temporary loan = Temporary.in(method, OBJECT);
-    boolean onlyStores = filled != null && !FilledRange.readsToo(call.name);
-    before.add(Code.hook(ArrayCalls.class, onlyStores ? "lendToFill" : "lend", OBJECT, OBJECT));
+    boolean onlyStores = isFilled && !FilledRange.readsToo(call.name);
+    before.add(range.get().bounds());
+    before.add(Code.hook(ArrayCalls.class, onlyStores ? "lendToFill" : "lend", OBJECT, OBJECT, INT_TYPE, INT_TYPE));
     before.add(new InsnNode(DUP));
     before.add(loan.store());
     before.add(Code.hook(ArrayCalls.class, "argument", OBJECT, OBJECT, OBJECT));
     before.add(new TypeInsnNode(CHECKCAST, argument.type().getInternalName()));
     after.add(settle(loan));
-    if (filled != null) {
+    if (isFilled) {
       after.add(loan.load());
-      after.add(filled);
+      after.add(range.get().bounds());
       after.add(Code.hook(ArrayCalls.class, "filled", VOID_TYPE, OBJECT, INT_TYPE, INT_TYPE));
     }
     Type result = Type.getReturnType(call.desc);

@@ -34,34 +34,12 @@ final class FilledRange {
     return Set.of("parallelPrefix", "parallelSort", "sort").contains(method);
   }
 
-  /** Pushes the range's start and end. Returns null if the method does not fill that argument. */
-  static @Nullable InsnList push(String owner, String method, List<Temporary> arguments, int at) {
-    List<Temporary> ints =
-        arguments.stream().skip(at + 1L).takeWhile(a -> a.type().equals(Type.INT_TYPE)).toList();
+  /** Tells whether a method sets all of an argument's {@link UsedRange}. */
+  static boolean isFilled(String owner, String method, int at) {
     if (owner.equals("java/util/Arrays")) {
-      if (!ARRAYS_FILLERS.contains(method) || at != 0) {
-        return null;
-      }
-      return ints.size() < 2 ? whole() : Code.listOf(ints.get(0).load(), ints.get(1).load());
-    } else if (method.equals("getChars") && at == 2) {
-      Temporary start = ints.get(0);
-      return Code.listOf(
-          start.load(),
-          start.load(),
-          arguments.get(1).load(),
-          new InsnNode(IADD),
-          arguments.get(0).load(),
-          new InsnNode(ISUB));
-    } else if (!FILLERS.contains(method) || owner.equals("java/nio/file/Paths")) {
-      return null;
+      return ARRAYS_FILLERS.contains(method) && at == 0;
     }
-    return ints.size() < 2
-        ? whole()
-        : Code.listOf(
-            ints.get(0).load(), ints.get(0).load(), ints.get(1).load(), new InsnNode(IADD));
-  }
-
-  private static InsnList whole() {
-    return Code.listOf(new LdcInsnNode(0), new LdcInsnNode(Integer.MAX_VALUE));
+    return (method.equals("getChars") && at == 2)
+        || (FILLERS.contains(method) && !owner.equals("java/nio/file/Paths"));
   }
 }

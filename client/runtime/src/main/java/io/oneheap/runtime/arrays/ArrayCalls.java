@@ -33,26 +33,40 @@ import org.jspecify.annotations.Nullable;
  * Object} is {@linkplain ArrayMirror shown} it. Any other call is refused.
  */
 public final class ArrayCalls {
-  private record Loan(Object array, Handle handle, Object before, Object copy) {}
+  /** The copy begins with the element at {@code start}. */
+  private record Loan(Object array, Handle handle, int start, Object before, Object copy) {}
 
   private ArrayCalls() {}
 
-  /** Returns a loan, or the array itself if it is not shared. */
-  public static @Nullable Object lend(@Nullable Object array) {
+  /**
+   * Returns a loan of the elements that the callee uses, or the array itself if it is not shared.
+   * If the range does not fit, all are lent, and the callee finds any fault for itself.
+   */
+  public static @Nullable Object lend(@Nullable Object array, int from, int to) {
     Handle handle = handleOf(array);
-    if (array == null || handle == null) {
-      return array;
-    }
-    int length = Array.getLength(array);
-    Object before = copyOf(array, handle, 0, length);
+    return array == null || handle == null ? array : loan(array, handle, from, to);
+  }
+
+  private static Loan loan(Object array, Handle handle, int from, int to) {
+    boolean fits = 0 <= from && from <= to && to <= Array.getLength(array);
+    int start = fits ? from : 0;
+    int length = fits ? to - from : Array.getLength(array);
+    Object before = copyOf(array, handle, start, length);
     Object copy = Elements.newLike(array, length);
     System.arraycopy(before, 0, copy, 0, length);
-    return new Loan(array, handle, before, copy);
+    return new Loan(array, handle, start, before, copy);
   }
 
   /** Does {@link #lend} for a callee that only stores, so that this counts as no read. */
-  public static @Nullable Object lendToFill(@Nullable Object array) {
-    return handleOf(array) == null ? array : Places.<@Nullable Object>unnoted(() -> lend(array));
+  public static @Nullable Object lendToFill(@Nullable Object array, int from, int to) {
+    return handleOf(array) == null
+        ? array
+        : Places.<@Nullable Object>unnoted(() -> lend(array, from, to));
+  }
+
+  /** Turns an index in an array into one in what the callee gets. */
+  public static int index(int index, @Nullable Object loan) {
+    return loan instanceof Loan lent ? index - lent.start() : index;
   }
 
   public static @Nullable Object argument(@Nullable Object array, @Nullable Object loan) {
@@ -64,10 +78,10 @@ public final class ArrayCalls {
     if (loan instanceof Loan lent) {
       Elements elements = Elements.of(lent.array());
       int[] changed =
-          IntStream.range(0, Array.getLength(lent.array()))
+          IntStream.range(0, Array.getLength(lent.copy()))
               .filter(i -> !elements.isSame(lent.before(), lent.copy(), i))
               .toArray();
-      write(lent.copy(), changed, lent.handle(), 0);
+      write(lent.copy(), changed, lent.handle(), lent.start());
     } else {
       written(loan);
     }
