@@ -1,5 +1,7 @@
 package io.oneheap.node.api;
 
+import io.oneheap.node.object.PieceRef;
+import io.oneheap.protocol.Ref;
 import io.oneheap.HeapException;
 import io.oneheap.HeapSetupException;
 import io.oneheap.HeapUnavailableException;
@@ -169,7 +171,21 @@ public final class Node implements AutoCloseable {
 
   /** Returns the handle that a slot refers to. */
   public Handle resolve(Slots slots, int slot) {
-    return (Handle) Objects.requireNonNull(slots.get(slot));
+    return resolve((Ref) Objects.requireNonNull(slots.get(slot)));
+  }
+
+  public Handle resolve(Ref reference) {
+    if (reference instanceof Handle handle) {
+      return handle;
+    } else if (reference instanceof PieceRef inPiece) {
+      Handle handle = inPiece.handle;
+      if (handle == null) {
+        handle = handle(reference.id());
+        inPiece.handle = handle;
+      }
+      return handle;
+    }
+    return handle(reference.id());
   }
 
   /** Returns a bound on {@link #stripeOf}. It rises as the heap grows, and never falls. */

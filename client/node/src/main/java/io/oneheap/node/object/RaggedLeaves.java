@@ -13,15 +13,19 @@ final class RaggedLeaves {
   /** A splice that would move fewer slots than this is as quick in an ordinary tree. */
   static final int MIN_SLOTS = 2048;
 
-  /** No leaf is longer than twice this, or shorter than half of it. */
+  /** No leaf that is cut here is longer than twice this, or shorter than a quarter of it. */
   private static final int LEAF_SLOTS = 256;
 
-  private final @Nullable Object[][] leaves;
+  /** Each is an {@code Object[]} or a {@link Piece}. */
+  private final Object[] leaves;
 
   /** Each leaf's first slot, and then the length. */
   private final int[] starts;
 
-  private RaggedLeaves(@Nullable Object[][] leaves, int[] starts) {
+  private final long savedBytes;
+
+  private RaggedLeaves(Object[] leaves, int[] starts, long savedBytes) {
+ this.savedBytes = savedBytes;
     this.leaves = leaves;
     this.starts = starts;
   }
@@ -29,12 +33,33 @@ final class RaggedLeaves {
   static RaggedLeaves of(int length, IntFunction<@Nullable Object> value) {
     @Nullable Object[] all = new Object[length];
     Arrays.setAll(all, value);
-    return new RaggedLeaves(new Object[0][], new int[1]).replace(0, 0, all);
+    return new RaggedLeaves(new Object[0], new int[1], 0).replace(0, 0, all);
+  }
+
+  /** Takes over leaves that, but for the last, are equally long. */
+  static RaggedLeaves ofLeaves(Object[] leaves, int leafSlots, int length) {
+    int[] starts = new int[leaves.length + 1];
+    Arrays.setAll(starts, leaf -> Math.min(length, leaf * leafSlots));
+    return new RaggedLeaves(leaves, starts, savedBy(leaves, 0, leaves.length));
+  }
+
+  private static long savedBy(Object[] leaves, int from, int to) {
+    return Arrays.stream(leaves, from, to).mapToLong(Piece::savedBytes).sum();
+  }
+
+  /** Returns the sum of {@link Piece#savedBytes}. */
+  long savedBytes() {
+    return savedBytes;
+  }
+
+  long lostByWrite(int slot) {
+    int leaf = leafOf(slot);
+    return Piece.lostByWrite(leaves[leaf], slot - starts[leaf]);
   }
 
   @Nullable Object get(int slot) {
     int leaf = leafOf(slot);
-    return leaves[leaf][slot - starts[leaf]];
+    return Piece.values(leaves[leaf])[slot - starts[leaf]];
   }
 
   /** See {@link Slots#sharedRun}. */
@@ -47,9 +72,9 @@ final class RaggedLeaves {
         : 0;
   }
 
-  /** Returns a copy of the first slots. There must be no more than half a leaf of them. */
+  /** Returns a copy of the first slots. There must be no more than a quarter of a leaf of them. */
   @Nullable Object[] leading(int count) {
-    return Arrays.copyOf(leaves[0], count);
+    return Arrays.copyOf(Piece.values(leaves[0]), count);
   }
 
   /** Leaves are mostly alike, so the first guess is mostly right. */
@@ -64,10 +89,9 @@ final class RaggedLeaves {
 
   RaggedLeaves with(int slot, @Nullable Object value) {
     int leaf = leafOf(slot);
-    @Nullable Object[][] changed = leaves.clone();
-    changed[leaf] = leaves[leaf].clone();
-    changed[leaf][slot - starts[leaf]] = value;
-    return new RaggedLeaves(changed, starts);
+    Object[] changed = leaves.clone();
+    changed[leaf] = Piece.with(leaves[leaf], slot - starts[leaf], value);
+    return new RaggedLeaves(changed, starts, savedBytes - lostByWrite(slot));
   }
 
   /** Replaces slots with nulls. At least {@link #MIN_SLOTS} must be left. */
@@ -90,7 +114,7 @@ final class RaggedLeaves {
     for (int slot = from; slot < to; ) {
       int leaf = leafOf(slot);
       int count = Math.min(to, starts[leaf + 1]) - slot;
-      System.arraycopy(leaves[leaf], slot - starts[leaf], into, at + slot - from, count);
+      System.arraycopy(Piece.values(leaves[leaf]), slot - starts[leaf], into, at + slot - from, count);
       slot += count;
     }
   }
@@ -98,7 +122,7 @@ final class RaggedLeaves {
   /** Puts a run of slots, cut into equal leaves, in the place of those from one up to another. */
   private RaggedLeaves replace(int from, int to, @Nullable Object[] run) {
     int cuts = Math.max(1, run.length / LEAF_SLOTS);
-    @Nullable Object[][] next = Arrays.copyOf(leaves, leaves.length - (to - from) + cuts);
+    Object[] next = Arrays.copyOf(leaves, leaves.length - (to - from) + cuts);
     int[] nextStarts = Arrays.copyOf(starts, next.length + 1);
     for (int cut = 0; cut < cuts; cut++) {
       int start = (int) ((long) run.length * cut / cuts);
@@ -111,6 +135,6 @@ final class RaggedLeaves {
     for (int leaf = to; leaf <= leaves.length; leaf++) {
       nextStarts[leaf - to + from + cuts] = starts[leaf] + gained;
     }
-    return new RaggedLeaves(next, nextStarts);
+    return new RaggedLeaves(next, nextStarts, savedBytes - savedBy(leaves, from, to));
   }
 }

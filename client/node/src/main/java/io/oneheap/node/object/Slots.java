@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * object of up to 64 slots is one leaf. Changing one slot of a large one copies only the path to
  * it. A leaf is an {@code Object[]} of values or, if the body is packed, a {@code byte[]}. A small
  * object that came from the stripe is a {@link WireLeaf} instead, and a long one that has been
- * spliced in the middle is {@link RaggedLeaves}.
+ * spliced in the middle is {@link RaggedLeaves}. The leaves of a very heavy one are {@link Piece}s.
  */
 public final class Slots extends SlotSource {
   private static final int BITS = 6;
@@ -126,6 +126,41 @@ public final class Slots extends SlotSource {
     return new Slots(root, length, width, 0);
   }
 
+  /** Reads a body that would weigh more than {@code maxBytes} in pieces. Returns null for any other. */
+  public static @Nullable Slots readIfHeavy(Input in, long maxBytes, LongFunction<Handle> handles, Pieces pieces) {
+    if (in.remaining() < RaggedLeaves.MIN_SLOTS || !isHeavy(in.duplicate(), maxBytes)) {
+      return null;
+    }
+    Body.readWidth(in);
+    int length = Body.readLength(in);
+    Slots head = values(FAN, slot -> Values.read(in, handles));
+    long[] weight = {head.weight};
+    LeafMaker leaves =
+        (start, count) -> {
+          if (start == 0) {
+            return head.root;
+          }
+          Piece piece = Piece.read(in, count, pieces);
+          weight[0] += piece.firstWeightBytes();
+          return piece;
+        };
+    Object root = build(length, leaves);
+    return new Slots(root, length, Body.VALUES, weight[0]);
+  }
+
+  private static boolean isHeavy(Input in, long maxBytes) {
+    // No value weighs more than a handle for each of its bytes.
+    if ((long) in.remaining() * Handle.WEIGHT_BYTES <= maxBytes || Body.readWidth(in) != Body.VALUES) {
+      return false;
+    }
+    int length = Body.readLength(in);
+    long weight = 0;
+    for (int slot = 0; length >= RaggedLeaves.MIN_SLOTS && slot < length && weight <= maxBytes; slot++) {
+      weight += 4 + weigh(Values.read(in));
+    }
+    return weight > maxBytes;
+  }
+
   public void write(Output out) {
     Body.writeHeader(out, width, length);
     for (int slot = 0; slot < length; slot += width == Body.VALUES ? 1 : FAN) {
@@ -156,7 +191,7 @@ public final class Slots extends SlotSource {
     }
     return root instanceof RaggedLeaves ragged
         ? ragged.get(slot)
-        : ((Object[]) node(0, slot))[slot & MASK];
+        : Piece.values(node(0, slot))[slot & MASK];
   }
 
   @Override
@@ -354,6 +389,9 @@ public final class Slots extends SlotSource {
     }
     Object old = width == Body.VALUES ? get(slot) : null;
     long gained = width == Body.VALUES ? weigh(value) - weigh(old) : 0;
+    if (length > FAN) {
+      gained += root instanceof RaggedLeaves ragged ? ragged.lostByWrite(slot) : Piece.lostByWrite(node(0, slot), slot & MASK);
+    }
     Object changed =
         root instanceof RaggedLeaves ragged
             ? ragged.with(slot, value)
@@ -372,11 +410,13 @@ public final class Slots extends SlotSource {
       byte[] leaf = packed.clone();
       PackedLeaves.putBits(leaf, slot & MASK, width, value instanceof Long bits ? bits : 0);
       return leaf;
+    } else if (level == 0) {
+      return Piece.with(node, slot & MASK, value);
     }
-    @Nullable Object[] copy = ((Object[]) node).clone();
+    Object[] copy = ((Object[]) node).clone();
     int child = (slot >>> level) & MASK;
     copy[child] =
-        level == 0 ? value : copyPath(((Object[]) node)[child], level - BITS, slot, value);
+        copyPath(copy[child], level - BITS, slot, value);
     return copy;
   }
 
@@ -403,8 +443,13 @@ public final class Slots extends SlotSource {
     } else if (root instanceof RaggedLeaves
         || (width == Body.VALUES && moved >= RaggedLeaves.MIN_SLOTS)) {
       RaggedLeaves ragged =
-          root instanceof RaggedLeaves already ? already : RaggedLeaves.of(length, this::get);
-      return new Slots(ragged.splice(index, removed, inserted), newLength, width, weight - lost);
+          root instanceof RaggedLeaves already ? already : toRagged();
+      lost -= ragged.savedBytes();
+      ragged = ragged.splice(index, removed, inserted);
+      return new Slots(ragged, newLength, width, weight - lost - ragged.savedBytes());
+    }
+    for (int slot = Math.max(FAN, index & ~MASK); slot < length; slot += FAN) {
+      lost -= Piece.savedBytes(node(0, slot)); // These leaves are made anew, decoded.
     }
     LeafMaker leaves =
         (start, count) -> {
@@ -418,12 +463,22 @@ public final class Slots extends SlotSource {
     return new Slots(newRoot, newLength, width, weight - lost);
   }
 
+  private RaggedLeaves toRagged() {
+    Object[] leaves = new Object[(length + MASK) / FAN];
+    Arrays.setAll(leaves, leaf -> node(0, leaf * FAN));
+    return Arrays.stream(leaves).anyMatch(Piece.class::isInstance)
+        ? RaggedLeaves.ofLeaves(leaves, FAN, length)
+        : RaggedLeaves.of(length, this::get);
+  }
+
   private void copySlots(int from, int count, Object leaf, int to) {
     int unit = Math.max(1, width);
     for (int done = 0; done < count; ) {
       int offset = (from + done) & MASK;
       int run = Math.min(count - done, FAN - offset);
-      System.arraycopy(node(0, from + done), offset * unit, leaf, (to + done) * unit, run * unit);
+      Object source = node(0, from + done);
+      source = width == Body.VALUES ? Piece.values(source) : source;
+      System.arraycopy(source, offset * unit, leaf, (to + done) * unit, run * unit);
       done += run;
     }
   }

@@ -86,7 +86,7 @@ public enum Elements {
       return handle != null && handle.id() == ref.id();
     }
     return Objects.equals(
-        element, slotValue instanceof Composite composite ? composite.instance() : slotValue);
+        element, slotValue instanceof Composite ? Shared.load(slotValue) : slotValue);
   }
 
   public boolean isSame(Object array, Object other, int index) {

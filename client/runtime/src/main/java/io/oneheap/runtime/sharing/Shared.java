@@ -1,5 +1,6 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.node.object.PieceRef;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
@@ -76,6 +77,8 @@ public final class Shared {
       return instanceOf(handle);
     } else if (value instanceof Composite composite) {
       return instanceOf(composite);
+    } else if (value instanceof PieceRef inPiece) {
+      return instanceOf(node().resolve(inPiece));
     }
     HeapBoxes.meet(value);
     return value;
@@ -100,7 +103,7 @@ public final class Shared {
   public static @Nullable Object decode(@Nullable Object slotValue) {
     if (slotValue instanceof Ref ref) {
       return ArrayMirror.handingOut(
-          instanceOf(ref instanceof Handle handle ? handle : node().handle(ref.id())));
+          instanceOf(node().resolve(ref)));
     }
     return load(slotValue);
   }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.watch;
 
+import io.oneheap.protocol.Ref;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.CollectedException;
@@ -140,9 +141,9 @@ final class Parts {
   }
 
   /** A value such as a {@code List.of} lies in the slot itself. */
-  private static void addObjects(@Nullable Object value, List<Handle> found) {
-    if (value instanceof Handle handle) {
-      found.add(handle);
+  private void addObjects(@Nullable Object value, List<Handle> found) {
+    if (value instanceof Ref reference) {
+      found.add(node.resolve(reference));
     } else if (value instanceof Composite composite) {
       composite.parts().forEach(part -> addObjects(part, found));
     }

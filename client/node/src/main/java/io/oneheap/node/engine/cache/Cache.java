@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.cache;
 
+import java.util.function.LongFunction;
+import io.oneheap.protocol.Input;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NotedUses;
 import io.oneheap.node.object.RecentVersions;
@@ -56,6 +58,7 @@ public final class Cache {
   private final RecentVersions versions = new RecentVersions();
   private final AdmissionBudget budget;
   private final long capacityBytes;
+  private final LongFunction<Handle> references;
   private final Consumer<Handle> standAlone = this::standAlone;
 
   /** The handles that will be watched again after the delay, oldest first. */
@@ -77,6 +80,7 @@ public final class Cache {
 
   public Cache(long capacityBytes, LocalCollector collector) {
     this.handles = new Handles(collector);
+    this.references = handles::refer;
     this.budget = new AdmissionBudget(capacityBytes);
     this.capacityBytes = capacityBytes;
   }
@@ -87,6 +91,13 @@ public final class Cache {
 
   public long evictions() {
     return evictions;
+  }
+
+  /** Reads a version that has come. One that would crowd the cache stays in pieces. */
+  public Slots read(Input body) {
+    long maxBytes = Math.max(capacityBytes / 16, (capacityBytes - bytes) / 2);
+    Slots heavy = Slots.readIfHeavy(body, maxBytes, references, handles.pieces);
+    return heavy != null ? heavy : Slots.read(body, references);
   }
 
   public @Nullable Handle peek(long id) {

@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 public final class Copies {
   private final Memberships memberships;
   private final Cache cache;
-  private final LongFunction<Handle> references;
   private final Subscriptions subscriptions;
 
   /** Gives what a strand should read of a copy that has just come, if it suits the strand. */
@@ -68,7 +67,6 @@ public final class Copies {
       BiFunction<Strand, Handle, @Nullable Slots> versionFor) {
     this.memberships = memberships;
     this.cache = cache;
-    this.references = cache.handles::refer;
     this.subscriptions = subscriptions;
     this.versionFor = versionFor;
   }
@@ -169,7 +167,7 @@ public final class Copies {
   }
 
   public void onCopy(long id, long stamp, int type, int hash, Input body) {
-    Slots slots = stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, references);
+    Slots slots = stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : cache.read(body);
     Handle handle = cache.arrive(id);
     if (slots != Slots.COLLECTED) { // A collected object's instance still needs these.
       handle.describe(type, hash);

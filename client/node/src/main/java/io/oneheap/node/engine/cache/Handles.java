@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.cache;
 
+import io.oneheap.node.object.Pieces;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.InstanceEntry;
@@ -22,6 +23,8 @@ public final class Handles {
   // A pause leaves a backlog of requests, so its groups are broken up a few at a time.
   private static final int EVICTIONS_PER_BREAK_UP = HandleGroups.SIZE / 2;
   private static final int BREAK_UPS_PER_TICK = 16;
+
+  public final Pieces pieces = new Pieces();
 
   private final IdNumbers places = new IdNumbers();
 

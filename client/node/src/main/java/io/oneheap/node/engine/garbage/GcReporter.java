@@ -72,6 +72,8 @@ public final class GcReporter {
         handle.unreachableIn = cache.report;
         meetsLocalState |= handle.hasLocalState;
         unreachableCount++;
+      } else if (handle == null && !cache.handles.pieces.isEmpty()) {
+        unreachableCount++; // A piece of an old version may await the JVM's collector.
       }
     }
     if (reports.onAnswer(asker) && tidying == null) {

@@ -1,11 +1,15 @@
 package io.oneheap.node.engine.garbage;
 
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import io.oneheap.node.object.Piece;
 import io.oneheap.node.engine.cache.Handles;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.protocol.Ids;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** Lists, piece by piece, the mortal ids of some stripes that the node has handles for. */
+/** Lists, piece by piece, the mortal ids of some stripes that the node refers to. */
 final class IdWalk {
   private static final int MAX_PLACES_PER_ID = 16;
 
@@ -14,6 +18,11 @@ final class IdWalk {
 
   private final Handles handles;
   private final Memberships memberships;
+
+  /** These come first, since one may give an id a handle, and then go. */
+  private final Queue<Piece> encoded;
+
+  private final LongArrayFIFOQueue decoded = new LongArrayFIFOQueue();
   private int nextPlace;
   private boolean hasMore = true;
 
@@ -21,6 +30,7 @@ final class IdWalk {
     this.handles = handles;
     this.memberships = memberships;
     this.stripes = stripes;
+    this.encoded = stripes == 0 ? new ArrayDeque<>() : handles.pieces.list();
     this.nextPlace = stripes == 0 ? handles.placeCount() : 0;
   }
 
@@ -31,14 +41,20 @@ final class IdWalk {
 
   long[] nextPiece(int maxIds) {
     LongArrayList piece = new LongArrayList();
-    int end = Math.min(handles.placeCount(), nextPlace + MAX_PLACES_PER_ID * maxIds);
-    while (nextPlace < end && piece.size() < maxIds) {
-      long id = handles.idAt(nextPlace++);
+    for (int left = MAX_PLACES_PER_ID * maxIds; left > 0 && hasNext() && piece.size() < maxIds; left--) {
+      long id = decoded.isEmpty() ? handles.idAt(nextPlace++) : decoded.dequeueLong();
       if (Ids.isMortal(id) && (memberships.of(id).bit() & stripes) != 0) {
         piece.add(id);
       }
     }
-    hasMore = nextPlace < handles.placeCount();
+    hasMore = hasNext();
     return piece.toLongArray();
+  }
+
+  private boolean hasNext() {
+    while (decoded.isEmpty() && !encoded.isEmpty()) {
+      encoded.remove().forEachId(decoded::enqueue);
+    }
+    return !decoded.isEmpty() || nextPlace < handles.placeCount();
   }
 }

@@ -334,7 +334,7 @@ public final class Moments {
       moment.younger.add(handle);
     } else {
       handle.describe(type, hash);
-      moment.keep(handle, Slots.read(body, cache.handles::refer));
+      moment.keep(handle, cache.read(body));
     }
     moment.asked.remove(handle);
     if (moment.asked.isEmpty()) {

@@ -44,10 +44,12 @@ final class HeapOrder<E> {
       version.diff(checked, slot -> addFamily(slot - list.offset(), children));
     }
     ReadAhead ahead = new ReadAhead(list.contents(), 1);
+    ReadAhead parents = new ReadAhead(list.contents(), 1);
     for (int at = children.nextSetBit(1); at > 0 && at < size; at = children.nextSetBit(at + 1)) {
       int slot = list.offset() + at;
       E child = checked == null ? ahead.get(version, slot) : list.contents().get(version, slot);
-      E parent = list.contents().get(version, list.offset() + BinaryHeap.parent(at));
+      int above = list.offset() + BinaryHeap.parent(at);
+      E parent = checked == null ? parents.get(version, above) : list.contents().get(version, above);
       // Delays that tie may each seem the shorter, as the clock runs between two readings.
       if (isBefore.test(child, parent) && !isBefore.test(parent, child)) {
         return false;
