@@ -32,5 +32,11 @@ public final class Limits {
   /** The longest place in a program that a node names to the stripe. */
   public static final int CALL_SITE_CHARS = 300;
 
+  /** What one request may fetch ahead of a walk. */
+  public static final int AHEAD_BYTES = 2 << 20;
+
+  /** What each object adds to that beside its body, for the room that it takes on a node. */
+  public static final int AHEAD_BYTES_PER_OBJECT = 320;
+
   private Limits() {}
 }

@@ -144,6 +144,7 @@ final class ProtocolSamples {
     to.reach(58);
     to.fetch(List.of(new Want(12, Long.MAX_VALUE)));
     to.drop(new long[] {13, Long.MAX_VALUE});
+    to.fetchAhead(14, List.of(new Want(ID, Want.NO_COPY)), Limits.AHEAD_BYTES, true);
     to.scan(14, ID, Ids.bucket(15), Limits.IDS_PER_MESSAGE);
     to.renew(Long.MIN_VALUE);
     to.partlySaved(1L << 20, "Ledger.pay(Ledger.java:7)");
@@ -235,6 +236,7 @@ final class ProtocolSamples {
     to.uncovered(ID);
     to.recallCovers(60);
     to.coverLimit(61);
+    to.pageBegins(11);
     to.page(11, 12, new long[] {13, 14}, true);
     to.probe(ID, 15);
     to.busy(ID, 16);

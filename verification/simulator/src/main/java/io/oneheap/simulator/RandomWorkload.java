@@ -1,5 +1,7 @@
 package io.oneheap.simulator;
 
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Caller;
 import io.oneheap.simulator.cluster.Cues;
@@ -206,11 +208,23 @@ final class RandomWorkload {
       Mode mode = drawMode();
       thread.then(() -> node.core.request(node.handle(lock), mode));
     } else if (world.oneIn(12)) {
-      thread.then(() -> node.core.prefetch(List.of(node.handle(lock))));
+      thread.then(
+          () -> {
+            node.core.prefetch(List.of(node.handle(lock)));
+            fetchAllAhead(node);
+          });
     }
     for (long reads = world.between(1, 4); reads > 0; reads--) {
       thread.read(drawCell(world.oneIn(4) ? drawLock(thread) : lock), !world.oneIn(4));
     }
+  }
+
+  /** As a walk does that is too long to cache. */
+  private void fetchAllAhead(SimulatedNode node) {
+    Trail trail = new Trail();
+    trail.expect(Integer.MAX_VALUE);
+    Handle[] wanted = layout.cells.stream().map(cell -> node.handle(cell.object)).distinct().toArray(Handle[]::new);
+    node.core.lots().ask(trail, wanted);
   }
 
   /** Waits for a change, or reads for long enough to see some go by. */

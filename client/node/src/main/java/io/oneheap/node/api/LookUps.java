@@ -1,5 +1,6 @@
 package io.oneheap.node.api;
 
+import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.HeapException;
 import io.oneheap.node.engine.core.FinalReads;
 import io.oneheap.node.engine.core.LockedRead;
@@ -187,9 +188,9 @@ public final class LookUps {
   }
 
   /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */
-  public Page scan(Handle map, long after, int limit) {
+  public Page scan(Handle map, long after, int limit, @Nullable Trail trail) {
     Strand strand = node.strand();
-    Page page = runner.block(() -> core.scan(strand, map, after, limit));
+    Page page = runner.block(() -> core.scan(strand, map, after, limit, trail));
     requireUncollected(strand, map);
     return page;
   }

@@ -46,6 +46,7 @@ public final class Node implements AutoCloseable {
   private static final Duration FAILOVER_LIMIT = Duration.ofSeconds(10);
 
   public final LookUps lookUps;
+  public final Walks walks;
   public final Blocks blocks;
   public final CommitListeners commitListeners;
   public final LockSets lockSets;
@@ -67,6 +68,7 @@ public final class Node implements AutoCloseable {
     this.runner = runner;
     core = runner.core();
     lookUps = new LookUps(this, runner);
+    walks = new Walks(this, runner);
     blocks = new Blocks(this, runner);
     commitListeners = new CommitListeners(this, runner);
     lockSets = new LockSets(this, runner);

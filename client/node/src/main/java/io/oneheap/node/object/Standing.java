@@ -21,5 +21,11 @@ public final class Standing {
 
   public static final byte IN_MAIN = 6;
 
+  /** It was fetched ahead of a walk, and is in no queue until that has passed it. */
+  public static final byte AHEAD = 7;
+
+  /** One of those that several elements refer to. It outlasts the walk. */
+  public static final byte SHARED_AHEAD = 8;
+
   private Standing() {}
 }

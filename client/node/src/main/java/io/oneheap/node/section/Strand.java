@@ -49,6 +49,9 @@ public final class Strand {
   /** The object that a read is waiting for, until that read is repeated. Otherwise 0. */
   public long fetchingId;
 
+  /** Counts the reads that had to ask for a copy. */
+  public int faults;
+
   /** The version that has come for that read. */
   public @Nullable Slots fetched;
 

@@ -60,6 +60,30 @@ class SlotsTest {
     }
   }
 
+  @Test
+  void aHeavyBodyInPiecesIsLightAndChangesAsADecodedOneDoes() {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      Slots twin = Slots.values(20_000 + seed, slot -> slot % 3 == 0 ? "text " + slot : Handle.create(slot, 1));
+      Output out = new Output();
+      twin.write(out);
+      Slots slots = Objects.requireNonNull(Slots.readIfHeavy(out.toInput(), 1 << 20, id -> Handle.create(id, 1), new Pieces()));
+      long decodedBytes = twin.weightBytes();
+      for (int step = 0; step < 30; step++) {
+        int index = seed % 2 == 0 ? twin.length() - random.nextInt(200) : random.nextInt(twin.length());
+        int removed = random.nextInt(100);
+        int inserted = random.nextInt(100);
+        int slot = random.nextInt(300) * 50;
+        Object value = step % 5 == 0 ? null : "step " + step;
+        slots = slots.splice(index, removed, inserted).with(slot, "first").with(slot, value);
+        twin = twin.splice(index, removed, inserted).with(slot, value);
+      }
+      assertThat(diff(slots, twin)).isEmpty();
+      assertThat(slots.weightBytes()).isLessThan(decodedBytes / 3);
+      assertThat(slots.splice(10, slots.length(), 0).weightBytes()).isEqualTo(twin.splice(10, twin.length(), 0).weightBytes());
+    }
+  }
+
   /** Each round drains the front and grows at one place, so leaves both merge and split. */
   @Test
   void manySmallSplicesInALongBodyMatchAPlainList() {

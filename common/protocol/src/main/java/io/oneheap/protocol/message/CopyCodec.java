@@ -1,5 +1,6 @@
 package io.oneheap.protocol.message;
 
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
@@ -21,6 +22,8 @@ public final class CopyCodec {
   private static final int PAGE = Tags.COPY + 11;
   private static final int SEEN = Tags.COPY + 12;
   private static final int REACH = Tags.COPY + 13;
+  private static final int FETCH_AHEAD = Tags.COPY + 14;
+  private static final int PAGE_BEGINS = Tags.COPY + 15;
 
   private CopyCodec() {}
 
@@ -60,6 +63,13 @@ public final class CopyCodec {
     default void scan(long request, long map, long afterBucket, int limit) {
       begin(SCAN).writeVar(request).writeVar(map).writeVar(afterBucket).writeVar(limit);
     }
+
+    @Override
+    default void fetchAhead(long request, List<Want> wants, int maxBytes, boolean withParts) {
+      Output out = begin(FETCH_AHEAD).writeVar(request);
+      Want.writeAll(out, wants);
+      out.writeVar(maxBytes).writeBoolean(withParts);
+    }
   }
 
   static void readToStripe(int tag, Input in, CopyMessages.ToStripe to) {
@@ -70,6 +80,7 @@ public final class CopyCodec {
       case SUBSCRIBE -> to.subscribe(Ids.read(in), in.readInt(Limits.PUSHES));
       case AWAIT -> to.await(Ids.read(in));
       case DROP -> to.drop(Ids.readAll(in));
+      case FETCH_AHEAD -> to.fetchAhead(in.readVar(), Want.readAll(in), in.readInt(Limits.AHEAD_BYTES), in.readBoolean());
       case SCAN ->
           to.scan(in.readVar(), Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
       default -> throw Tags.unknown(tag);
@@ -104,6 +115,11 @@ public final class CopyCodec {
     }
 
     @Override
+    default void pageBegins(long request) {
+      begin(PAGE_BEGINS).writeVar(request);
+    }
+
+    @Override
     default void page(long request, long entries, long[] buckets, boolean more) {
       Ids.writeAll(begin(PAGE).writeVar(request).writeVar(entries), buckets).writeBoolean(more);
     }
@@ -122,6 +138,7 @@ public final class CopyCodec {
       case UNCHANGED -> to.unchanged(Ids.read(in), in.readVar());
       case PATCH -> to.patch(Ids.read(in), in.readVar(), in.readSized());
       case INVALIDATE -> to.invalidate(Ids.read(in));
+      case PAGE_BEGINS -> to.pageBegins(in.readVar());
       case PAGE -> to.page(in.readVar(), in.readVar(), Ids.readAll(in), in.readBoolean());
       default -> throw Tags.unknown(tag);
     }

@@ -38,6 +38,13 @@ public final class CopyMessages {
 
     /** Asks for up to {@code limit} of a map's buckets, in id order, above {@code afterBucket}. */
     void scan(long request, long map, long afterBucket, int limit);
+
+    /**
+     * Asks for as many of these copies, in order, as fit in {@code maxBytes}, and perhaps for the
+     * small objects that they refer to. The stripe may pass over any. It ends with a {@link
+     * ToNode#page} of no buckets, whose {@code entries} says how many wants it got through.
+     */
+    void fetchAhead(long request, List<Want> wants, int maxBytes, boolean withParts);
   }
 
   /** From a server to a node. */
@@ -68,6 +75,9 @@ public final class CopyMessages {
 
     /** The copy is out of date, and no longer followed. */
     void invalidate(long id);
+
+    /** The copies from here up to the next {@link #page} are for that request. */
+    void pageBegins(long request);
 
     /**
      * Answers a scan, after copies of those buckets that were not followed.

@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A part invalidates copies when it is prepared, and none is given out until it is decided.
  */
 public final class CopyTracker {
-  /** A page ends with the bucket that takes its copies past this size. */
-  public static final int PAGE_BYTES = 1 << 20;
-
   private static final int WARMED_WANTS = 128;
 
   /** A steady reader's copy that the present batch has outdated. */
@@ -47,6 +44,7 @@ public final class CopyTracker {
 
   public final Watchers watchers;
   public final Covers covers;
+  public final Pages pages;
 
   private final ObjectStore store;
   private final PartWaits waits;
@@ -83,6 +81,7 @@ public final class CopyTracker {
     this.absences = absences;
     this.store = store;
     this.neighbours = new Neighbours(store);
+    this.pages = new Pages(this, store, waits, neighbours);
     this.watchers = new Watchers(store, budgetBytes);
     this.covers = new Covers(store, () -> budgetBytes.getAsLong() / 2);
     this.histories = new PatchHistories(store, budgetBytes.getAsLong());
@@ -258,7 +257,7 @@ public final class CopyTracker {
     }
   }
 
-  private void bringUpToDate(NodeCopies node, Want want) {
+  void bringUpToDate(NodeCopies node, Want want) {
     long id = want.id();
     brought.clear();
     // Stamp 0 names no one version: a bucket is back at it whenever it is emptied.
@@ -297,35 +296,6 @@ public final class CopyTracker {
   /** Returns the object that a bucket's saved entry leads to, or 0. */
   public long valueIn(long bucket) {
     return neighbours.valueIn(bucket);
-  }
-
-  public void scan(NodeCopies node, long request, long map, long afterBucket, int limit) {
-    Runnable answer =
-        () ->
-            page(
-                node,
-                request,
-                store.entries(map),
-                store.buckets(map, afterBucket, limit + 1),
-                limit);
-    long stamp = waits.lastVote(); // Waiting for later parts too could take for ever.
-    node.stream.submit(() -> waits.afterChangesTo(map, stamp, node.stream, answer));
-  }
-
-  /**
-   * Sends a page that starts with the first of {@code buckets}, after the copies of its buckets.
-   */
-  public void page(NodeCopies node, long request, long entries, long[] buckets, int limit) {
-    int count = 0;
-    for (long bytes = 0; count < Math.min(limit, buckets.length) && bytes < PAGE_BYTES; count++) {
-      if (followIfSettled(node, buckets[count])) {
-        StoredVersion version = store.read(buckets[count]);
-        bytes += version.body().remaining();
-        send(node, buckets[count], version);
-      }
-    }
-    boolean more = count < buckets.length;
-    node.stream.outbox.now().page(request, entries, Arrays.copyOf(buckets, count), more);
   }
 
   public void subscribe(NodeCopies node, long id, int changes) {
@@ -454,7 +424,7 @@ public final class CopyTracker {
   }
 
   /** Like {@link #follow}, but passes over an object that may not be shown now. */
-  private boolean followIfSettled(NodeCopies node, long id) {
+  boolean followIfSettled(NodeCopies node, long id) {
     return isSettled(id) && follow(node, id);
   }
 
@@ -479,7 +449,7 @@ public final class CopyTracker {
     return node.pushes.isEmpty() ? 0 : node.pushes.remove(id);
   }
 
-  private static void send(NodeCopies node, long id, StoredVersion version) {
+  static void send(NodeCopies node, long id, StoredVersion version) {
     node.stream
         .outbox
         .now()

@@ -145,7 +145,7 @@ public final class PastReader {
     Arrays.stream(store.buckets(map, afterBucket, limit + 1)).forEach(candidates::add);
     long[] buckets =
         candidates.longStream().filter(id -> id > afterBucket).limit(limit + 1L).toArray();
-    copies.page(node, request, entries, buckets, limit);
+    copies.pages.page(node, request, entries, buckets, limit);
   }
 
   /** Returns null if the version is forgotten, or refers to garbage that is gone or about to go. */

@@ -271,6 +271,16 @@ final class NodeMessages implements ToStripe {
     afterCeiling(stream, () -> active().copies.fetch(stream, wants));
   }
 
+  @Override
+  public void fetchAhead(long request, List<Want> wants, int maxBytes, boolean withParts) {
+    NodeStream stream = session.stream();
+    stream.checkBacklog();
+    ActiveView view = active();
+    NodeCopies node = copies();
+    Runnable answer = () -> view.copies.pages.ahead(node, request, wants, maxBytes, withParts);
+    afterCeiling(stream, () -> stream.submit(answer));
+  }
+
   /**
    * Until then this active may have been replaced, and lack an object that the node has heard of.
    */
@@ -334,7 +344,7 @@ final class NodeMessages implements ToStripe {
     stream.checkBacklog();
     ActiveView view = active();
     NodeCopies node = copies();
-    Runnable scan = () -> view.copies.scan(node, request, map, afterBucket, limit);
+    Runnable scan = () -> view.copies.pages.scan(node, request, map, afterBucket, limit);
     if (afterBucket == 0) {
       // No lock stands behind this answer, and an active that was replaced lacks the latest
       // changes.

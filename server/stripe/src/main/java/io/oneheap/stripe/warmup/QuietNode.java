@@ -40,6 +40,9 @@ abstract class QuietNode implements ToNode {
   public void changed(long id, long stamp) {}
 
   @Override
+  public void pageBegins(long request) {}
+
+  @Override
   public void page(long request, long entries, long[] buckets, boolean more) {}
 
   @Override

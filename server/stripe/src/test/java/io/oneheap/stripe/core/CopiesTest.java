@@ -1,5 +1,6 @@
 package io.oneheap.stripe.core;
 
+import io.oneheap.stripe.copies.Pages;
 import static io.oneheap.protocol.Mode.READ;
 import static io.oneheap.protocol.Mode.WRITE;
 import static io.oneheap.protocol.Want.NO_COPY;
@@ -148,7 +149,7 @@ class CopiesTest {
 
   @Test
   void aPageOfLargeBucketsIsCutShort() {
-    String large = "x".repeat(CopyTracker.PAGE_BYTES);
+    String large = "x".repeat(Pages.PAGE_BYTES);
     writer.save(edits().set(bucket(1), ref(9), 1, large).set(bucket(2), ref(9), 2, large));
     reader.say(s -> s.scan(1, id(9), 0, 100));
     reader.hears("copy bucket1", "page [bucket1] of 2, more");

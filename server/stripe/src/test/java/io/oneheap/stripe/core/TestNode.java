@@ -353,6 +353,9 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
+  public void pageBegins(long request) {}
+
+  @Override
   public void page(long request, long entries, long[] buckets, boolean more) {
     List<String> names = Arrays.stream(buckets).mapToObj(Edits::name).toList();
     heard.add("page " + names + " of " + entries + (more ? ", more" : ""));

@@ -1,5 +1,6 @@
 package io.oneheap.simulator.cluster;
 
+import io.oneheap.node.engine.cache.Trail;
 import static io.oneheap.stripe.settings.ServerSettings.LEASE_NANOS;
 
 import io.oneheap.HeapException;
@@ -430,8 +431,15 @@ public final class Caller {
     cluster.trace.note(name, "thread writes", readView.draft().versionOf(base.cell));
   }
 
+  /** For every other number, the walk is too long for any cache. */
+  private static Trail trailFor(long number) {
+    Trail trail = new Trail();
+    trail.expect(number % 2 == 0 ? 0 : Integer.MAX_VALUE);
+    return trail;
+  }
+
   private boolean tryScan(long afterBucket, int limit) {
-    Page page = node.core.scan(strand, node.handle(HeapLayout.ROOT), afterBucket, limit);
+    Page page = node.core.scan(strand, node.handle(HeapLayout.ROOT), afterBucket, limit, trailFor(limit));
     if (page == null) {
       return false;
     }

@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.cache;
 
+import java.util.List;
+import java.util.Collection;
 import java.util.function.LongFunction;
 import io.oneheap.protocol.Input;
 import io.oneheap.node.object.Handle;
@@ -57,7 +59,7 @@ public final class Cache {
   private final EvictionHistory history = new EvictionHistory();
   private final RecentVersions versions = new RecentVersions();
   private final AdmissionBudget budget;
-  private final long capacityBytes;
+  final long capacityBytes;
   private final LongFunction<Handle> references;
   private final Consumer<Handle> standAlone = this::standAlone;
 
@@ -66,6 +68,9 @@ public final class Cache {
 
   /** The number of this node's last report to the heap's collector. */
   public int report;
+
+  /** Their handles are cached, and in no queue. */
+  Collection<Lot> lots = List.of();
 
   private int inUseAtLastTick;
   private int ticks;
@@ -127,6 +132,19 @@ public final class Cache {
     return handle;
   }
 
+  /** Brings a handle in for one of the {@link Lots}. Returns null if it is in already. */
+  @Nullable Handle holdAhead(long id) {
+    Handle handle = handles.find(id);
+    if (handle.isCached()) {
+      return null;
+    }
+    hold(handle);
+    handle.standing = Standing.AHEAD;
+    handle.watched = false;
+    reweigh(handle);
+    return handle;
+  }
+
   /** Brings an evicted or new handle in. */
   void admit(Handle handle) {
     if (!handle.isCached()) {
@@ -153,7 +171,7 @@ public final class Cache {
   }
 
   /** Gives an entry of its own to a handle whose copy came unasked. */
-  private void standAlone(Handle handle) {
+  void standAlone(Handle handle) {
     beginProbation(handle);
     use(handle);
   }
@@ -253,6 +271,7 @@ public final class Cache {
   }
 
   public void forEach(Consumer<Handle> action) {
+    lots.forEach(lot -> lot.brought.forEach(action));
     probation.forEach(action);
     main.queue.forEach(action);
   }
@@ -475,7 +494,7 @@ public final class Cache {
     }
   }
 
-  private void evict(Handle handle) {
+  void evict(Handle handle) {
     bytes -= handle.cachedBytes;
     handle.cachedBytes = 0;
     handle.watched = false;

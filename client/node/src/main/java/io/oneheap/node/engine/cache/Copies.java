@@ -84,6 +84,7 @@ public final class Copies {
   public void fetchFor(Strand strand, Handle handle) {
     if (!fetches.containsKey(handle)) {
       faults++;
+      strand.faults++;
       fetch(Wants.around(handle));
       if (handle.hasCopy()) {
         subscriptions.fetchedAgain(handle.id());

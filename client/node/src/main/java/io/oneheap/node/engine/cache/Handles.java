@@ -24,6 +24,9 @@ public final class Handles {
   private static final int EVICTIONS_PER_BREAK_UP = HandleGroups.SIZE / 2;
   private static final int BREAK_UPS_PER_TICK = 16;
 
+  /** An object that comes ahead of a walk may be named this often by its own element's parts. */
+  private static final int MAX_OWN_REFERENCES = 2;
+
   public final Pieces pieces = new Pieces();
 
   private final IdNumbers places = new IdNumbers();
@@ -74,6 +77,8 @@ public final class Handles {
       referred.add(handle);
     } else if (handle.standing == Standing.MEMBER) {
       handle.standing = Standing.SHARED_MEMBER;
+    } else if (handle.standing == Standing.AHEAD && handle.isCached() && ++handle.uses > MAX_OWN_REFERENCES) {
+      handle.standing = Standing.SHARED_AHEAD;
     }
     return handle;
   }

@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.core;
 
+import io.oneheap.node.engine.cache.Lots;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.cache.Copies;
@@ -77,6 +78,7 @@ final class NodeAssembly {
   final Locks locks;
   final HotLocks hotLocks;
   final Moments moments;
+  final Lots lots;
   final Scans scans;
   final GcReporter gcReporter;
   final Revalidation revalidation;
@@ -125,7 +127,8 @@ final class NodeAssembly {
         new Batches(memberships, cache, copies, drafting, recent, conflicts, results, spanning);
     hotLocks = new HotLocks(clock.getAsLong());
     moments = new Moments(memberships, cache, copies, checks);
-    scans = new Scans(memberships, cache, moments);
+    lots = new Lots(memberships, cache, copies, this::letGo);
+    scans = new Scans(memberships, cache, lots, moments);
     gcReporter = new GcReporter(memberships, cache, environment.collector(), this::letGo);
     revalidation = new Revalidation(memberships, cache.handles, stalls);
     taskOrder = new TaskOrder(checks);
@@ -250,6 +253,7 @@ final class NodeAssembly {
       locks.probes.tick();
       moments.tick();
       cache.tick();
+      lots.tick();
       watches.tick();
       gcReporter.tick();
       revalidation.tick();

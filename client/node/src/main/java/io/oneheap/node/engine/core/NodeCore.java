@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.core;
 
+import io.oneheap.node.engine.cache.Trail;
+import io.oneheap.node.engine.cache.Lots;
 import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.UnshareableException;
@@ -397,12 +399,12 @@ public final class NodeCore {
   }
 
   /** Returns up to {@code limit} of a concurrent map's buckets, as saved. */
-  public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
+  public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit, @Nullable Trail trail) {
     trap(strand, "counts or iterates a concurrent collection");
     try {
       Page page =
           checks.mayGoOn(strand, memberships.everyStripe()) && node.draftWaits.mayPin(strand)
-              ? node.scans.scan(strand, map, afterBucket, limit)
+              ? node.scans.scan(strand, map, afterBucket, limit, trail)
               : null;
       checks.finish(strand, page != null);
       return page;
@@ -411,6 +413,10 @@ public final class NodeCore {
       node.stalls.done(strand);
       throw e;
     }
+  }
+
+  public Lots lots() {
+    return node.lots;
   }
 
   public void prefetch(List<Handle> handles) {

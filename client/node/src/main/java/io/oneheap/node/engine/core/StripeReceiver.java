@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.core;
 
+import org.jspecify.annotations.Nullable;
+import io.oneheap.node.engine.cache.Lot;
 import io.oneheap.node.engine.commit.Window;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.StripeLink;
@@ -26,6 +28,9 @@ final class StripeReceiver implements ToNode {
   /** What has come just ahead of the role that is being read. */
   private Tenures withRole = Tenures.FIRST;
 
+  /** What the copies that are coming now belong to, if anything. */
+  private @Nullable Lot lot;
+
   StripeReceiver(NodeAssembly node, Membership membership) {
     this.node = node;
     this.membership = membership;
@@ -35,6 +40,8 @@ final class StripeReceiver implements ToNode {
         () -> {
           node.copies.hideAll(membership);
           node.handovers.onConnectionLost(membership);
+          node.lots.onConnectionLost(membership);
+ lot = null;
         });
     membership.whenRemoved(this::removed);
   }
@@ -242,6 +249,9 @@ final class StripeReceiver implements ToNode {
   @Override
   public void copy(long object, long stamp, int type, int hash, Input body) {
     shown(stamp);
+    if (lot != null) {
+      node.lots.beforeCopy(lot, object);
+    }
     node.copies.onCopy(object, stamp, type, hash, body);
     node.batches.onRefreshed(object);
   }
@@ -301,8 +311,17 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void pageBegins(long request) {
+    link.expectActive();
+    Lot ofScan = node.scans.lotOf(request);
+    lot = ofScan != null ? ofScan : node.lots.find(request);
+  }
+
+  @Override
   public void page(long request, long entries, long[] buckets, boolean more) {
     link.expectActive();
+    lot = null;
+    node.lots.onPage(membership, request, entries);
     node.scans.onPage(membership, request, entries, buckets, more);
   }
 

@@ -1,5 +1,7 @@
 package io.oneheap.node.engine.moments;
 
+import org.jspecify.annotations.Nullable;
+import io.oneheap.node.engine.cache.Lot;
 import io.oneheap.node.object.Handle;
 import java.util.List;
 
@@ -9,5 +11,6 @@ import java.util.List;
  * @param entries how many entries the whole map has
  * @param buckets in id order; each may also hold entries of other maps
  * @param more whether buckets remain after these
+ * @param lot holds the buckets of a walk in the cache
  */
-public record Page(long entries, List<Handle> buckets, boolean more) {}
+public record Page(long entries, List<Handle> buckets, boolean more, @Nullable Lot lot) {}

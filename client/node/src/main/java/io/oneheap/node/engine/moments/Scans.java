@@ -1,5 +1,8 @@
 package io.oneheap.node.engine.moments;
 
+import io.oneheap.node.engine.cache.Trail;
+import io.oneheap.node.engine.cache.Lots;
+import io.oneheap.node.engine.cache.Lot;
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
@@ -36,6 +39,7 @@ public final class Scans {
     private final long afterBucket;
     private final int limit;
     private @Nullable Page page;
+    private @Nullable Lot lot;
 
     /** The moment that it asks about, or null for the latest state. */
     private @Nullable Moment moment;
@@ -68,19 +72,20 @@ public final class Scans {
 
   private final Memberships memberships;
   private final Cache cache;
+  private final Lots lots;
   private final Moments moments;
   private final Map<Long, Scan> unanswered = new LinkedHashMap<>();
   private final Map<Strand, Scan> byStrand = new HashMap<>();
-  private long requests;
 
-  public Scans(Memberships memberships, Cache cache, Moments moments) {
+  public Scans(Memberships memberships, Cache cache, Lots lots, Moments moments) {
     this.memberships = memberships;
     this.cache = cache;
+    this.lots = lots;
     this.moments = moments;
   }
 
   /** Returns the page, or null after asking for it. */
-  public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
+  public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit, @Nullable Trail trail) {
     Scan scan = byStrand.get(strand);
     if (scan != null && scan.moment != null && scan.moment.lost) {
       stopWaiting(strand);
@@ -99,11 +104,12 @@ public final class Scans {
           return null;
         }
       }
-      scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
+      scan = new Scan(lots.nextRequest(), strand, map.id(), afterBucket, limit);
       if (view.isInMoment()) {
         scan.moment = moments.moveOn(strand) ? null : moments.pin(strand);
         scan.asksOnlyForStamps = scan.moment == null && memberships.isStriped();
       }
+      scan.lot = trail == null ? null : lots.open(trail);
       byStrand.put(strand, scan);
       unanswered.put(scan.request, scan);
       send(scan);
@@ -157,11 +163,16 @@ public final class Scans {
     for (Scan scan : List.copyOf(unanswered.values())) {
       if (scan.awaited != 0) {
         unanswered.remove(scan.request);
-        scan.request = ++requests;
+        scan.request = lots.nextRequest();
         unanswered.put(scan.request, scan);
         send(scan);
       }
     }
+  }
+
+  public @Nullable Lot lotOf(long request) {
+    Scan scan = unanswered.get(request);
+    return scan == null ? null : scan.lot;
   }
 
   public void onPage(Membership from, long request, long entries, long[] buckets, boolean more) {
@@ -249,7 +260,11 @@ public final class Scans {
             .mapToObj(cache::handle)
             .toList();
     boolean more = scan.completeThrough != Long.MAX_VALUE || complete.size() < scan.buckets.size();
-    return new Page(scan.entries, complete, more);
+    if (scan.lot != null) {
+ scan.lot.trail.expect(scan.entries);
+ lots.complete(scan.lot, scan.buckets.size());
+}
+    return new Page(scan.entries, complete, more, scan.lot);
   }
 
   private void send(Scan scan) {

@@ -1,17 +1,16 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.node.api.Node;
+import static io.oneheap.protocol.BucketLayout.KEY;
+import static io.oneheap.protocol.BucketLayout.OWNER;
+import static io.oneheap.protocol.BucketLayout.VALUE;
+import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.Slots;
-import io.oneheap.protocol.BucketLayout;
-import io.oneheap.protocol.Ref;
-import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.maps.SharedMap;
-import io.oneheap.runtime.sharing.Places;
+import io.oneheap.runtime.collections.maps.UnreadEntry;
 import io.oneheap.runtime.sharing.Shared;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,23 +20,16 @@ import org.jspecify.annotations.Nullable;
  * there throughout exactly once, and may or may not meet the others.
  */
 final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
-  private static final int FIRST_PAGE_BUCKETS = 32;
-
-  private record Place(Handle bucket, Slots version, int entry) {}
-
   private final BucketMap<K, V> map;
-  private final Node node;
-  private final List<Place> page = new ArrayList<>();
-  private int pageBuckets = FIRST_PAGE_BUCKETS;
-  private long afterBucket;
-  private boolean morePages = true;
+
+  /** For each part of an entry. The owner's stands for the buckets. */
+  private final Trail[] trails;
+
+  private BucketPage page;
   private int next;
-
-  /** A bit for each part of an entry that this page has fetched ahead. */
-  private int partsAsked;
-
-  private Place current;
-
+  private @Nullable BucketPage following;
+  private long afterBucket;
+  private boolean morePages;
   private @Nullable LongConsumer atEnd;
   private long met;
 
@@ -45,80 +37,111 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   BucketCursor(BucketMap<K, V> map, @Nullable LongConsumer atEnd) {
     this.atEnd = atEnd;
     this.map = map;
-    node = map.contents.node();
-    current = new Place(map.contents.handle(), Slots.of(), BucketTable.ABSENT);
+    Trail buckets = new Trail();
+    trails = new Trail[] {buckets, new Trail(buckets), new Trail(buckets)};
+    page = new BucketPage(map, trails);
+    morePages = true;
+  }
+
+  private BucketCursor(BucketCursor<K, V> whole, BucketPage only) {
+    map = whole.map;
+    trails = whole.trails;
+    page = only;
   }
 
   @Override
   public boolean hasNext() {
-    while (next == page.size() && morePages) {
-      turnPage();
+    if (next < page.size() || findFollowing() != null) {
+      return true;
     }
-    if (next == page.size() && atEnd != null) {
+    page.pass();
+    if (atEnd != null) {
       atEnd.accept(met);
       atEnd = null;
     }
-    return next < page.size();
+    return false;
   }
 
-  private void turnPage() {
-    Page scanned = map.table.scan(node.strand(), afterBucket, pageBuckets);
-    if (node.strand().readView().isPinned) {
-      node.prefetch(scanned.buckets()); // The page has brought only their latest versions.
+  /** Returns the next page that has an entry, if there is one. */
+  private @Nullable BucketPage findFollowing() {
+    while (following == null && morePages) {
+      Trail trail = trails[OWNER];
+      Page scanned = map.table.scan(map.contents.node().strand(), afterBucket, trail.window(), trail);
+      BucketPage found = new BucketPage(map, trails);
+      found.fill(scanned);
+      // Nothing changes until every read has succeeded, so the caller may try again.
+      following = found.size() == 0 ? null : found;
+      scanned.buckets().forEach(bucket -> afterBucket = bucket.id());
+      morePages = scanned.more();
     }
-    List<Place> places = new ArrayList<>();
-    for (Handle bucket : scanned.buckets()) {
-      Slots version = Shared.read(bucket);
-      for (int entry : map.table.entries(version)) {
-        places.add(new Place(bucket, version, entry));
-      }
-    }
-    node.lookUps.requireUncollected(node.strand(), map.contents.handle());
-    // Nothing changes until every read has succeeded, so the caller may try again.
-    page.clear();
-    page.addAll(places);
-    scanned.buckets().forEach(bucket -> afterBucket = bucket.id());
-    morePages = scanned.more();
-    pageBuckets = Math.min(2 * pageBuckets, ReadAhead.maxWindow(node));
-    next = 0;
-    partsAsked = 0;
+    return following;
   }
 
   @Override
   public void advance() {
     if (!hasNext()) {
       throw new NoSuchElementException();
+    } else if (next == page.size() && following != null) {
+      boolean looksAhead = page.hasFetched();
+      page.pass();
+      page = following;
+      following = null;
+      next = 0;
+      if (looksAhead) {
+        findFollowing();
+      }
     }
-    current = page.get(next++);
+    next++;
     met++;
   }
 
+  /** Hands the next page over to another cursor. Returns null if there is none. */
+  @Nullable BucketCursor<K, V> split() {
+    BucketPage taken = findFollowing();
+    if (taken == null) {
+      return null;
+    }
+    following = null;
+    met += taken.size();
+    return new BucketCursor<>(this, taken);
+  }
+
+  /** Returns how many entries are left, or the highest long if that is unknown. */
+  long estimateSize() {
+    return morePages || following != null ? Long.MAX_VALUE : page.size() - next;
+  }
+
   Handle bucket() {
-    return current.bucket;
+    return page.bucket(next - 1);
   }
 
   @Override
   public K key() {
-    return read(BucketLayout.KEY);
+    return page.read(next - 1, KEY, following);
   }
 
   @Override
   public V value() {
-    Places.sawKey(current.bucket.id(), null, current.version, current.entry + BucketLayout.VALUE);
-    return read(BucketLayout.VALUE);
+    page.seeValue(next - 1);
+    return page.read(next - 1, VALUE, following);
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals")
-  private <T> T read(int part) {
-    if ((partsAsked & 1 << part) == 0) {
-      partsAsked |= 1 << part;
-      node.prefetch(
-          page.stream()
-              .filter(place -> place.version.get(place.entry + part) instanceof Ref)
-              .map(place -> node.resolve(place.version, place.entry + part))
-              .toList());
+  /** A value that this node has yet to meet is fetched only if the entry is asked for it. */
+  @Override
+  public Map.Entry<K, V> entry(SharedMap<K, V> written) {
+    if (!(page.seeValue(next - 1) instanceof Handle value) || value.isCached() || value.instance() != null) {
+      return SharedMap.Cursor.super.entry(written);
     }
-    return map.contents.get(current.version, current.entry + part);
+    BucketPage home = page;
+    int index = next - 1;
+    Thread walker = Thread.currentThread();
+    return new UnreadEntry<>(
+        written,
+        key(),
+        () ->
+            walker == Thread.currentThread()
+                ? home.read(index, VALUE, home == page ? following : null)
+                : Contents.cast(Shared.decode(value)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.runtime.collections.maps.MapViews;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
@@ -481,7 +482,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   }
 
   @Override
-  public Cursor<K, V> cursor() {
+  public BucketCursor<K, V> cursor() {
     reader();
     return new BucketCursor<>(this, additions.beginWalk());
   }
@@ -494,7 +495,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public <E extends @Nullable Object> Spliterator<E> spliterator(
       Function<SharedMap<K, V>, Collection<E>> view, int characteristics) {
-    return LateSpliterators.unsized(
-        view.apply(this), characteristics | Spliterator.CONCURRENT | Spliterator.NONNULL);
+    int all = characteristics | Spliterator.CONCURRENT | Spliterator.NONNULL;
+    return BucketSpliterator.of(this, MapViews.elementOf(view.apply(this)), all);
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.node.engine.cache.Trail;
 import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.OWNER;
@@ -139,13 +140,17 @@ public final class BucketTable {
         .toArray();
   }
 
-  private boolean isOurs(Slots version, int entry) {
+  boolean isOurs(Slots version, int entry) {
     return version.get(entry + OWNER) instanceof Ref owner && owner.id() == map.id();
   }
 
   /** Returns the buckets of one saved page, and those in its range that only the strand has. */
   Page scan(Strand strand, long afterBucket, int limit) {
-    Page saved = node.lookUps.scan(map, afterBucket, limit);
+    return scan(strand, afterBucket, limit, null);
+  }
+
+  Page scan(Strand strand, long afterBucket, int limit, @Nullable Trail trail) {
+    Page saved = node.lookUps.scan(map, afterBucket, limit, trail);
     List<Handle> drafted = node.lookUps.draftedBuckets(strand);
     if (drafted.isEmpty()) {
       return saved;
@@ -158,12 +163,12 @@ public final class BucketTable {
             .distinct()
             .sorted(Comparator.comparingLong(Handle::id))
             .toList();
-    return new Page(saved.entries(), buckets, saved.more());
+    return new Page(saved.entries(), buckets, saved.more(), saved.lot());
   }
 
   /** Returns how many entries are saved, corrected for what the strand has yet to publish. */
   long count(Strand strand) {
-    long count = node.lookUps.scan(map, 0, 0).entries();
+    long count = node.lookUps.scan(map, 0, 0, null).entries();
     for (Handle bucket : node.lookUps.draftedBuckets(strand)) {
       count += entries(node.read(strand, bucket)).length;
       count -= entries(node.read(node.newStrand(), bucket)).length;

@@ -22,15 +22,7 @@ public final class LateSpliterators {
             : characteristics | Spliterator.SIZED | Spliterator.SUBSIZED);
   }
 
-  /** For a source that changes under the walk, and whose size would cost a round trip. */
-  public static <E extends @Nullable Object> Spliterator<E> unsized(
-      Iterable<E> source, int characteristics) {
-    return of(
-        () -> Spliterators.spliteratorUnknownSize(source.iterator(), characteristics),
-        characteristics);
-  }
-
-  static <E extends @Nullable Object> Spliterator<E> of(
+  public static <E extends @Nullable Object> Spliterator<E> of(
       Supplier<Spliterator<E>> source, int characteristics) {
     return new SharedSpliterator<>(
         StreamSupport.stream(source, characteristics, false).spliterator(), characteristics);

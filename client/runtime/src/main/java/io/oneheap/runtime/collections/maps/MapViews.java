@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
+import java.util.function.Function;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 /** The keys, values and entries of any {@link SharedMap}. */
 public final class MapViews {
   private MapViews() {}
+
+  /** Returns what one of these views shows of the entry at a cursor. */
+  @SuppressWarnings("unchecked")
+  public static <K extends @Nullable Object, V extends @Nullable Object, E extends @Nullable Object> Function<Cursor<K, V>, E> elementOf(Collection<E> view) {
+    return ((View<K, V, E>) view)::element;
+  }
 
   /** One part of each entry. */
   private abstract static class View<

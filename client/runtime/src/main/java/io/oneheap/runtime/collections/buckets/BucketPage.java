@@ -1,0 +1,109 @@
+package io.oneheap.runtime.collections.buckets;
+
+import java.util.Arrays;
+import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
+import static io.oneheap.protocol.BucketLayout.KEY;
+import static io.oneheap.protocol.BucketLayout.VALUE;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.cache.Lot;
+import io.oneheap.node.engine.cache.Trail;
+import io.oneheap.node.engine.moments.Page;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.sharing.Places;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Some entries of a concurrent map, as a walk found them. Each part is fetched once it is read. */
+final class BucketPage {
+  private record Place(Handle bucket, Slots version, int entry) {}
+
+  /** The keys, or the values. */
+  private record Column(Slots slots, ReadAhead reader) {}
+
+  private final BucketMap<?, ?> map;
+  private final List<Place> places = new ArrayList<>();
+  private final @Nullable Column[] columns = new Column[ENTRY_SLOTS];
+  private final Trail[] trails;
+
+  /** {@code trails} has one for each part of an entry. */
+  BucketPage(BucketMap<?, ?> map, Trail[] trails) {
+    this.map = map;
+    this.trails = trails;
+  }
+
+  void fill(Page scanned) {
+    Node node = map.contents.node();
+    if (node.strand().readView().isPinned) {
+      node.prefetch(scanned.buckets()); // The page has brought only their latest versions.
+    }
+    for (Handle bucket : scanned.buckets()) {
+      Slots version = Shared.read(bucket);
+      for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS) {
+        if (map.table.isOurs(version, entry)) {
+          places.add(new Place(bucket, version, entry));
+        }
+      }
+    }
+    node.lookUps.requireUncollected(node.strand(), map.contents.handle());
+    node.walks.pass(scanned.lot());
+  }
+
+  boolean hasFetched() {
+    return Arrays.stream(columns).anyMatch(column -> column != null && column.reader.hasAsked());
+  }
+
+  int size() {
+    return places.size();
+  }
+
+  Handle bucket(int index) {
+    return places.get(index).bucket;
+  }
+
+  /** Notes that the program is given an entry's value, and returns its slot's value. */
+  @Nullable Object seeValue(int index) {
+    Place place = places.get(index);
+    Places.sawKey(place.bucket.id(), null, place.version, place.entry + VALUE);
+    return stored(index, VALUE);
+  }
+
+  private @Nullable Object stored(int index, int part) {
+    Place place = places.get(index);
+    return place.version.get(place.entry + part);
+  }
+
+  /** Near this page's end, it also asks for the same part of the one that follows. */
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  <T> T read(int index, int part, @Nullable BucketPage following) {
+    Column column = column(part);
+    T found = column.reader.get(column.slots, index);
+    if (following != null && column.reader.isInLastLot(column.slots)) {
+      Column next = following.column(part);
+      next.reader.begin(next.slots, 0);
+    }
+    return found;
+  }
+
+  private Column column(int part) {
+    Column column = columns[part];
+    if (column == null) {
+      Slots slots = Slots.values(size(), index -> stored(index, part));
+      column = new Column(slots, new ReadAhead(map.contents, 1, trails[part]));
+      columns[part] = column;
+    }
+    return column;
+  }
+
+  /** Says that the walk is done with this page. */
+  void pass() {
+    for (Column column : columns) {
+      if (column != null) {
+        column.reader.pass();
+      }
+    }
+  }
+}
