@@ -135,6 +135,16 @@ class Probes {
     return sessions.findById(id) != null;
   }
 
+  @GetMapping("/streamed")
+  String streamed(String id) {
+    return sessions.stream().filter(each -> each.getId().equals(id)).map(each -> each.<Cart>getAttribute(CART).count()).toList().toString();
+  }
+
+  @GetMapping("/counted")
+  long counted() {
+    return sessions.count();
+  }
+
   @GetMapping("/accessed")
   String accessed(String id) {
     return sessions.findById(id).getLastAccessedTime().toString();

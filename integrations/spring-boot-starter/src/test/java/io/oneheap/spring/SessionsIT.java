@@ -336,6 +336,16 @@ class SessionsIT {
   }
 
   @Test
+  void sessionsCanBeCountedAndStreamed() {
+    String[] ids = user.get(a, "/renew").split(" ");
+    assertThat(List.of(ids)).map(id -> b.get("/streamed?id=" + id)).containsExactly("[]", "[]", "[1]");
+    long before = Long.parseLong(b.get("/counted"));
+    a.get("/delete?id=" + ids[2]);
+    assertThat(Long.parseLong(b.get("/counted"))).isLessThan(before);
+    assertThat(b.get("/streamed?id=" + ids[2])).isEqualTo("[]");
+  }
+
+  @Test
   void springsOwnObjectsMayBeChangedInPlace() {
     user.get(a, "/tag?tag=one");
     user.get(b, "/tag?tag=two");

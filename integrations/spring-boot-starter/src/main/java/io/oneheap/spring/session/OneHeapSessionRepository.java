@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import java.util.stream.Stream;
 import io.oneheap.spring.stored.StoredSession;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,6 +59,19 @@ public final class OneHeapSessionRepository
       }
     }
     return found;
+  }
+
+  /** Counts the sessions in one round trip, with any that have expired and are yet to be ended. */
+  public long count() {
+    return store.table().count();
+  }
+
+  /**
+   * Returns the live sessions, fetched a page at a time. It takes no locks, and is no access to
+   * them. To change one, use {@link #withLock}.
+   */
+  public Stream<OneHeapSession> stream() {
+    return store.table().stream().flatMap(stored -> Stream.ofNullable(viewIfLive(stored)));
   }
 
   /**

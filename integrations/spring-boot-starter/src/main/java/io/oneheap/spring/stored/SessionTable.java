@@ -1,5 +1,6 @@
 package io.oneheap.spring.stored;
 
+import java.util.stream.Stream;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import java.time.Duration;
@@ -48,6 +49,14 @@ public final class SessionTable {
 
   public @Nullable StoredSession find(String id) {
     return hooks.<@Nullable StoredSession>ownReads(() -> byId.get(id));
+  }
+
+  public long count() {
+    return hooks.ownReads(byId::size);
+  }
+
+  public Stream<StoredSession> stream() {
+    return byId.values().stream();
   }
 
   /**

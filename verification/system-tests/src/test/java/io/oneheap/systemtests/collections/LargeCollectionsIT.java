@@ -116,7 +116,7 @@ class LargeCollectionsIT {
             lines.clear();
           }
         });
-    maker.close();
+    maker.kill();
     Await.within(Duration.ofMinutes(2), () -> freed() >= freed + 1_000);
     assertThat(freed()).isGreaterThanOrEqualTo(freed + 1_000);
     reader.run(
