@@ -116,7 +116,7 @@ class LargeCollectionsIT {
             lines.clear();
           }
         });
-    maker.kill();
+    maker.process().kill();
     Await.within(Duration.ofMinutes(2), () -> freed() >= freed + 1_000);
     assertThat(freed()).isGreaterThanOrEqualTo(freed + 1_000);
     reader.run(
