@@ -137,7 +137,11 @@ class Probes {
 
   @GetMapping("/streamed")
   String streamed(String id) {
-    return sessions.stream().filter(each -> each.getId().equals(id)).map(each -> each.<Cart>getAttribute(CART).count()).toList().toString();
+    return sessions.stream()
+        .filter(each -> each.getId().equals(id))
+        .map(each -> each.<Cart>getAttribute(CART).count())
+        .toList()
+        .toString();
   }
 
   @GetMapping("/counted")

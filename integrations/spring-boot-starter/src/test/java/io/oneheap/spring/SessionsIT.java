@@ -338,7 +338,9 @@ class SessionsIT {
   @Test
   void sessionsCanBeCountedAndStreamed() {
     String[] ids = user.get(a, "/renew").split(" ");
-    assertThat(List.of(ids)).map(id -> b.get("/streamed?id=" + id)).containsExactly("[]", "[]", "[1]");
+    assertThat(List.of(ids))
+        .map(id -> b.get("/streamed?id=" + id))
+        .containsExactly("[]", "[]", "[1]");
     long before = Long.parseLong(b.get("/counted"));
     a.get("/delete?id=" + ids[2]);
     assertThat(Long.parseLong(b.get("/counted"))).isLessThan(before);

@@ -1,7 +1,7 @@
 package io.oneheap.simulator;
 
-import io.oneheap.node.object.Handle;
 import io.oneheap.node.engine.cache.Trail;
+import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Caller;
 import io.oneheap.simulator.cluster.Cues;
@@ -223,7 +223,11 @@ final class RandomWorkload {
   private void fetchAllAhead(SimulatedNode node) {
     Trail trail = new Trail();
     trail.expect(Integer.MAX_VALUE);
-    Handle[] wanted = layout.cells.stream().map(cell -> node.handle(cell.object)).distinct().toArray(Handle[]::new);
+    Handle[] wanted =
+        layout.cells.stream()
+            .map(cell -> node.handle(cell.object))
+            .distinct()
+            .toArray(Handle[]::new);
     node.core.lots().ask(trail, wanted);
   }
 

@@ -1,6 +1,5 @@
 package io.oneheap.agent.application;
 
-import java.util.function.Supplier;
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
@@ -38,8 +37,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
@@ -355,7 +354,14 @@ public final class ArrayWeaver {
     Temporary loan = Temporary.in(method, OBJECT);
     boolean onlyStores = isFilled && !FilledRange.readsToo(call.name);
     before.add(range.get().bounds());
-    before.add(Code.hook(ArrayCalls.class, onlyStores ? "lendToFill" : "lend", OBJECT, OBJECT, INT_TYPE, INT_TYPE));
+    before.add(
+        Code.hook(
+            ArrayCalls.class,
+            onlyStores ? "lendToFill" : "lend",
+            OBJECT,
+            OBJECT,
+            INT_TYPE,
+            INT_TYPE));
     before.add(new InsnNode(DUP));
     before.add(loan.store());
     before.add(Code.hook(ArrayCalls.class, "argument", OBJECT, OBJECT, OBJECT));

@@ -1,17 +1,6 @@
 package io.oneheap.agent.application;
 
-import static org.objectweb.asm.Opcodes.IADD;
-import static org.objectweb.asm.Opcodes.ISUB;
-
-import io.oneheap.agent.classfile.Code;
-import io.oneheap.agent.classfile.Code.Temporary;
-import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.InsnList;
-import org.objectweb.asm.tree.InsnNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 
 /**
  * Knows which elements a JDK method sets in an array that it is lent. Comparing the array before

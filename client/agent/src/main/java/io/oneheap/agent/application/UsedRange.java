@@ -2,6 +2,7 @@ package io.oneheap.agent.application;
 
 import static org.objectweb.asm.Opcodes.IADD;
 import static org.objectweb.asm.Opcodes.ISUB;
+
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import java.util.List;
@@ -22,8 +23,25 @@ record UsedRange(InsnList bounds, List<Temporary> indexes) {
   /** In any class that can be lent an array, these follow it with an offset and a length. */
   private static final Set<String> WITH_LENGTH =
       Set.of(
-          "<init>", "append", "copyValueOf", "deflate", "digest", "doFinal", "get", "inflate", "insert",
-          "put", "read", "readFully", "readNBytes", "sign", "update", "updateAAD", "valueOf", "verify", "write");
+          "<init>",
+          "append",
+          "copyValueOf",
+          "deflate",
+          "digest",
+          "doFinal",
+          "get",
+          "inflate",
+          "insert",
+          "put",
+          "read",
+          "readFully",
+          "readNBytes",
+          "sign",
+          "update",
+          "updateAAD",
+          "valueOf",
+          "verify",
+          "write");
 
   /** These follow it with a start and an end. */
   private static final Set<String> WITH_END =

@@ -1,7 +1,7 @@
 package io.oneheap.node.api;
 
-import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.HeapException;
+import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.core.FinalReads;
 import io.oneheap.node.engine.core.LockedRead;
 import io.oneheap.node.engine.core.NodeCore;

@@ -1,7 +1,5 @@
 package io.oneheap.node.api;
 
-import io.oneheap.node.object.PieceRef;
-import io.oneheap.protocol.Ref;
 import io.oneheap.HeapException;
 import io.oneheap.HeapSetupException;
 import io.oneheap.HeapUnavailableException;
@@ -20,12 +18,14 @@ import io.oneheap.node.host.Parker;
 import io.oneheap.node.host.StackRoom;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.PieceRef;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Parents;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.net.Network;
 import java.time.Duration;

@@ -86,7 +86,8 @@ public final class Piece {
 
   /** Returns how much of {@link #savedBytes} a write to one slot gives up. */
   static long lostByWrite(Object leaf, int slot) {
-    if (!(leaf instanceof Piece piece) || (piece.written.length > 0 && piece.written[slot] != null)) {
+    if (!(leaf instanceof Piece piece)
+        || (piece.written.length > 0 && piece.written[slot] != null)) {
       return 0;
     }
     return Slots.weigh(piece.decode()[slot]) + 4L * (piece.length - piece.written.length);

@@ -6,7 +6,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
 
-/** A node's live {@link Piece}s, which are the only references that have no handles. Thread-safe. */
+/**
+ * A node's live {@link Piece}s, which are the only references that have no handles. Thread-safe.
+ */
 public final class Pieces {
   private final Set<Piece> live = Collections.newSetFromMap(new WeakHashMap<>());
 

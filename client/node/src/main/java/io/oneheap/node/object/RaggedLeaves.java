@@ -25,7 +25,7 @@ final class RaggedLeaves {
   private final long savedBytes;
 
   private RaggedLeaves(Object[] leaves, int[] starts, long savedBytes) {
- this.savedBytes = savedBytes;
+    this.savedBytes = savedBytes;
     this.leaves = leaves;
     this.starts = starts;
   }
@@ -114,7 +114,8 @@ final class RaggedLeaves {
     for (int slot = from; slot < to; ) {
       int leaf = leafOf(slot);
       int count = Math.min(to, starts[leaf + 1]) - slot;
-      System.arraycopy(Piece.values(leaves[leaf]), slot - starts[leaf], into, at + slot - from, count);
+      System.arraycopy(
+          Piece.values(leaves[leaf]), slot - starts[leaf], into, at + slot - from, count);
       slot += count;
     }
   }

@@ -126,8 +126,11 @@ public final class Slots extends SlotSource {
     return new Slots(root, length, width, 0);
   }
 
-  /** Reads a body that would weigh more than {@code maxBytes} in pieces. Returns null for any other. */
-  public static @Nullable Slots readIfHeavy(Input in, long maxBytes, LongFunction<Handle> handles, Pieces pieces) {
+  /**
+   * Reads a body that would weigh more than {@code maxBytes} in pieces. Returns null for any other.
+   */
+  public static @Nullable Slots readIfHeavy(
+      Input in, long maxBytes, LongFunction<Handle> handles, Pieces pieces) {
     if (in.remaining() < RaggedLeaves.MIN_SLOTS || !isHeavy(in.duplicate(), maxBytes)) {
       return null;
     }
@@ -150,12 +153,15 @@ public final class Slots extends SlotSource {
 
   private static boolean isHeavy(Input in, long maxBytes) {
     // No value weighs more than a handle for each of its bytes.
-    if ((long) in.remaining() * Handle.WEIGHT_BYTES <= maxBytes || Body.readWidth(in) != Body.VALUES) {
+    if ((long) in.remaining() * Handle.WEIGHT_BYTES <= maxBytes
+        || Body.readWidth(in) != Body.VALUES) {
       return false;
     }
     int length = Body.readLength(in);
     long weight = 0;
-    for (int slot = 0; length >= RaggedLeaves.MIN_SLOTS && slot < length && weight <= maxBytes; slot++) {
+    for (int slot = 0;
+        length >= RaggedLeaves.MIN_SLOTS && slot < length && weight <= maxBytes;
+        slot++) {
       weight += 4 + weigh(Values.read(in));
     }
     return weight > maxBytes;
@@ -390,7 +396,10 @@ public final class Slots extends SlotSource {
     Object old = width == Body.VALUES ? get(slot) : null;
     long gained = width == Body.VALUES ? weigh(value) - weigh(old) : 0;
     if (length > FAN) {
-      gained += root instanceof RaggedLeaves ragged ? ragged.lostByWrite(slot) : Piece.lostByWrite(node(0, slot), slot & MASK);
+      gained +=
+          root instanceof RaggedLeaves ragged
+              ? ragged.lostByWrite(slot)
+              : Piece.lostByWrite(node(0, slot), slot & MASK);
     }
     Object changed =
         root instanceof RaggedLeaves ragged
@@ -415,8 +424,7 @@ public final class Slots extends SlotSource {
     }
     Object[] copy = ((Object[]) node).clone();
     int child = (slot >>> level) & MASK;
-    copy[child] =
-        copyPath(copy[child], level - BITS, slot, value);
+    copy[child] = copyPath(copy[child], level - BITS, slot, value);
     return copy;
   }
 
@@ -442,8 +450,7 @@ public final class Slots extends SlotSource {
                   : slot < index + inserted ? null : get(slot - inserted + removed));
     } else if (root instanceof RaggedLeaves
         || (width == Body.VALUES && moved >= RaggedLeaves.MIN_SLOTS)) {
-      RaggedLeaves ragged =
-          root instanceof RaggedLeaves already ? already : toRagged();
+      RaggedLeaves ragged = root instanceof RaggedLeaves already ? already : toRagged();
       lost -= ragged.savedBytes();
       ragged = ragged.splice(index, removed, inserted);
       return new Slots(ragged, newLength, width, weight - lost - ragged.savedBytes());

@@ -64,13 +64,18 @@ class SlotsTest {
   void aHeavyBodyInPiecesIsLightAndChangesAsADecodedOneDoes() {
     for (int seed = 0; seed < 20; seed++) {
       Random random = new Random(seed);
-      Slots twin = Slots.values(20_000 + seed, slot -> slot % 3 == 0 ? "text " + slot : Handle.create(slot, 1));
+      Slots twin =
+          Slots.values(
+              20_000 + seed, slot -> slot % 3 == 0 ? "text " + slot : Handle.create(slot, 1));
       Output out = new Output();
       twin.write(out);
-      Slots slots = Objects.requireNonNull(Slots.readIfHeavy(out.toInput(), 1 << 20, id -> Handle.create(id, 1), new Pieces()));
+      Slots slots =
+          Objects.requireNonNull(
+              Slots.readIfHeavy(out.toInput(), 1 << 20, id -> Handle.create(id, 1), new Pieces()));
       long decodedBytes = twin.weightBytes();
       for (int step = 0; step < 30; step++) {
-        int index = seed % 2 == 0 ? twin.length() - random.nextInt(200) : random.nextInt(twin.length());
+        int index =
+            seed % 2 == 0 ? twin.length() - random.nextInt(200) : random.nextInt(twin.length());
         int removed = random.nextInt(100);
         int inserted = random.nextInt(100);
         int slot = random.nextInt(300) * 50;
@@ -80,7 +85,8 @@ class SlotsTest {
       }
       assertThat(diff(slots, twin)).isEmpty();
       assertThat(slots.weightBytes()).isLessThan(decodedBytes / 3);
-      assertThat(slots.splice(10, slots.length(), 0).weightBytes()).isEqualTo(twin.splice(10, twin.length(), 0).weightBytes());
+      assertThat(slots.splice(10, slots.length(), 0).weightBytes())
+          .isEqualTo(twin.splice(10, twin.length(), 0).weightBytes());
     }
   }
 

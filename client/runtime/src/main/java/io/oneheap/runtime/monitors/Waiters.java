@@ -1,6 +1,5 @@
 package io.oneheap.runtime.monitors;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static java.util.Objects.requireNonNull;
@@ -14,6 +13,7 @@ import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The threads, on all nodes, that wait on one monitor or condition. Not for programs.

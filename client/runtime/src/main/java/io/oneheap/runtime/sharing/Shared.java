@@ -1,10 +1,10 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.object.PieceRef;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.PieceRef;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Composite;
@@ -102,8 +102,7 @@ public final class Shared {
 
   public static @Nullable Object decode(@Nullable Object slotValue) {
     if (slotValue instanceof Ref ref) {
-      return ArrayMirror.handingOut(
-          instanceOf(node().resolve(ref)));
+      return ArrayMirror.handingOut(instanceOf(node().resolve(ref)));
     }
     return load(slotValue);
   }

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.watch;
 
-import io.oneheap.protocol.Ref;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.CollectedException;
@@ -11,6 +10,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

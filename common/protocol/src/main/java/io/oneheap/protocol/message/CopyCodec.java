@@ -1,9 +1,9 @@
 package io.oneheap.protocol.message;
 
-import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Want;
 import java.util.List;
 
@@ -80,7 +80,9 @@ public final class CopyCodec {
       case SUBSCRIBE -> to.subscribe(Ids.read(in), in.readInt(Limits.PUSHES));
       case AWAIT -> to.await(Ids.read(in));
       case DROP -> to.drop(Ids.readAll(in));
-      case FETCH_AHEAD -> to.fetchAhead(in.readVar(), Want.readAll(in), in.readInt(Limits.AHEAD_BYTES), in.readBoolean());
+      case FETCH_AHEAD ->
+          to.fetchAhead(
+              in.readVar(), Want.readAll(in), in.readInt(Limits.AHEAD_BYTES), in.readBoolean());
       case SCAN ->
           to.scan(in.readVar(), Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
       default -> throw Tags.unknown(tag);

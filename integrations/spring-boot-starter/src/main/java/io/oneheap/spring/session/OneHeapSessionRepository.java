@@ -1,10 +1,10 @@
 package io.oneheap.spring.session;
 
-import java.util.stream.Stream;
 import io.oneheap.spring.stored.StoredSession;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.FindByIndexNameSessionRepository;
 

@@ -1,6 +1,5 @@
 package io.oneheap.spring.stored;
 
-import java.util.stream.Stream;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

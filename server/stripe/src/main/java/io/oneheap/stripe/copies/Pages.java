@@ -49,8 +49,8 @@ public final class Pages {
    */
   public void page(NodeCopies node, long request, long entries, long[] buckets, int limit) {
     if (limit > 0) {
- node.stream.outbox.now().pageBegins(request);
-}
+      node.stream.outbox.now().pageBegins(request);
+    }
     int count = 0;
     for (long bytes = 0; count < Math.min(limit, buckets.length) && bytes < PAGE_BYTES; count++) {
       if (copies.followIfSettled(node, buckets[count])) {
@@ -63,12 +63,12 @@ public final class Pages {
     node.stream.outbox.now().page(request, entries, Arrays.copyOf(buckets, count), more);
   }
 
-
   /**
    * Sends the first of these objects that fit. It passes over one that could never fit, is absent
    * or may not be shown now. A thread that reads such an object fetches it then.
    */
-  public void ahead(NodeCopies node, long request, List<Want> wants, int maxBytes, boolean withParts) {
+  public void ahead(
+      NodeCopies node, long request, List<Want> wants, int maxBytes, boolean withParts) {
     node.stream.outbox.now().pageBegins(request);
     LongList ids = LongArrayList.toList(wants.stream().mapToLong(Want::id));
     bytesLeft = maxBytes;

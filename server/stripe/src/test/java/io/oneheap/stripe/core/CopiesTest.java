@@ -1,6 +1,5 @@
 package io.oneheap.stripe.core;
 
-import io.oneheap.stripe.copies.Pages;
 import static io.oneheap.protocol.Mode.READ;
 import static io.oneheap.protocol.Mode.WRITE;
 import static io.oneheap.protocol.Want.NO_COPY;
@@ -11,8 +10,8 @@ import static io.oneheap.stripe.core.Edits.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Want;
-import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.copies.Neighbours;
+import io.oneheap.stripe.copies.Pages;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.member.Outboxes;
 import java.util.List;

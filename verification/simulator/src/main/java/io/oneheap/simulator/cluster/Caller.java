@@ -1,12 +1,12 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.node.engine.cache.Trail;
 import static io.oneheap.stripe.settings.ServerSettings.LEASE_NANOS;
 
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.moments.MomentLostException;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.object.FieldSlots;
@@ -439,7 +439,8 @@ public final class Caller {
   }
 
   private boolean tryScan(long afterBucket, int limit) {
-    Page page = node.core.scan(strand, node.handle(HeapLayout.ROOT), afterBucket, limit, trailFor(limit));
+    Page page =
+        node.core.scan(strand, node.handle(HeapLayout.ROOT), afterBucket, limit, trailFor(limit));
     if (page == null) {
       return false;
     }

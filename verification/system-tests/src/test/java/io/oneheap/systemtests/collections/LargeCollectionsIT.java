@@ -2,6 +2,7 @@ package io.oneheap.systemtests.collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.sun.management.ThreadMXBean;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
@@ -72,7 +73,8 @@ class LargeCollectionsIT {
   }
 
   private static List<Line> lines(Heap heap, String name) {
-    return heap.root(name, () -> new ArrayList<>(IntStream.range(0, LINES).mapToObj(Line::new).toList()));
+    return heap.root(
+        name, () -> new ArrayList<>(IntStream.range(0, LINES).mapToObj(Line::new).toList()));
   }
 
   private static long growth(Heap heap, ToLongFunction<NodeStatistics> count, Runnable work) {
@@ -162,10 +164,16 @@ class LargeCollectionsIT {
     reader.run(
         heap -> {
           Map<Integer, Cart> carts = carts(heap);
-          long keys = growth(heap, NodeStatistics::bytesReceived, () -> carts.keySet().forEach(key -> {}));
-          long entries = growth(heap, NodeStatistics::bytesReceived, () -> carts.entrySet().forEach(entry -> {}));
-          long values = growth(heap, NodeStatistics::bytesReceived, () -> carts.forEach((key, cart) -> {}));
-          long parts = growth(heap, NodeStatistics::bytesReceived, () -> carts.values().forEach(Cart::total));
+          long keys =
+              growth(heap, NodeStatistics::bytesReceived, () -> carts.keySet().forEach(key -> {}));
+          long entries =
+              growth(
+                  heap, NodeStatistics::bytesReceived, () -> carts.entrySet().forEach(entry -> {}));
+          long values =
+              growth(heap, NodeStatistics::bytesReceived, () -> carts.forEach((key, cart) -> {}));
+          long parts =
+              growth(
+                  heap, NodeStatistics::bytesReceived, () -> carts.values().forEach(Cart::total));
           assertThat(entries).isLessThan(keys * 5 / 4);
           assertThat(values).isLessThan(parts * 2 / 3);
         });
@@ -182,9 +190,18 @@ class LargeCollectionsIT {
     reader.run(
         heap -> {
           Map<Integer, byte[]> scans = heap.root("scans", ConcurrentHashMap::new);
-          Runnable first = () -> assertThat(scans.values().iterator().next().length).isEqualTo(bytes);
+          Runnable first =
+              () -> assertThat(scans.values().iterator().next().length).isEqualTo(bytes);
           Runnable awaitRest = () -> assertThat(scans.size()).isEqualTo(20);
-          assertThat(growth(heap, NodeStatistics::bytesReceived, () -> { first.run(); awaitRest.run(); })).isLessThan(2L * bytes);
+          assertThat(
+                  growth(
+                      heap,
+                      NodeStatistics::bytesReceived,
+                      () -> {
+                        first.run();
+                        awaitRest.run();
+                      }))
+              .isLessThan(2L * bytes);
         });
   }
 
@@ -206,13 +223,15 @@ class LargeCollectionsIT {
           for (int at = 0; at < shared.length; at += 4096) {
             out.write(shared, at, 4096);
           }
-          assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * plain.length);
+          assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+              .isLessThan(8L * plain.length);
           assertThat(out.toByteArray()).isEqualTo(plain);
           synchronized (shared) {
             assertThat(useSlices(shared)).isEqualTo(useSlices(plain));
           }
           assertThat(shared.clone()).isEqualTo(plain);
-          assertThatThrownBy(() -> out.write(shared, shared.length - 1, 2)).isInstanceOf(IndexOutOfBoundsException.class);
+          assertThatThrownBy(() -> out.write(shared, shared.length - 1, 2))
+              .isInstanceOf(IndexOutOfBoundsException.class);
         });
   }
 

@@ -1,9 +1,5 @@
 package io.oneheap.node.engine.cache;
 
-import java.util.List;
-import java.util.Collection;
-import java.util.function.LongFunction;
-import io.oneheap.protocol.Input;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NotedUses;
 import io.oneheap.node.object.RecentVersions;
@@ -12,9 +8,13 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Standing;
 import io.oneheap.node.object.Ticks;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

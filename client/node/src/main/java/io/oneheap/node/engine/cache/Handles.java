@@ -1,9 +1,9 @@
 package io.oneheap.node.engine.cache;
 
-import io.oneheap.node.object.Pieces;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.InstanceEntry;
+import io.oneheap.node.object.Pieces;
 import io.oneheap.node.object.Standing;
 import java.lang.ref.ReferenceQueue;
 import java.util.ArrayList;
@@ -77,7 +77,9 @@ public final class Handles {
       referred.add(handle);
     } else if (handle.standing == Standing.MEMBER) {
       handle.standing = Standing.SHARED_MEMBER;
-    } else if (handle.standing == Standing.AHEAD && handle.isCached() && ++handle.uses > MAX_OWN_REFERENCES) {
+    } else if (handle.standing == Standing.AHEAD
+        && handle.isCached()
+        && ++handle.uses > MAX_OWN_REFERENCES) {
       handle.standing = Standing.SHARED_AHEAD;
     }
     return handle;

@@ -84,12 +84,20 @@ public final class Lots {
     long missing = Arrays.stream(stripes).filter(stripe -> stripe >= 0).count();
     copies.sendDrops(); // A stripe passes over what it still follows.
     for (Membership owner : memberships.all()) {
-      int[] places = IntStream.range(0, wanted.length).filter(at -> stripes[at] == owner.stripe).toArray();
+      int[] places =
+          IntStream.range(0, wanted.length).filter(at -> stripes[at] == owner.stripe).toArray();
       if (places.length > 0 && memberships.areServing(owner.bit())) {
         lot.places[owner.stripe] = places;
         lot.awaited |= owner.bit();
-        List<Want> wants = Arrays.stream(places).mapToObj(at -> Wants.of(Objects.requireNonNull(wanted[at]))).toList();
-        int share = (int) Math.max(maxLotBytes / memberships.count(), (long) maxLotBytes * places.length / missing);
+        List<Want> wants =
+            Arrays.stream(places)
+                .mapToObj(at -> Wants.of(Objects.requireNonNull(wanted[at])))
+                .toList();
+        int share =
+            (int)
+                Math.max(
+                    maxLotBytes / memberships.count(),
+                    (long) maxLotBytes * places.length / missing);
         owner.link.send(stripe -> stripe.fetchAhead(lot.request, wants, share, trail.wantsParts()));
       }
     }
@@ -124,7 +132,8 @@ public final class Lots {
     List<Handle> newer = new ArrayList<>();
     long bytes = 0;
     for (int at = 0; at < lot.wanted.length + lot.brought.size() && bytes < maxLotBytes; at++) {
-      Handle handle = at < lot.wanted.length ? lot.wanted[at] : lot.brought.get(at - lot.wanted.length);
+      Handle handle =
+          at < lot.wanted.length ? lot.wanted[at] : lot.brought.get(at - lot.wanted.length);
       if (handle != null && handle.hasCopy() && handle.since > stamp) {
         newer.add(handle);
         bytes += handle.cachedBytes;
@@ -206,7 +215,9 @@ public final class Lots {
   }
 
   private static boolean wasReached(Handle handle) {
-    return handle.instance() != null || handle.entry != null || handle.arrayLength() != Handle.UNMEASURED;
+    return handle.instance() != null
+        || handle.entry != null
+        || handle.arrayLength() != Handle.UNMEASURED;
   }
 
   private boolean passesBy(Lot lot) {
@@ -218,7 +229,8 @@ public final class Lots {
     heldBytes -= lot.bytes;
     boolean passesBy = passesBy(lot);
     for (Handle handle : lot.brought) {
-      boolean isUsedOtherwise = handle.pins > 0 || handle.lock != null || handle.standing == Standing.SHARED_AHEAD;
+      boolean isUsedOtherwise =
+          handle.pins > 0 || handle.lock != null || handle.standing == Standing.SHARED_AHEAD;
       if (passesBy && !isUsedOtherwise && letGo.test(handle)) {
         cache.evict(handle);
       } else {

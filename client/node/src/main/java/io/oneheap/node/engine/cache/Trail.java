@@ -1,6 +1,5 @@
 package io.oneheap.node.engine.cache;
 
-
 /**
  * What the node has learnt about one walk of a collection's keys, values or buckets. It sizes the
  * next {@link Lot}, and decides whether what the walk has passed is worth caching.
@@ -57,7 +56,8 @@ public final class Trail {
   /** Aims below the bound, since a lot that the stripe cuts short costs a round trip. */
   void brought(int count, long weight, int maxBytes) {
     long fitting = 3L * maxBytes / 4 * count / Math.max(1, weight);
-    window = (int) Math.max(1, Math.min(fitting, Math.min(MAX_WINDOW, Math.max(window, 2 * count))));
+    window =
+        (int) Math.max(1, Math.min(fitting, Math.min(MAX_WINDOW, Math.max(window, 2 * count))));
     elements += count;
     bytes += weight;
     whole.allBytes += weight;

@@ -1,9 +1,9 @@
 package io.oneheap.node.engine.core;
 
-import io.oneheap.node.engine.cache.Lots;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.cache.Copies;
+import io.oneheap.node.engine.cache.Lots;
 import io.oneheap.node.engine.cache.Subscriptions;
 import io.oneheap.node.engine.cache.Watches;
 import io.oneheap.node.engine.commit.Batches;

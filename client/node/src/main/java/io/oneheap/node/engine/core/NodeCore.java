@@ -1,10 +1,10 @@
 package io.oneheap.node.engine.core;
 
-import io.oneheap.node.engine.cache.Trail;
-import io.oneheap.node.engine.cache.Lots;
 import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.engine.cache.Lots;
+import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.cache.Watches;
 import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.engine.conflicts.Conflicts;
@@ -399,7 +399,8 @@ public final class NodeCore {
   }
 
   /** Returns up to {@code limit} of a concurrent map's buckets, as saved. */
-  public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit, @Nullable Trail trail) {
+  public @Nullable Page scan(
+      Strand strand, Handle map, long afterBucket, int limit, @Nullable Trail trail) {
     trap(strand, "counts or iterates a concurrent collection");
     try {
       Page page =

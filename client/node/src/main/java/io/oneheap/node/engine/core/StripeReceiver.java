@@ -1,6 +1,5 @@
 package io.oneheap.node.engine.core;
 
-import org.jspecify.annotations.Nullable;
 import io.oneheap.node.engine.cache.Lot;
 import io.oneheap.node.engine.commit.Window;
 import io.oneheap.node.engine.link.Membership;
@@ -17,6 +16,7 @@ import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
+import org.jspecify.annotations.Nullable;
 
 /** Passes each message from one stripe to the features that it concerns. */
 final class StripeReceiver implements ToNode {
@@ -41,7 +41,7 @@ final class StripeReceiver implements ToNode {
           node.copies.hideAll(membership);
           node.handovers.onConnectionLost(membership);
           node.lots.onConnectionLost(membership);
- lot = null;
+          lot = null;
         });
     membership.whenRemoved(this::removed);
   }

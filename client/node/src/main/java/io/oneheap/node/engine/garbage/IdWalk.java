@@ -1,13 +1,13 @@
 package io.oneheap.node.engine.garbage;
 
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import io.oneheap.node.object.Piece;
 import io.oneheap.node.engine.cache.Handles;
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Piece;
 import io.oneheap.protocol.Ids;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** Lists, piece by piece, the mortal ids of some stripes that the node refers to. */
 final class IdWalk {
@@ -41,7 +41,9 @@ final class IdWalk {
 
   long[] nextPiece(int maxIds) {
     LongArrayList piece = new LongArrayList();
-    for (int left = MAX_PLACES_PER_ID * maxIds; left > 0 && hasNext() && piece.size() < maxIds; left--) {
+    for (int left = MAX_PLACES_PER_ID * maxIds;
+        left > 0 && hasNext() && piece.size() < maxIds;
+        left--) {
       long id = decoded.isEmpty() ? handles.idAt(nextPlace++) : decoded.dequeueLong();
       if (Ids.isMortal(id) && (memberships.of(id).bit() & stripes) != 0) {
         piece.add(id);

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * has been told to some stripe, and a stripe that the node cannot reach hears through the others.
  * So nothing that the node holds is collected while any stripe counts it as a member.
  *
- * <p>Every reference on a node is a handle or lies in a {@code Piece}, whether it is in a copy, an old version, a draft or a
- * batch. So the tables of those are the whole report. A handle that is made later comes from a piece, or from a copy
- * that a stripe sent after it asked, and a stripe keeps whatever it sends. An earlier copy may name
- * any stripe's ids. So reports begin once every stripe has asked, and one that asks late hears all.
+ * <p>Every reference on a node is a handle or lies in a {@code Piece}, whether it is in a copy, an
+ * old version, a draft or a batch. So the tables of those are the whole report. A handle that is
+ * made later comes from a piece, or from a copy that a stripe sent after it asked, and a stripe
+ * keeps whatever it sends. An earlier copy may name any stripe's ids. So reports begin once every
+ * stripe has asked, and one that asks late hears all.
  */
 final class Reports {
   private static final class Report {

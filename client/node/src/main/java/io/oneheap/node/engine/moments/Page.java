@@ -1,9 +1,9 @@
 package io.oneheap.node.engine.moments;
 
-import org.jspecify.annotations.Nullable;
 import io.oneheap.node.engine.cache.Lot;
 import io.oneheap.node.object.Handle;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Part of a concurrent map.

@@ -1,9 +1,9 @@
 package io.oneheap.node.engine.moments;
 
-import io.oneheap.node.engine.cache.Trail;
-import io.oneheap.node.engine.cache.Lots;
-import io.oneheap.node.engine.cache.Lot;
 import io.oneheap.node.engine.cache.Cache;
+import io.oneheap.node.engine.cache.Lot;
+import io.oneheap.node.engine.cache.Lots;
+import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Batch;
@@ -85,7 +85,8 @@ public final class Scans {
   }
 
   /** Returns the page, or null after asking for it. */
-  public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit, @Nullable Trail trail) {
+  public @Nullable Page scan(
+      Strand strand, Handle map, long afterBucket, int limit, @Nullable Trail trail) {
     Scan scan = byStrand.get(strand);
     if (scan != null && scan.moment != null && scan.moment.lost) {
       stopWaiting(strand);
@@ -261,9 +262,9 @@ public final class Scans {
             .toList();
     boolean more = scan.completeThrough != Long.MAX_VALUE || complete.size() < scan.buckets.size();
     if (scan.lot != null) {
- scan.lot.trail.expect(scan.entries);
- lots.complete(scan.lot, scan.buckets.size());
-}
+      scan.lot.trail.expect(scan.entries);
+      lots.complete(scan.lot, scan.buckets.size());
+    }
     return new Page(scan.entries, complete, more, scan.lot);
   }
 

@@ -3,6 +3,7 @@ package io.oneheap.runtime.collections.buckets;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.OWNER;
 import static io.oneheap.protocol.BucketLayout.VALUE;
+
 import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.object.Handle;
@@ -66,7 +67,8 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   private @Nullable BucketPage findFollowing() {
     while (following == null && morePages) {
       Trail trail = trails[OWNER];
-      Page scanned = map.table.scan(map.contents.node().strand(), afterBucket, trail.window(), trail);
+      Page scanned =
+          map.table.scan(map.contents.node().strand(), afterBucket, trail.window(), trail);
       BucketPage found = new BucketPage(map, trails);
       found.fill(scanned);
       // Nothing changes until every read has succeeded, so the caller may try again.
@@ -129,7 +131,9 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   /** A value that this node has yet to meet is fetched only if the entry is asked for it. */
   @Override
   public Map.Entry<K, V> entry(SharedMap<K, V> written) {
-    if (!(page.seeValue(next - 1) instanceof Handle value) || value.isCached() || value.instance() != null) {
+    if (!(page.seeValue(next - 1) instanceof Handle value)
+        || value.isCached()
+        || value.instance() != null) {
       return SharedMap.Cursor.super.entry(written);
     }
     BucketPage home = page;

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.runtime.collections.maps.MapViews;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
@@ -13,8 +12,8 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.contents.Contents;
-import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.maps.MapViews;
 import io.oneheap.runtime.collections.maps.SharedMap;
 import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.Places;

@@ -1,11 +1,9 @@
 package io.oneheap.runtime.collections.buckets;
 
-import java.util.Arrays;
 import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
-import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.VALUE;
+
 import io.oneheap.node.api.Node;
-import io.oneheap.node.engine.cache.Lot;
 import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.object.Handle;
@@ -14,6 +12,7 @@ import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

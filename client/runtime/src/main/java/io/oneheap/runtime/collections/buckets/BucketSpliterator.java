@@ -14,14 +14,17 @@ final class BucketSpliterator<K, V, E extends @Nullable Object> implements Split
   private final Function<SharedMap.Cursor<K, V>, E> element;
   private final int characteristics;
 
-  private BucketSpliterator(BucketCursor<K, V> cursor, Function<SharedMap.Cursor<K, V>, E> element, int characteristics) {
+  private BucketSpliterator(
+      BucketCursor<K, V> cursor, Function<SharedMap.Cursor<K, V>, E> element, int characteristics) {
     this.cursor = cursor;
     this.element = element;
     this.characteristics = characteristics;
   }
 
-  static <K, V, E extends @Nullable Object> Spliterator<E> of(BucketMap<K, V> map, Function<SharedMap.Cursor<K, V>, E> element, int characteristics) {
-    return LateSpliterators.of(() -> new BucketSpliterator<>(map.cursor(), element, characteristics), characteristics);
+  static <K, V, E extends @Nullable Object> Spliterator<E> of(
+      BucketMap<K, V> map, Function<SharedMap.Cursor<K, V>, E> element, int characteristics) {
+    return LateSpliterators.of(
+        () -> new BucketSpliterator<>(map.cursor(), element, characteristics), characteristics);
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.node.engine.cache.Trail;
 import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.OWNER;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 
 import io.oneheap.node.api.Node;
+import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;

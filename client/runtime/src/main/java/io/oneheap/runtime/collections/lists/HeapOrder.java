@@ -49,7 +49,8 @@ final class HeapOrder<E> {
       int slot = list.offset() + at;
       E child = checked == null ? ahead.get(version, slot) : list.contents().get(version, slot);
       int above = list.offset() + BinaryHeap.parent(at);
-      E parent = checked == null ? parents.get(version, above) : list.contents().get(version, above);
+      E parent =
+          checked == null ? parents.get(version, above) : list.contents().get(version, above);
       // Delays that tie may each seem the shorter, as the clock runs between two readings.
       if (isBefore.test(child, parent) && !isBefore.test(parent, child)) {
         return false;

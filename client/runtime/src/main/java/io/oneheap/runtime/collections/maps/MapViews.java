@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections.maps;
 
-import java.util.function.Function;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,8 @@ public final class MapViews {
 
   /** Returns what one of these views shows of the entry at a cursor. */
   @SuppressWarnings("unchecked")
-  public static <K extends @Nullable Object, V extends @Nullable Object, E extends @Nullable Object> Function<Cursor<K, V>, E> elementOf(Collection<E> view) {
+  public static <K extends @Nullable Object, V extends @Nullable Object, E extends @Nullable Object>
+      Function<Cursor<K, V>, E> elementOf(Collection<E> view) {
     return ((View<K, V, E>) view)::element;
   }
 
