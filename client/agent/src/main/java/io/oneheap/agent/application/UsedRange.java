@@ -62,9 +62,10 @@ record UsedRange(InsnList bounds, List<Temporary> indexes) {
   static UsedRange of(String owner, String method, List<Temporary> arguments, int at) {
     String name = owner + "." + method;
     List<Temporary> ints = intsAfter(arguments, at);
-    if (ints.size() == 2 && WITH_END.contains(name)) {
-      return new UsedRange(Code.listOf(ints.get(0).load(), ints.get(1).load()), ints);
-    } else if (ints.size() == 2 && WITH_LENGTH.contains(method)) {
+    if (ints.size() >= 2 && WITH_END.contains(name)) {
+      return new UsedRange(Code.listOf(ints.get(0).load(), ints.get(1).load()), ints.subList(0, 2));
+    } else if (WITH_LENGTH.contains(method)
+        && (ints.size() == 2 || (ints.size() == 3 && method.equals("deflate")))) {
       return from(ints.get(0), Code.listOf(ints.get(1).load()));
     } else if (method.equals("getChars") && at == 2) {
       return from(

@@ -18,14 +18,12 @@ import io.oneheap.node.host.Parker;
 import io.oneheap.node.host.StackRoom;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.PieceRef;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Parents;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.net.Network;
 import java.time.Duration;
@@ -173,21 +171,7 @@ public final class Node implements AutoCloseable {
 
   /** Returns the handle that a slot refers to. */
   public Handle resolve(Slots slots, int slot) {
-    return resolve((Ref) Objects.requireNonNull(slots.get(slot)));
-  }
-
-  public Handle resolve(Ref reference) {
-    if (reference instanceof Handle handle) {
-      return handle;
-    } else if (reference instanceof PieceRef inPiece) {
-      Handle handle = inPiece.handle;
-      if (handle == null) {
-        handle = handle(reference.id());
-        inPiece.handle = handle;
-      }
-      return handle;
-    }
-    return handle(reference.id());
+    return walks.resolve(Objects.requireNonNull(slots.get(slot)));
   }
 
   /** Returns a bound on {@link #stripeOf}. It rises as the heap grows, and never falls. */
@@ -372,17 +356,6 @@ public final class Node implements AutoCloseable {
       acquire(strand, handle, Mode.WRITE);
     } finally {
       strand.tookProgramsLock();
-    }
-  }
-
-  /**
-   * Starts loading what an object refers to into the processor's cache. A thread that goes on to
-   * read those objects would wait for memory several times for each, and this overlaps the waits.
-   */
-  public void warm(Strand strand, Handle handle) {
-    SlotSource clean = handle.cleanSource();
-    if (clean != null) {
-      strand.reads.noted.touched = clean.warm();
     }
   }
 

@@ -5,11 +5,14 @@ import io.oneheap.node.engine.cache.Lots;
 import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.PieceRef;
+import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ref;
 import org.jspecify.annotations.Nullable;
 
-/** The calls on {@link Lots} of a thread that walks a collection. */
+/** Takes a thread from an object to those that it refers to, and fetches them ahead. */
 public final class Walks {
   private final Node node;
   private final CoreRunner runner;
@@ -19,6 +22,32 @@ public final class Walks {
     this.node = node;
     this.runner = runner;
     lots = runner.core().lots();
+  }
+
+  /** Returns the handle for a slot's {@link Ref}. */
+  public Handle resolve(Object reference) {
+    if (reference instanceof Handle handle) {
+      return handle;
+    } else if (reference instanceof PieceRef inPiece) {
+      Handle handle = inPiece.handle;
+      if (handle == null) {
+        handle = node.handle(inPiece.id());
+        inPiece.handle = handle;
+      }
+      return handle;
+    }
+    return node.handle(((Ref) reference).id());
+  }
+
+  /**
+   * Starts loading what an object refers to into the processor's cache. A thread that goes on to
+   * read those objects would wait for memory several times for each, and this overlaps the waits.
+   */
+  public void warm(Strand strand, Handle handle) {
+    SlotSource clean = handle.cleanSource();
+    if (clean != null) {
+      strand.reads.noted.touched = clean.warm();
+    }
   }
 
   /** See {@link Lots#ask}. */

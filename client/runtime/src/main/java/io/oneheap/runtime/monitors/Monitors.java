@@ -72,7 +72,7 @@ public final class Monitors {
       HotLockAdvice.give(node, object);
     }
     node.skippedReleases().beforeBlock(standIn.strand());
-    node.warm(standIn.strand(), handle);
+    node.walks.warm(standIn.strand(), handle);
     node.acquireMonitor(standIn.strand(), handle);
     standIn.open();
     return standIn;

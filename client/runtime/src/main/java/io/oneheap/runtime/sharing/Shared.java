@@ -78,7 +78,7 @@ public final class Shared {
     } else if (value instanceof Composite composite) {
       return instanceOf(composite);
     } else if (value instanceof PieceRef inPiece) {
-      return instanceOf(node().resolve(inPiece));
+      return instanceOf(node().walks.resolve(inPiece));
     }
     HeapBoxes.meet(value);
     return value;
@@ -102,7 +102,7 @@ public final class Shared {
 
   public static @Nullable Object decode(@Nullable Object slotValue) {
     if (slotValue instanceof Ref ref) {
-      return ArrayMirror.handingOut(instanceOf(node().resolve(ref)));
+      return ArrayMirror.handingOut(instanceOf(node().walks.resolve(ref)));
     }
     return load(slotValue);
   }

@@ -143,7 +143,7 @@ final class Parts {
   /** A value such as a {@code List.of} lies in the slot itself. */
   private void addObjects(@Nullable Object value, List<Handle> found) {
     if (value instanceof Ref reference) {
-      found.add(node.resolve(reference));
+      found.add(node.walks.resolve(reference));
     } else if (value instanceof Composite composite) {
       composite.parts().forEach(part -> addObjects(part, found));
     }

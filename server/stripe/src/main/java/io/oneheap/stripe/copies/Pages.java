@@ -81,7 +81,8 @@ public final class Pages {
       long size = store.bodyBytes(id);
       if (size > maxBytes || store.isElsewhere(id) || store.stamp(id) == 0) {
         continue;
-      } else if (size > bytesLeft) {
+      }
+      if (size > bytesLeft) {
         break;
       } else if (copies.followIfSettled(node, id)) {
         answer(node, wants.get(done), withParts);

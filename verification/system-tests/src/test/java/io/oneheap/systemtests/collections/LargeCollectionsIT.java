@@ -229,6 +229,11 @@ class LargeCollectionsIT {
           synchronized (shared) {
             assertThat(useSlices(shared)).isEqualTo(useSlices(plain));
           }
+          int[] numbers = heap.root("numbers", () -> new int[4]);
+          synchronized (numbers) {
+            Arrays.fill(numbers, 1, 3, 9);
+          }
+          assertThat(numbers.clone()).containsExactly(0, 9, 9, 0);
           assertThat(shared.clone()).isEqualTo(plain);
           assertThatThrownBy(() -> out.write(shared, shared.length - 1, 2))
               .isInstanceOf(IndexOutOfBoundsException.class);

@@ -11,6 +11,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Lists;
 import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.PieceRef;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Drafts;
 import io.oneheap.node.section.Failures;
@@ -280,6 +281,8 @@ public final class EncodedBatch {
       composite.parts().forEach(this::discover);
     } else if (value instanceof Handle handle) {
       discoverObject(handle);
+    } else if (value instanceof PieceRef inPiece) {
+      discover(inPiece.handle);
     }
   }
 
