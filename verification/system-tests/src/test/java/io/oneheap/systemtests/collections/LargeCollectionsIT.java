@@ -98,7 +98,7 @@ class LargeCollectionsIT {
                   assertThat(lines.get(at).pence).isEqualTo(at);
                 }
               };
-          assertThat(growth(heap, NodeStatistics::bytesReceived, uses)).isLessThan(LINES);
+          assertThat(growth(heap, NodeStatistics::faults, uses)).isLessThan(LINES / 1_000 + 5);
         });
   }
 
