@@ -60,6 +60,7 @@ public final class Lots {
   }
 
   public Lot open(Trail trail) {
+    copies.sendDrops(); // A stripe passes over what it still follows.
     Lot lot = new Lot(nextRequest(), trail);
     touch(lot);
     return lot;
@@ -82,7 +83,6 @@ public final class Lots {
     int[] stripes = new int[wanted.length];
     Arrays.setAll(stripes, place -> stripeToAsk(wanted[place]));
     long missing = Arrays.stream(stripes).filter(stripe -> stripe >= 0).count();
-    copies.sendDrops(); // A stripe passes over what it still follows.
     for (Membership owner : memberships.all()) {
       int[] places =
           IntStream.range(0, wanted.length).filter(at -> stripes[at] == owner.stripe).toArray();
