@@ -29,7 +29,15 @@ Sending versions that the stripe does not follow would be cheaper, but an iterat
 
 The carts below have a list and 2.5 lines each, so the map is 1.65 million objects. Node and server shared three cores, and the cache was 768 MB.
 
-RESULTS
+| A stream over 300,000 carts, twice | Faults | Cached afterwards | Seconds |
+|---|---|---|---|
+| Before | 8,594 and 39,549 | 800 MB | 13.6 and 12.5 |
+| In lots, profiled, on cores that other work was using | 0 | 11 MB | 13.4 and 6.5 |
+| Hazelcast 5.7's `aggregate` in its one member, Java serialization | | | 3.0 and 2.2 |
+| The same, Compact serialization | | | 1.6 and 1.1 |
+
+The aim was twice Hazelcast's speed, and that is missed. A fifth of the node's time is cache misses in its table of ids,
+and each object is still followed, dropped and invalidated. Hazelcast moves no data at all.
 
 ## Slices of arrays
 
