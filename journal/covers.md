@@ -32,7 +32,20 @@ A recall is needed only when a write lacks the covering lock, since any other wr
 
 ## What it gained
 
-Three nodes of 48 threads on two cores, with twelve servers on two more, no C2, and a busy machine. One run each, of 6,000 sessions. Only the counts mean much.
+At full size on four stripes and a quiet machine, `821291ae` against `1a8b32ab`, in three runs each with phases of 6 s. The second also speculates across stripes.
+
+| | Before | After |
+|---|---|---|
+| Closed loop, thousands a second | 46, 45, 48 | 78, 64, 82 |
+| Catch-ups a request | 0.98 | 0.04 |
+| Node CPU a request, µs | 185, 194, 191 | 116, 138, 112 |
+| Server CPU a request, µs | 164, 168, 154 | 96, 119, 91 |
+| p99 at 40,000 a second, ms | 442, 418, 172 | 29, 58, 22 |
+
+That is about 60% of one stripe's rate, and the aim was 75%. Twelve servers fill their eight cores, at 40,000 a second too. So their cost is probably
+for each pass and force, and not for each request. That is the next limit, and was not worked on.
+
+Smaller runs show covers alone. Three nodes of 48 threads on two cores, with twelve servers on two more, no C2, and a busy machine. One run each, of 6,000 sessions. Only the counts mean much.
 
 | Closed loop | Catch-ups a request | Median of a read, ms | Requests a second |
 |---|---|---|---|

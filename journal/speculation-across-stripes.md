@@ -32,4 +32,6 @@ In the small runs of [covers.md](covers.md), a seat's median was 2.1 times a cha
 At a low rate it was 2.0. So these runs show no gain in time. Their saves took tens of milliseconds, and a shipped seat has one save where this has two.
 The gain should be in hops on a slow network, and in work on the holder, and neither was measured.
 
-By the end of that run, about half of the seats speculated and under one in twenty shipped. The rest took the lock in place, as a map's first uses on a node do.
+At full size, at 40,000 a second on four stripes, a seat's median was 11.5, 19.5 and 8.8 ms, and a change's 4.9, 10.1 and 4.0.
+
+By the end of the small run, about half of the seats speculated and under one in twenty shipped. The rest took the lock in place, as a map's first uses on a node do.
