@@ -32,9 +32,16 @@ The carts below have a list and 2.5 lines each, so the map is 1.65 million objec
 | A stream over 300,000 carts, twice | Faults | Cached afterwards | Seconds |
 |---|---|---|---|
 | Before | 8,594 and 39,549 | 800 MB | 13.6 and 12.5 |
-| In lots, profiled, on cores that other work was using | 0 | 11 MB | 13.4 and 6.5 |
-| Hazelcast 5.7's `aggregate` in its one member, Java serialization | | | 3.0 and 2.2 |
+| In lots | 0 | 11 MB | 6.8 and 5.7 |
+| The same, profiled | 0 | 11 MB | 13.4 and 6.5 |
+| Hazelcast 5.7's `aggregate` in its one member, Java serialization | | | 3.0 and 2.2; later 3.4 and 1.9 |
 | The same, Compact serialization | | | 1.6 and 1.1 |
+
+Other work shared those cores, so trust the counts more than the times. A parallel stream took 6.2 s, and one in a snapshot 5.9 s.
+Over 3,000 carts a stream took 447 ms cold and 82 ms warm, and Hazelcast 239 and 115 ms.
+
+On three stripes a walk of 10,000 carts at first made 989 faults. Drops waited for the network thread, so a stripe passed over
+buckets that the node had just evicted. They now leave ahead of each request.
 
 The aim was twice Hazelcast's speed, and that is missed. A fifth of the node's time is cache misses in its table of ids,
 and each object is still followed, dropped and invalidated. Hazelcast moves no data at all.
