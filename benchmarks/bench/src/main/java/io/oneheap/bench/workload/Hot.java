@@ -64,7 +64,7 @@ final class Hot implements Workload {
 
   @Override
   public Client client(Post post, int thread, SplittableRandom random) {
-    IntConsumer blocker = desk.blocker(TRAIN);
+    IntConsumer blocker = blockers.apply(random);
     Ledger ledger = post.ledger();
     return () -> {
       int number = random.nextInt(SeatMap.SEATS);
