@@ -11,13 +11,13 @@ import io.oneheap.node.engine.link.StripeLink;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.LockTables;
 import io.oneheap.node.object.NotedUses;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.net.Network;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.openjdk.jcstress.annotations.Actor;
@@ -107,7 +107,7 @@ public final class FloorStress {
   @State
   public static class UnderACover {
     private final Cached node = new Cached(3);
-    private final Lock lock = new Lock(node.handle, 0, new Long2ObjectOpenHashMap<>(0));
+    private final Lock lock = new Lock(node.handle, 0, new LockTables());
 
     public UnderACover() {
       node.handle.creation = Creation.SAVED;

@@ -5,12 +5,12 @@ import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.LockTables;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Waiter;
 import io.oneheap.node.section.Hold;
 import io.oneheap.node.section.Holds;
 import io.oneheap.protocol.Mode;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.Arbiter;
 import org.openjdk.jcstress.annotations.JCStressTest;
@@ -27,7 +27,7 @@ public final class LaneStress {
   private LaneStress() {}
 
   private static Lock idleLock() {
-    Lock lock = new Lock(Handle.create(1, 1), 0, Long2ObjectMaps.emptyMap());
+    Lock lock = new Lock(Handle.create(1, 1), 0, new LockTables());
     lock.grant(Mode.WRITE, 1, 0);
     lock.enter(WAITER, Mode.WRITE);
     lock.exit();

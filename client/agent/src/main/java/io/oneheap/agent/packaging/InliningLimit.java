@@ -60,6 +60,7 @@ public final class InliningLimit {
           "runtime/fields/FieldAccess[.](getObject|getLong|getToIndex|load|first.*|throughNode|set)$",
           "runtime/monitors/ExplicitHolds[.]latestOutOfLine",
           "runtime/sharing/(Graph|Sharing)",
+          "runtime/sharing/Additions[.]callingOutOfLine",
           "runtime/sharing/BlockExposure[.]exposeOutOfLine",
           "runtime/sharing/QuietCode[.]isAllOf",
           "runtime/sharing/Shared[.]newShell",

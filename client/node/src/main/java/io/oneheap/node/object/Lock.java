@@ -2,7 +2,6 @@ package io.oneheap.node.object;
 
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,10 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shared lock on this node: its grant, its local holders and the threads that wait for it.
  *
- * <p>A lock soon belongs to the JVM's old generation, where each stored reference is work for the
- * next young collection. So its modes are numbers, and its dependencies are in a table.
+ * <p>It stores few references: its modes are numbers, and the rest is in the {@link LockTables}.
  */
-public final class Lock extends LockWord {
+public final class Lock extends LockQueue {
   /** A turn after a recall serves at most this many of the threads that were waiting... */
   private static final int TURN_ENTRIES = 256;
 
@@ -33,7 +31,6 @@ public final class Lock extends LockWord {
 
   private static final Mode[] MODES = Mode.values();
 
-  public final Handle handle;
   public byte stripe;
   public long token;
 
@@ -56,9 +53,6 @@ public final class Lock extends LockWord {
 
   private byte granted = code(Mode.NONE);
   private byte requested = code(Mode.NONE);
-
-  /** The node's table of {@link #dependencies}, by lock. */
-  private final Long2ObjectMap<Dependencies> unsettled;
 
   private boolean hasDependencies;
 
@@ -95,15 +89,13 @@ public final class Lock extends LockWord {
 
   private @Nullable Cover cover;
   private int bypasses;
-  private @Nullable ArrayDeque<Waiter> queue;
 
   /** Whether the queue may hold a strand that waits only for messages. */
   private boolean probed;
 
-  public Lock(Handle handle, int stripe, Long2ObjectMap<Dependencies> unsettled) {
-    this.handle = handle;
+  public Lock(Handle handle, int stripe, LockTables tables) {
+    super(handle, tables);
     this.stripe = (byte) stripe;
-    this.unsettled = unsettled;
   }
 
   public Mode granted() {
@@ -152,7 +144,7 @@ public final class Lock extends LockWord {
 
   /** Returns what the next holder will depend on. */
   public Dependencies dependencies() {
-    return hasDependencies ? unsettled.get(handle.id()) : Dependencies.NONE;
+    return hasDependencies ? tables.unsettled.get(handle.id()) : Dependencies.NONE;
   }
 
   /** Keeps the dependencies until they are all settled. Then {@link #handedOnAt} covers them. */
@@ -161,10 +153,10 @@ public final class Lock extends LockWord {
     raiseStamp(Mode.WRITE, (next == Dependencies.NONE ? dependencies() : next).stamp());
     Batch newest = next.newestUnsettled();
     if (newest != null) {
-      unsettled.put(handle.id(), next);
+      tables.unsettled.put(handle.id(), next);
       newest.leftBehind(this);
     } else if (hasDependencies) {
-      unsettled.remove(handle.id());
+      tables.unsettled.remove(handle.id());
     }
     hasDependencies = newest != null;
   }
@@ -232,7 +224,7 @@ public final class Lock extends LockWord {
    * new grant stays closed, since its first use has.
    */
   public void openLaneIfIdle() {
-    if (queue == null
+    if (!hasQueue
         && usedSinceGrant
         && !hasDependencies
         && granted() != Mode.NONE
@@ -250,7 +242,7 @@ public final class Lock extends LockWord {
   }
 
   public boolean isInUse() {
-    return holders() != 0 || isPinned() || queue != null || isKept() || requested() != Mode.NONE;
+    return holders() != 0 || isPinned() || hasQueue || isKept() || requested() != Mode.NONE;
   }
 
   public boolean isKept() {
@@ -296,14 +288,6 @@ public final class Lock extends LockWord {
     return pins > 0 || readerPins > 0;
   }
 
-  public @Nullable Waiter next() {
-    return queue == null ? null : queue.peek();
-  }
-
-  public Iterable<Waiter> waiters() {
-    return queue == null ? List.of() : queue;
-  }
-
   /**
    * Returns whether a local thread that holds the lock, or is ahead in the queue, is in the way.
    */
@@ -321,31 +305,29 @@ public final class Lock extends LockWord {
     return isHeld() && (mode == Mode.WRITE || holders() < 0 || isRecalled());
   }
 
-  public boolean isAwaitedForWriting() {
-    return queue != null && queue.stream().anyMatch(queued -> queued.queuedFor == Mode.WRITE);
-  }
-
   public void enqueue(Waiter waiter, Mode mode) {
     closeLane();
     if (waiter.queuedFor == Mode.NONE) {
-      if (queue == null) {
-        queue = new ArrayDeque<>(4);
+      if (!hasQueue) {
+        tables.queues.put(handle.id(), new ArrayDeque<>(4));
+        hasQueue = true;
       }
       waiter.queuedFor = mode;
-      queue.add(waiter);
+      queue().add(waiter);
       probed |= waiter.probes;
     }
   }
 
   public void dequeue(Waiter waiter) {
-    if (queue != null && waiter.queuedFor != Mode.NONE) {
+    if (hasQueue && waiter.queuedFor != Mode.NONE) {
       turnEntries -= isAmongFirst(turnEntries, waiter) ? 1 : 0;
       waiter.roused = false;
       waiter.standsBy = false;
       waiter.queuedFor = Mode.NONE;
-      queue.remove(waiter);
-      if (queue.isEmpty()) {
-        queue = null;
+      queue().remove(waiter);
+      if (queue().isEmpty()) {
+        tables.queues.remove(handle.id());
+        hasQueue = false;
         probed = false;
       }
     }
@@ -371,7 +353,7 @@ public final class Lock extends LockWord {
     } else if (holders() > 0 && handle.isOnlyTried) {
       return true;
     }
-    return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
+    return (!hasQueue || waiter == next() || bypasses < MAX_BYPASSES)
         && (!isRecalled() || isAmongFirst(turnEntries, waiter));
   }
 
@@ -396,12 +378,12 @@ public final class Lock extends LockWord {
    * also offered to a thread that stands by, in case the first in the queue is still waking.
    */
   public void wakeAhead() {
-    if (queue == null || granted() == Mode.NONE) {
+    if (!hasQueue || granted() == Mode.NONE) {
       return;
     }
     boolean free = !isHeld();
     int left = Math.min(AWAKE, turnEntries);
-    for (Waiter queued : queue) {
+    for (Waiter queued : waiters()) {
       if (left-- == 0) {
         break;
       } else if (!queued.roused || (free && queued.standsBy)) {
@@ -412,18 +394,8 @@ public final class Lock extends LockWord {
     }
   }
 
-  private boolean isAmongFirst(int count, Waiter waiter) {
-    int left = count;
-    for (Waiter queued : waiters()) {
-      if (left-- == 0 || queued == waiter) {
-        return left >= 0;
-      }
-    }
-    return false;
-  }
-
   public void enter(Waiter waiter, Mode mode) {
-    bypasses = queue == null || waiter == next() ? 0 : bypasses + 1;
+    bypasses = !hasQueue || waiter == next() ? 0 : bypasses + 1;
     dequeue(waiter);
     holders(holders() + (mode == Mode.WRITE ? -1 : 1));
     usedSinceGrant = true;
@@ -503,7 +475,7 @@ public final class Lock extends LockWord {
   }
 
   private void startTurn(long nowNanos) {
-    turnEntries = queue == null ? 0 : Math.min(TURN_ENTRIES, queue.size());
+    turnEntries = !hasQueue ? 0 : Math.min(TURN_ENTRIES, queue().size());
     turnEndNanos = nowNanos + TURN_NANOS;
   }
 }

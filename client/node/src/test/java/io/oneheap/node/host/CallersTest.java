@@ -6,12 +6,12 @@ import io.oneheap.node.engine.core.NodeSettings;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.LockTables;
 import io.oneheap.node.object.Waiter;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.transport.Security;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,7 +72,7 @@ class CallersTest {
   void onlyTheFirstInALocksQueueIsServed(boolean isFirst) throws Exception {
     CoreRunner runner = newRunner();
     Handle handle = new Handle(1, Creation.SAVED);
-    Lock lock = new Lock(handle, 0, new Long2ObjectOpenHashMap<>());
+    Lock lock = new Lock(handle, 0, new LockTables());
     handle.lock = lock;
     if (!isFirst) {
       lock.enqueue(new Waiter(() -> {}), Mode.WRITE);

@@ -3,7 +3,6 @@ package io.oneheap.node.object;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Ids;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.junit.jupiter.api.Test;
 
 class BatchTest {
@@ -11,7 +10,7 @@ class BatchTest {
   @Test
   void aBatchKeepsNoLockOnceItHasUnpinnedIt() {
     Batch batch = new Batch(1, Batch.SEVERAL, 0);
-    Lock lock = new Lock(Handle.create(Ids.of(1, 0), 0), 0, new Long2ObjectOpenHashMap<>());
+    Lock lock = new Lock(Handle.create(Ids.of(1, 0), 0), 0, new LockTables());
     batch.pin(lock);
     batch.settle(null);
 

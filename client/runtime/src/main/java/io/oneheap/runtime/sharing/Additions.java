@@ -120,7 +120,9 @@ public final class Additions {
 
   /** Precedes a call through an interface, or one that lets the JDK make such a call. */
   public static void calling(@Nullable Object receiver) {
-    callingOther(receiver, null);
+    if (BlockExposure.isDue() || DeferredAdditions.mayExist()) {
+      callingOutOfLine(receiver, null);
+    }
   }
 
   /**
@@ -134,7 +136,15 @@ public final class Additions {
   }
 
   private static @Nullable Object callingOther(@Nullable Object receiver, @Nullable Object quiet) {
-    if (receiver == null || !(BlockExposure.isDue() || DeferredAdditions.mayExist())) {
+    return BlockExposure.isDue() || DeferredAdditions.mayExist()
+        ? callingOutOfLine(receiver, quiet)
+        : quiet;
+  }
+
+  /** The build keeps the compiler from inlining this into each of the program's calls. */
+  private static @Nullable Object callingOutOfLine(
+      @Nullable Object receiver, @Nullable Object quiet) {
+    if (receiver == null) {
       return quiet;
     } else if (QuietCode.isAllOf(receiver.getClass())) {
       return receiver.getClass();

@@ -172,7 +172,9 @@ public final class Copies {
     if (slots != Slots.COLLECTED) { // A collected object's instance still needs these.
       handle.describe(type, hash);
     }
-    handle.creation = Creation.SAVED;
+    if (handle.creation != Creation.SAVED) { // Any store would dirty an old handle for the JVM.
+      handle.creation = Creation.SAVED;
+    }
     replace(handle, slots, stamp);
     follow(handle);
   }

@@ -147,6 +147,10 @@ public final class Handles {
   void hold(Handle handle) {
     if (hasPlace(handle)) {
       leaveGroup(handle);
+      // Not at the eviction: most never come back, and the store would dirty them for the JVM.
+      if (entries[handle.place] instanceof WeakHandle weak && handle.weak != weak) {
+        handle.weak = weak;
+      }
     } else {
       handle.group = null;
       handle.place = freePlace();
@@ -195,9 +199,6 @@ public final class Handles {
                 && last.place == handle.place
             ? last
             : collector.watch(handle, collected);
-    if (handle.weak != weak) {
-      handle.weak = weak;
-    }
     leaveGroup(handle);
     handle.isLasting = true;
     entries[handle.place] = weak;

@@ -11,6 +11,7 @@ import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.LockTables;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Waiter;
 import io.oneheap.node.section.ChangeClock;
@@ -19,8 +20,6 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.message.ToStripe;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -38,8 +37,7 @@ public final class Grants {
   /** A lock stays until its handle is evicted, since a grant that was lent soon comes back. */
   private final List<Lock> all = new ArrayList<>();
 
-  private final Long2ObjectMap<Dependencies> unsettled =
-      new Long2ObjectOpenHashMap<>(Batch.OFTEN_UNSETTLED);
+  private final LockTables tables = new LockTables();
   public final LastCalls lastCalls = new LastCalls();
   public final KeptGrants kept = new KeptGrants(this);
   public final Guesses guesses;
@@ -317,7 +315,7 @@ public final class Grants {
   Lock lockOf(Handle handle) {
     Lock lock = handle.lock;
     if (lock == null) {
-      lock = new Lock(handle, memberships.stripeOf(handle.id()), unsettled);
+      lock = new Lock(handle, memberships.stripeOf(handle.id()), tables);
       handle.lock = lock;
       lock.place = all.size();
       all.add(lock);

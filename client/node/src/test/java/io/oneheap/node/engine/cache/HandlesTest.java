@@ -69,7 +69,7 @@ class HandlesTest {
   void aLastingHandleKeepsOneWeakReferenceThroughItsEvictionsAndIsStillCollected() {
     Handle lasting = evict(1, null);
     handles.expectToLast(lasting);
-    Object first = lasting.weak;
+    Object first = evict(1, null).weak;
 
     assertThat((Object) evict(1, null).weak).isNotNull().isSameAs(first);
     lasting = null;
