@@ -5,6 +5,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.Kinds;
+import java.lang.reflect.Array;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,9 @@ public final class IndexedArrays {
         array.arrayLength(kind.lengthIn(version));
       }
     } else if (Identities.findArray(instance) != null) {
-      array.arrayLength(length(instance));
+      // So that a node never waits for the table of types to read an array of its own making.
+      Kinds.registered(array.type(), (ArrayKind) Kinds.of(instance.getClass()));
+      array.arrayLength(Array.getLength(instance));
     }
     return array.arrayLength() != Handle.UNMEASURED;
   }
