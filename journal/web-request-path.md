@@ -35,6 +35,10 @@ The engine's saves, hand-offs, seat steps and field reads were about a third of 
 
 About one point of `web`'s gain came from the benchmark itself: its clients shared a pool of connections, which the agent took for a queue of tasks.
 
+With the same clients on both sides and 130 s of warm-up, two runs each had an overhead of 2.20 and 2.29 before, and 1.96 and 1.95 after.
+The later code also has other work on the engine. The first run before served 11,627 a second at 322 µs, and the last run after 13,430 at 264.
+The two between overlapped on the same cores, so their rates say nothing.
+
 ## What each change gained
 
 Each figure is the share under those frames, before and after. The changes were measured together, so their effect on the caches is not told apart.
