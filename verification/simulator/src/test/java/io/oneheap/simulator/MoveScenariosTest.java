@@ -162,7 +162,8 @@ class MoveScenariosTest extends StripesStory {
 
   @Test
   void aPausedNodeDelaysTheMoveAndNobodyElse() {
-    orderAndRunUntil("holdBatches");
+    orderAndRunUntil("propose");
+    until("callsEnded", a, 0);
     Faults.Fault pause = sim.faults.pause(a);
     aWhile();
     long startNanos = sim.world.nowNanos();
