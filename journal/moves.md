@@ -62,3 +62,5 @@ In the fifth, a stripe never elected again after a server's new address was save
 - Nothing was timed at 10 GB, with TLS or with many nodes. A node walks its cache several times for each move, and declares all its write grants on both stripes, so the stall grows with those.
   Checking in again on the same connection would save the handshakes.
 - The history of locks stays behind. A section from before the copy is judged by its objects' common locks alone, which can refuse it and cannot lose an update.
+Two of 500 more seeds also stuck after a new address. A server that lacks the new list dials the old address, so `stripes readdress` now waits for the stripe's
+other running servers to have it, and the simulated operator does too. The servers are unchanged: one that is down meanwhile still needs the updated file.

@@ -61,8 +61,15 @@ public final class Resizer {
     restartOnceListed(server, to);
   }
 
+  /** As {@code oneheap stripes readdress} does, waits for the stripe's other running servers. */
+  private static boolean peersList(SimulatedServer server, Address to) {
+    return server.stripe.servers.stream()
+        .filter(peer -> peer.index != server.index && peer.isAlive())
+        .allMatch(peer -> peer.status().stripes().topology().all().contains(to));
+  }
+
   private void restartOnceListed(SimulatedServer server, Address to) {
-    if (cluster.list().topology().all().contains(to)) {
+    if (cluster.list().topology().all().contains(to) && peersList(server, to)) {
       server.moveTo(to);
       faults.kill(server).heal();
     } else {
