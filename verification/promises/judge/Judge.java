@@ -39,6 +39,8 @@ public final class Judge {
     new ConstantChecks(record, verdicts).check();
     new WebChecks(record, verdicts).check();
     new DiskChecks(record, verdicts).check();
+    new WatchChecks(record, verdicts).check();
+    new PermitChecks(record, verdicts).check();
     new Handovers(record, verdicts).count(ledgers.byKey);
     for (Call turn : record.callsOn("fair-lock")) {
       if (turn.ok()) {

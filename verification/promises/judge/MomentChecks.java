@@ -41,7 +41,7 @@ record MomentChecks(
     long end = line.number(3);
     Flaws flaws =
         rendering
-            ? inspectInOrder(cut, newMoments(line, cut.keySet()), start, end)
+            ? inspectInOrder(cut, newMoments(line.node(), cut.keySet(), start, end), start, end)
             : inspect(cut, start, end);
     if (line.word(4).contains("false")) {
       flaws.torn = "a cell disagrees with itself";
@@ -118,9 +118,8 @@ record MomentChecks(
   }
 
   /** The cells at whose locks a rendering may start a new moment. */
-  private Set<String> newMoments(Line rendering, Set<String> cells) {
-    long start = rendering.number(2), end = rendering.number(3);
-    boolean unsealed = seals.mayBeMissing(rendering.node(), start, end);
+  private Set<String> newMoments(long node, Set<String> cells, long start, long end) {
+    boolean unsealed = seals.mayBeMissing(node, start, end);
     Set<String> excused = unsealed ? cells : exposures.atStart(cells, start, end);
     verdicts.reach("renderings that may lack a seal", unsealed);
     verdicts.reach(

@@ -37,6 +37,8 @@ import java.util.stream.Stream;
  *   holds CHECK TRUE START END TEXT       what one thread, or the run, could judge by itself
  *   stalled FROM TO                       the process was not run, or the disk forced nothing
  *   inside KEY FROM                       outside KEY FROM TO        an exposed block
+ *   watching KEY FROM                     told KEY COUNT START END   a watch, and its call
+ *   permit COUNT ENTERED LEFT END         a hold whose release returned
  *   statistics NAME COUNT...              every count of NodeStatistics
  *   http PATH 200|failed START END        a request to a web node, whose visitors write its file
  * An audit, of the final heap or a restored one:
@@ -50,6 +52,7 @@ import java.util.stream.Stream;
  *   evicted NODE FROM TO DONE             backup NUMBER FROM TO       restored NUMBER
  *   two-copies -1 STRIPE FROM TO          only two servers took writes, and one was then damaged
  *   revoked NODE -1 FROM TO               no server trusted its certificate
+ *   killed-in-move UNDER-WAY              whether the command still ran as an active was killed
  * </pre>
  */
 final class Record {

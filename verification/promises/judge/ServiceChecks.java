@@ -41,6 +41,9 @@ final class ServiceChecks {
     Window.plain(record, "gentle", 1).forEach(this::checkGentle);
     record.all("evicted").forEach(this::checkEviction);
     Window.scoped(record, "revoked").forEach(this::checkRevoked);
+    for (Line kill : record.all("killed-in-move")) {
+      verdicts.reach("actives that were killed during a move", kill.flag(1));
+    }
     record.all("rang").forEach(this::checkWaking);
     for (Line thread : record.all("ended")) {
       verdicts.that(

@@ -18,7 +18,7 @@ final class Verdicts {
           unlocks sound intact freed quiet timeout refusing never-stale-in-outage expires
           failover spared spared-beside-writers spared-while-waiting recovering switchover
           evict stops backup restored-tokens deltas greedy
-          additions drafts fair polled cleared hashes final-fields damaged-disks
+          additions drafts fair polled cleared hashes final-fields damaged-disks moved watched permits
           web-saved web-kept web-ended web-served tls-only rotated revoked keys-private
           """
               .split("\\s+"));

@@ -154,6 +154,8 @@ public final class Load {
     BookingRequests.start();
     Purses.start();
     Seats.start();
+    Watches.start();
+    Permits.start();
   }
 
   /** Tells the run how far the threads have come, and records this process's own pauses. */

@@ -30,6 +30,7 @@ final class Deck {
     }
     if (Cluster.stripes > 1) {
       StripeFaults.addAll();
+      MoveFaults.addAll();
     }
     List<String> usual = List.copyOf(faults.keySet());
     add("freeze-node-45s", scene -> NodeFaults.freeze(scene, 45_000, false));

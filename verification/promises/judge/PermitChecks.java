@@ -1,0 +1,29 @@
+package promises.judge;
+
+import static promises.judge.Record.TIMEOUT;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** No more threads hold a name's permits than it has. */
+record PermitChecks(Record record, Verdicts verdicts) {
+  void check() {
+    record.all("permit").stream()
+        // A release that has waited out the timeout returns without knowing if its permit was lost.
+        .filter(hold -> hold.number(4) - hold.number(3) < TIMEOUT)
+        .sorted(Comparator.comparingLong(hold -> hold.number(2)))
+        .collect(Collectors.groupingBy(hold -> hold.number(1)))
+        .forEach(this::check);
+  }
+
+  private void check(long count, List<Line> holds) {
+    List<Line> inside = new ArrayList<>();
+    for (Line hold : holds) {
+      inside.removeIf(other -> other.number(3) <= hold.number(2));
+      inside.add(hold);
+      verdicts.that("permits", inside.size() <= count, hold.number(2), "too many holders", inside);
+    }
+  }
+}
