@@ -48,6 +48,10 @@ public final class Judge {
       }
     }
     holds.check(verdicts);
+    for (Line event : record.all("logged")) {
+      String text = event.toString().split(" ", 3)[2];
+      verdicts.reached.merge("times that an active logged: " + text, event.number(1), Long::sum);
+    }
     Verdicts.Score shipped = verdicts.scores.get("shipped");
     if (statistics(record).get("sectionsShipped") == 0 && shipped.broken == 0) {
       shipped.cases = 0;

@@ -53,6 +53,7 @@ import java.util.stream.Stream;
  *   two-copies -1 STRIPE FROM TO          only two servers took writes, and one was then damaged
  *   revoked NODE -1 FROM TO               no server trusted its certificate
  *   killed-in-move UNDER-WAY              whether the command still ran as an active was killed
+ *   logged COUNT EVENT                    how often a server logged that
  * </pre>
  */
 final class Record {

@@ -167,6 +167,9 @@ public final class Run {
 
   private static void finish() throws Exception {
     note("parts", Cluster.most("parts_prepared_total"));
+    for (Server server : Cluster.servers) {
+      server.noteEvents();
+    }
     note("stopped", now());
     Files.createFile(record.resolve("stop"));
     Visitor.stopping = true;

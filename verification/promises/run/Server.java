@@ -9,16 +9,22 @@ import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URL;
 import java.net.URLConnection;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 
 final class Server extends Party {
   private static final String JVM =
       "-Xmx512m -XX:MaxDirectMemorySize=1g -XX:ActiveProcessorCount=2 "
-          + "-XX:+UseSerialGC -XX:TieredStopAtLevel=1";
+          + "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+          + Stream.of("copies.Covers", "locks.CoverRecalls", "session.ActiveView")
+              .map(name -> " -Dorg.slf4j.simpleLogger.log.io.oneheap.stripe." + name + "=debug")
+              .collect(Collectors.joining());
 
   final int stripe, index, port;
 
@@ -120,6 +126,17 @@ final class Server extends Party {
             .mapToLong(line -> (long) Double.parseDouble(line.substring(prefix.length())))
             .findFirst()
             .orElse(-1);
+  }
+
+  /** Notes how often it has logged each event that no metric counts. */
+  void noteEvents() throws IOException {
+    try (Stream<String> lines = Files.lines(log)) {
+      lines
+          .filter(line -> line.contains("] DEBUG "))
+          .map(line -> line.substring(line.indexOf(" - ") + 3))
+          .collect(Collectors.groupingBy(event -> event, Collectors.counting()))
+          .forEach((event, count) -> Shell.note("logged", count, event));
+    }
   }
 
   boolean is(String role) {

@@ -10,6 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Which lock covers each object, during one view. Nodes propose that, and any choice is safe. An
@@ -19,6 +21,8 @@ import java.util.function.LongSupplier;
  */
 public final class Covers {
   public static final long NO_LOCK = 0;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Covers.class);
 
   // These stand for the lock of an object that has lost its cover. No object has such an id.
   private static final long NEVER = 1;
@@ -63,6 +67,9 @@ public final class Covers {
         add(id, lock);
         added.add(id);
       }
+    }
+    if (!added.isEmpty()) {
+      LOG.debug("A cover begins");
     }
     untold.addAll(added);
     answers.add(

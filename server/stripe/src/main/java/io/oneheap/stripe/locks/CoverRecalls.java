@@ -14,6 +14,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ends an object's cover before a batch changes it without its lock. Each node that has that lock
@@ -21,6 +23,8 @@ import java.util.Map;
  * until the clock is past that stamp, or else past the limit.
  */
 public final class CoverRecalls implements CoverCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(CoverRecalls.class);
+
   /** By then the date has passed a silent node's limit, so going there keeps stamps in step. */
   private static final long PATIENCE_NANOS = 1_000_000_000;
 
@@ -80,6 +84,7 @@ public final class CoverRecalls implements CoverCheck {
   }
 
   private void send(Recall recall) {
+    LOG.debug("A cover is recalled");
     byTicket.put(recall.ticket(), recall);
     recall.ids().forEach((long id) -> byObject.put(id, recall));
     for (MemberNode node : recall.limits().keySet()) {

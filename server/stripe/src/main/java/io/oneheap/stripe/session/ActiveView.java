@@ -49,6 +49,8 @@ import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's work as the active of one view. It builds the features from the saved state when the
@@ -56,6 +58,8 @@ import java.util.function.LongSupplier;
  * ends.
  */
 public final class ActiveView implements StateObserver {
+  private static final Logger LOG = LoggerFactory.getLogger(ActiveView.class);
+
   public final StripesInUse inUse;
   public final StripeEdits edits;
 
@@ -332,6 +336,7 @@ public final class ActiveView implements StateObserver {
     moves.changed(batch.stamp(), batch.premises(), changes, outcome);
     if (stream != null) {
       if (refusal == null && isPart) {
+        LOG.debug("A speculation across stripes is saved");
         stream.outbox.now().decided(batch.number(), batch.stamp());
         stream.tellThrough();
       } else if (refusal == null) {
