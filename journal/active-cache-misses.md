@@ -62,6 +62,15 @@ Three servers on five cores, at 70,000 requests a second, which was two thirds o
 
 So a save mostly waits for the force before its own. On a full thread it takes 0.7 ms to notice a force, and a block is applied after 3.8.
 
+## On a quiet machine
+
+The driver against three servers on eight cores, in three alternating runs. The second row has all the changes above.
+
+| Commit | Closed loop, thousands | The thread's µs | A change at 150,000: median, ms | Its p99 | p99 at 200,000 |
+|---|---|---|---|---|---|
+| 3fb9832d | 184 / 201 / 199 | 5.3 / 4.9 / 5.0 | 2.4 / 2.6 / 1.8 | 54 / 60 / 7.3 | fell behind |
+| 65700b34 | 216 / 250 / 239 | 4.5 / 3.9 / 4.0 | 1.9 / 1.7 / 1.4 | 5.0 / 6.3 / 3.8 | 44 / 7.5 / 10 |
+
 ## What lost
 
 - **Queueing the log's next write behind the one under way**, so that the disk need not wait for the core. It made up to twice the forces, and no save was measurably quicker. It is commit 68b98329, which 53aeb277 removes.

@@ -16,9 +16,11 @@
 | A visitor as one entry of the cache | [bundles-in-the-cache.md](bundles-in-the-cache.md) |
 | The active's thread | [server-hot-path.md](server-hot-path.md) |
 | The seat step without its lock | [speculation.md](speculation.md) |
+| The active's cache misses and pauses | [active-cache-misses.md](active-cache-misses.md) |
+| A node's pauses | [cards-and-weak-entries.md](cards-and-weak-entries.md) |
+| Web requests | [web-request-path.md](web-request-path.md) |
 
-Saved homes and covers were not built. On one stripe they spare only checks, which were 5% of a node. They should pay on several stripes, where they end the waits for
-a floor. So messages, handles and drops are still one for each object.
+Saved homes were not built, so messages, handles and drops are still one for each object. Covers, which end the waits for a floor on several stripes, do without them.
 
 ## At full size
 
@@ -39,5 +41,20 @@ Only interning and the host were timed alone at this size. The other entries hav
 - **Speculation** took a seat's median from 1.6 to 1.8 times a change's to 1.15 to 1.35. It added no throughput, since the active is the limit.
 - **The spinning writer** gained about 7%, within the noise, for 4 µs more of server CPU. It is commit 803fc799, which the next one removes.
 - **`hot` fell**, from 52,000 to 39,000 a second in the one pair of runs on a quiet host. The cause is not traced. Suspects are speculation's first tries, and calls that wait to leave together.
+
+## After the work on the active and on pauses
+
+Three alternating runs on a quiet host, with 36 s of warm-up and phases of 8 s.
+
+| Commit | Closed loop, thousands | Its node CPU, µs | p99 at 100,000, ms | At 120,000 | Pause there, ms |
+|---|---|---|---|---|---|
+| 8e7eedae | 112 / 128 / 142 | 86 / 78 / 71 | 153 / 86 / 26 | 245 / 295 / 40 | 31 / 25 / 25 |
+| The logic of 46629100 | 143 / 151 / 142 | 70 / 62 / 68 | 41 / 96 / 20 | 43 / 49 / 30 | 21 / 20 / 15 |
+
+- **The wrong guess** was that the active alone set a save's time. Under a driver that has no nodes' costs, a change takes 1.4 to 1.9 ms at 150,000 a second. With real nodes it takes 2.8 to 4.6 at 100,000.
+  Those nodes use over 10 of their 12 cores at that rate, so the rest is probably their run queues. That was not traced, and real nodes also cost the active more than the driver does.
+- An open loop costs a node 35 to 40 µs more than a closed one, since each request also sleeps until it is due, and wakes an idle core.
+- **Virtual threads gained nothing.** At 8e7eedae, in the one pair of runs on a quiet host, JDK 25 with them served 113,000 at 75 µs, and JDK 17 without 147,000 at 61.
+  The other two pairs, on a busy host, were 60 against 73 and 92 against 79. They saved the skeleton a third of its CPU, so that path deserves a profile.
 
 [benchmarks.md](../docs/benchmarks.md#the-present-code) has the open loop.
