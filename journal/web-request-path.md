@@ -14,6 +14,8 @@ Two programs were profiled, with async-profiler, leaving out the compiler's thre
 The machine's load was 35 to 100 on 32 cores, and times varied twofold. So the figures are shares of one profile, from single runs.
 *Overhead* is a node's whole time over that of Tomcat, Spring and the clients.
 
+A figure marked † was taken with `aefe4aab` in, [a design that was removed](#an-access-that-waits-removed), and has not been taken again.
+
 ## The roofline
 
 A request must pay for Tomcat, Spring and its client: 111 µs for `web` in Tomcat's memory, over a third of it in system calls. Beyond that:
@@ -22,7 +24,7 @@ A request must pay for Tomcat, Spring and its client: 111 µs for `web` in Tomca
 |---|---|---|---|
 | Read at home | One look-up and one idle lock | A look-up at each `getSession` and `getAttribute`, and the mutex at each flush | One look-up, one lock |
 | Change at home | One batch and one sleep | The same | The same |
-| Change after a minute's pause | One save | Two | One |
+| Change after a minute's pause | Two saves: the access, and then the change | Two | Two |
 | On another node | One grant, with the changes | A grant, and then a fetch | One grant |
 | New session | Its id's grant, one save | Three saves | Two |
 
@@ -31,19 +33,19 @@ The engine's saves, hand-offs, seat steps and field reads were about a third of 
 | Overhead | Before | After |
 |---|---|---|
 | `web` | 2.33, with 26% under the starter's calls | 2.05, with 18% |
-| The shop, both at once, over their last 150 s | 2.78, with 44% | 2.08, with 29% |
+| The shop, both at once, over their last 150 s | 2.78, with 44% | 2.08†, with 29%† |
 
 About one point of `web`'s gain came from the benchmark itself: its clients shared a pool of connections, which the agent took for a queue of tasks.
 
-With the same clients on both sides and 130 s of warm-up, two runs each had an overhead of 2.20 and 2.29 before, and 1.96 and 1.95 after.
-The later code also has other work on the engine. The first run before served 11,627 a second at 322 µs, and the last run after 13,430 at 264.
+With the same clients on both sides and 130 s of warm-up, two runs each had an overhead of 2.20 and 2.29 before, and 1.96† and 1.95† after.
+The later code also has other work on the engine. The first run before served 11,627 a second at 322 µs, and the last run after 13,430† at 264†.
 The two between overlapped on the same cores, so their rates say nothing.
 
 ## What each change gained
 
 Each figure is the share under those frames, before and after. The changes were measured together, so their effect on the caches is not told apart.
 
-| Change | `web` | The shop |
+| Change | `web` | The shop (each figure after is †) |
 |---|---|---|
 | Each call on a request or response went through a reflective proxy, which only a failed asynchronous request needs. It is now put in at `startAsync` | 5.7% to 0 | 8.0% to 0 |
 | Of that, a reflective call's search of its arguments for shared arrays. It now allocates nothing if they have no array, for every library | 3.8% | 3.4% |
@@ -53,22 +55,26 @@ Each figure is the share under those frames, before and after. The changes were 
 | Walking a list asked for elements that were cached, if their numbers change in place | | 1.5% to under 0.4% |
 | Streams, weak references, saves of nothing, and a scan of all logins ten times a second | About 1% | About 1% |
 | A new session is filed and listed in one batch | | 3 saves to 2, and 597 bytes to 534. No gain in CPU |
-| An access joins the request's first save | 2 saves to 1, for such requests | |
+| Removed: an access joined the request's first save | 2 saves to 1†, for such requests | |
 
 The monitor made a lock that alternates between nodes return with its release, before any look for late changes to copies. So a lock with a last call now waits for its recall.
 
-### An access that waits
+### An access that waits (removed)
 
-Until it is saved, a reader without the lock goes by the old deadline, and a very long request would seem to have expired.
+Commit `aefe4aab` recorded a request's access with its first save. A change after a minute's pause then took one save instead of two.
+Its gain in time or CPU was not measured by itself.
+
+It was removed because it narrowed a promise, and no promise may weaken for speed. If a node died before a request had sent anything, that request
+might count as no access, so its session could end less than its timeout after it. The access has a save of its own again, and `CostsIT` expects two.
+
+The design also had to cover long requests. Until the access is saved, a reader without the lock goes by the old deadline, and a very long request would seem to have expired.
 
 | Option | Why not |
 |---|---|
 | Wait only if half the timeout is left | It halves the longest safe request |
 | Count a locked session as live | An expired one would show while its listeners run |
 | Send the access at once, and do not wait | Still two batches, and other threads' output would be put off behind it |
-| **After a minute, or half the time left, another thread notes it beside the clock** | Chosen. It costs nothing until then |
-
-If a node dies before a request has sent anything, that request may now count as no access.
+| **After a minute, or half the time left, another thread notes it beside the clock** | Built, since it cost nothing until then. That thread dies with its node |
 
 ## The compiler
 
@@ -81,6 +87,7 @@ At full size, with 8 nodes on 12 cores and 60 s of warm-up, every node was still
 
 The compiler's log showed that the agent's hooks were 38% of the 950 KB of bytecode that it took in for Tomcat and Spring. Every `finally` clause inlined two
 `ThreadLocal` look-ups. Making those a call cut them from 197 KB to about 25, and all hooks to 31%. The node's own code and Netty are still 1.4 MB, more than both frameworks.
+All of this paragraph's figures are †.
 
 ## Sessions of a rush
 
@@ -102,5 +109,5 @@ Placed beside their ids' entries, with a page for each stripe, they add 5,514, 5
 
 - The target is not shown to be met. Warming up decides the full-size runs.
 - Reads under Spring's own locks take the node's mutex, about 4% of the shop.
-- A login takes three saves, and a new session two.
+- A login takes three saves, and a new session or a change after a minute's pause takes two.
 - A thread that has saved cannot leave its lock by a lane.

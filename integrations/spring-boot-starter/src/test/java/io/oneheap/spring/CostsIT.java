@@ -70,15 +70,15 @@ class CostsIT {
   }
 
   @Test
-  void theAccessAfterAPauseJoinsTheChangesSave() {
+  void aChangeAfterAPauseCostsTwoSaves() {
     Costs costs = costsOf(() -> age(120), () -> change(a));
 
-    assertThat(costs).isEqualTo(new Costs(1, 0, 0));
+    assertThat(costs).isEqualTo(new Costs(2, 0, 0));
     assertThat(Instant.parse(a.get("/accessed?id=" + id))).isAfter(Instant.now().minusSeconds(100));
   }
 
   @Test
-  void aSessionWhoseAccessWaitsForALongRequestOutlivesItsOldDeadline() {
+  void aSessionInALongRequestOutlivesItsOldDeadline() {
     String twin = new Client().get(a, "/open?lines=0");
     int almostTooLong = 1800 + 1800 / 32 - 20;
     age(almostTooLong);

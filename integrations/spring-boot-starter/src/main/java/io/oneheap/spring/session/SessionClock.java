@@ -2,7 +2,6 @@ package io.oneheap.spring.session;
 
 import io.oneheap.FrameworkHooks.ServerClock;
 import io.oneheap.spring.stored.StoredClock;
-import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -68,10 +67,6 @@ final class SessionClock {
     }
     // The published reading is ahead if this machine has been suspended.
     return Math.max(published.millis(), offset.get() + monotonicMillis());
-  }
-
-  boolean isDue(StoredSession session) {
-    return published.isDue(session, millis());
   }
 
   private static long monotonicMillis() {

@@ -67,7 +67,7 @@ final class Touches {
         || locks.ifFree(
             session,
             () -> {
-              if (!session.hasEnded() && !clock.isDue(session)) {
+              if (!session.hasEnded() && now < session.deadlineMillis()) {
                 session.access(now);
               }
               return true;

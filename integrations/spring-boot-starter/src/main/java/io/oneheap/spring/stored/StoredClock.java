@@ -31,9 +31,6 @@ public final class StoredClock {
   /** The active that last served this clock. Null until a node has noted one. */
   private @Nullable Server server;
 
-  /** Null until a node needs it. */
-  private @Nullable NotedAccesses accesses;
-
   /**
    * How far a stripe's elapsed time and its active's date were ahead of this clock. Heaps hold
    * these names.
@@ -45,22 +42,6 @@ public final class StoredClock {
   /** Needs no lock. */
   public long millis() {
     return millis;
-  }
-
-  public synchronized NotedAccesses accesses() {
-    if (accesses == null) {
-      accesses = new NotedAccesses();
-    }
-    return accesses;
-  }
-
-  /** Returns whether a session's time has passed at some reading. Needs no lock. */
-  public boolean isDue(StoredSession session, long reading) {
-    if (reading < session.deadlineMillis()) {
-      return false;
-    }
-    NotedAccesses noted = accesses;
-    return noted == null || !noted.keepAlive(session, reading);
   }
 
   /** Never sets the clock back. */

@@ -103,13 +103,9 @@ public final class StoredSession {
 
   /** Includes the slack, so that an unrecorded access never makes a session expire early. */
   public long deadlineMillis() {
-    return deadlineAfter(accessedMillis);
-  }
-
-  long deadlineAfter(long accessMillis) {
     return timeoutMillis <= 0
         ? NEVER
-        : accessMillis + timeoutMillis + slackMillis() + CLOCK_LAG_MILLIS;
+        : accessedMillis + timeoutMillis + slackMillis() + CLOCK_LAG_MILLIS;
   }
 
   private long slackMillis() {
