@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +56,6 @@ final class RandomFaults {
   private final RandomWorkload workload;
   private final Runnable normalNetwork;
   private final List<Blow> blows = new ArrayList<>();
-  private final Map<SimulatedServer, FakeDirectory> backups = new HashMap<>();
   private long meanGapNanos;
   private final long aimedOfFour;
   private final long rushNanos;
@@ -76,7 +74,7 @@ final class RandomFaults {
     meanGapNanos = world.pick(List.of(150, 400, 1000)) * World.MILLISECOND;
     aimedOfFour = world.between(0, 4);
     rushNanos = world.pick(List.of(5, 20, 60)) * World.MILLISECOND;
-    simulation.servers.forEach(server -> backups.put(server, server.disk.files().backup()));
+    simulation.servers.forEach(SimulatedServer::backUp);
     List<Blow> all =
         List.of(
             (node, server) -> healLater(faults.stop(server, drawDeath())),
@@ -313,9 +311,9 @@ final class RandomFaults {
       return;
     }
     lastDamaged.put(server.stripe, server);
-    FakeDirectory backup = Objects.requireNonNull(backups.get(server));
+    FakeDirectory backup = server.lastBackup();
     if (world.oneIn(2)) {
-      backups.put(server, server.disk.files().backup());
+      server.backUp();
     }
     healLater(
         switch ((int) world.between(0, 2)) {

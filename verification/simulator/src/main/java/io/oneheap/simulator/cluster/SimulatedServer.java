@@ -6,6 +6,7 @@ import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeDisk;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
@@ -42,6 +43,7 @@ public final class SimulatedServer {
   private @Nullable FakeProcess process;
   private @Nullable ServerCore core;
   private @Nullable ObjectStore store;
+  private @Nullable FakeDirectory lastBackup;
   private long stoppedAtNanos;
   private Tenures noted = Tenures.FIRST;
 
@@ -64,6 +66,15 @@ public final class SimulatedServer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Copies its files, for a fault that rolls the disk back. */
+  public void backUp() {
+    lastBackup = disk.files().backup();
+  }
+
+  public FakeDirectory lastBackup() {
+    return Objects.requireNonNull(lastBackup);
   }
 
   private Instant date() {

@@ -57,6 +57,7 @@ public final class SimulatedStripe {
       server.die(FakeProcess.Death.POWER_LOSS);
       server.disk.files().wipe();
       server.create(StripeId.added(random, index));
+      server.backUp(); // The last one is of the removed stripe.
       server.start();
     }
   }
