@@ -108,3 +108,12 @@ queues, which the census counted as a collection that never empties. The field i
 check is unchanged.
 
 On `130cf81`, after the last fix, none of 200,000 seeds failed (520 s on 22 threads).
+
+## Two faults of the harness
+
+The story of an offer on a cold lock began to see one `acquire` too many. Any frame that reaches the caller before its grant carries the decline along,
+and the caller then asks for the lock itself. The story began at a tick to avoid that, but an idle stripe now answers renewals just after a tick.
+It now waits for a renewal's answer first, with the same assertions. A second story shows that an early decline costs one message and no round trip.
+The node cannot simply count a decline as its request: the stripe queues nothing for an offer that came just before the node gave the lock back.
+
+Two seeds stuck because a rollback gave a re-created spare the disk of the removed stripe, which a server rightly refuses. A spare is now backed up when it is created anew.

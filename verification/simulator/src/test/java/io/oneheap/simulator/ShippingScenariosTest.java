@@ -39,6 +39,7 @@ class ShippingScenariosTest extends Story {
   private static final long WALLET = Transfers.WALLETS.get(0);
   private static final long HOT = Transfers.ACCOUNTS.get(0);
   private static final long ROUND_TRIP_NANOS = 4 * MILLISECOND;
+  private static final long LONG_TICK_NANOS = 50 * MILLISECOND;
 
   // A session has a step and refers to its cart.
   private static final int STEP = 0;
@@ -197,12 +198,7 @@ class ShippingScenariosTest extends Story {
 
   @Test
   void anOfferOnAColdLockCostsWhatARequestDoes() {
-    begin(Setup.PLAIN.withTick(50 * MILLISECOND));
-    Booker booker = bookerOfAColdLock();
-    sim.world.runFor(3 * SECOND);
-    Booker holder = new Booker(b);
-    holder.timed(() -> holder.body(holder.strand, "read", null));
-    until(Cues.TICK, sim.active()); // A tick would send the decline ahead of the grant.
+    Booker booker = bookerOfAColdLockOnAQuietStripe();
     long calls = sim.trace.count("serveShipped");
     long requests = sim.trace.count("acquire");
 
@@ -210,6 +206,28 @@ class ShippingScenariosTest extends Story {
     assertThat(sim.trace.count("serveShipped")).isEqualTo(calls);
     assertThat(sim.trace.count("acquire")).isEqualTo(requests);
     assertThat(booker.timed(() -> booker.offer("read", null))).isZero();
+  }
+
+  @Test
+  void aDeclineThatComesAheadOfTheGrantCostsAMessageButNoTime() {
+    Booker booker = bookerOfAColdLockOnAQuietStripe();
+    sim.world.runFor(LONG_TICK_NANOS - ROUND_TRIP_NANOS);
+    long requests = sim.trace.count("acquire");
+
+    assertThat(booker.timed(() -> booker.offer("read", null))).isEqualTo(2);
+    assertThat(sim.trace.count("acquire")).isEqualTo(requests + 1);
+  }
+
+  /** A tick, or the answer to a renewal, would send a decline ahead of its grant. */
+  private Booker bookerOfAColdLockOnAQuietStripe() {
+    begin(Setup.PLAIN.withTick(LONG_TICK_NANOS));
+    Booker booker = bookerOfAColdLock();
+    sim.world.runFor(3 * SECOND);
+    Booker holder = new Booker(b);
+    holder.timed(() -> holder.body(holder.strand, "read", null));
+    until("renewed", a);
+    until(Cues.TICK, sim.active());
+    return booker;
   }
 
   @Test

@@ -251,11 +251,15 @@ class StripeMomentScenariosTest extends StripesStory {
   }
 
   /** The writer's expiry takes stripe 0 to its ceiling, which is above those changes. */
-  @Test
-  void oneThatOpenedAfterAnExpiryShowsTheChangesBeforeThat() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatOpenedAfterAnExpiryShowsTheChangesBeforeThat(boolean failsOver) {
     changeStripeOneUnheard(0);
     var reader = beginCall(b, one.detail(), two.detail());
     succeeds(a.thread().increment(one.detail()));
+    if (failsOver) {
+      failOver(stripe(1));
+    }
 
     sim.faults.healAll();
 
