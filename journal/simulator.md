@@ -117,3 +117,8 @@ It now waits for a renewal's answer first, with the same assertions. A second st
 The node cannot simply count a decline as its request: the stripe queues nothing for an offer that came just before the node gave the lock back.
 
 Two seeds stuck because a rollback gave a re-created spare the disk of the removed stripe, which a server rightly refuses. A spare is now backed up when it is created anew.
+
+## A removed stripe that lost a moved server
+
+Seed 34 stuck, and was first taken for a server that had not heard of a new address. In fact all had, and the stripe was then removed.
+Its servers went back to the addresses in their settings, so the moved one never heard of the removal. They now keep those of the last list that named their stripe.

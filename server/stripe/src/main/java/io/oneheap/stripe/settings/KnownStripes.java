@@ -15,6 +15,9 @@ public final class KnownStripes {
   private @Nullable StripeList list;
   private long ownId;
 
+  /** A removed stripe keeps these addresses. Its settings may name one that a server has left. */
+  private @Nullable Topology lastListed;
+
   /**
    * Precedes {@link #list}. A server on an empty disk learns its id later, and has 0 until then.
    */
@@ -32,8 +35,9 @@ public final class KnownStripes {
       list = StripeList.founding(ownId, settings);
     } else if (next.ids().contains(ownId)) {
       list = next.seenWith(settings);
+      lastListed = list.topology();
     } else {
-      list = StripeList.unknown(next.edition(), settings);
+      list = StripeList.unknown(next.edition(), lastListed == null ? settings : lastListed);
     }
   }
 

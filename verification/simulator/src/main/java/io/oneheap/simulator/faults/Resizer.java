@@ -69,7 +69,9 @@ public final class Resizer {
   }
 
   private void restartOnceListed(SimulatedServer server, Address to) {
-    if (cluster.list().topology().all().contains(to) && peersList(server, to)) {
+    StripeList list = cluster.list(); // The stripe may have been removed since.
+    boolean isSaved = list.topology().all().contains(to) || list.former().contains(to);
+    if (isSaved && peersList(server, to)) {
       server.moveTo(to);
       faults.kill(server).heal();
     } else {
