@@ -51,3 +51,15 @@ If it counts as new, it is right, but may never end beside a busy writer. A few 
 **The judge** now takes a rendering to begin when its node logged the last start, if a fault was under way. Its other bounds are as they were. It still finds both violations in the record from before the fix.
 
 **Tests.** `RenderingsInFaultsIT`, and `ExposuresTest.theLatestEightBlocksAreNeverOwedToAnEarlierTime`.
+
+## One more
+
+At ca53b426, on four starved stripes with seed 244182775, one sealed rendering of 2,728 printed half of a nested batch. It took 30.3 s, and did not start again. **This is open.**
+
+- Its first three cells fit a moment about 24 s after its start, and its last cell one about 29 s after. It probably waited those 24 s for its first lock, and took a new moment and a new seal there.
+- If so, the last split is by design, since an exposed block entered that lock at 24.7 s, on a node whose writes then took 3 s.
+- The first is not explained. That lock's first exposed block entered 6.7 s after the start, on a node that took up to 5.6 s for a write. It could be dated that early only if the lock's return was seconds on its way.
+  The judge allows only for the delay at the rendering's start, and the record has no times of returns.
+- The rule on 1,000 renderings with no lock is ruled out, and the round trip's limit of 10 s is unlikely.
+
+The next step is to log the owed exposure's time and origin in `Sections.fitMomentTo`, and to repeat the starved run.
