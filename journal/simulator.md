@@ -122,3 +122,8 @@ Two seeds stuck because a rollback gave a re-created spare the disk of the remov
 
 Seed 34 stuck, and was first taken for a server that had not heard of a new address. In fact all had, and the stripe was then removed.
 Its servers went back to the addresses in their settings, so the moved one never heard of the removal. They now keep those of the last list that named their stripe.
+
+## A speculation that slept through its copy
+
+In seed 241 on three stripes, a speculation's copy was evicted as it came, and another thread asked for it again first.
+The speculation then waited for that fetch, which did not know to wake it. It now waits only for its own.

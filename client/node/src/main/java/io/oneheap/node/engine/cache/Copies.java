@@ -141,6 +141,11 @@ public final class Copies {
     return fetches.containsKey(handle);
   }
 
+  /** Returns whether a fetch will wake the strand. One that began after its own will not. */
+  public boolean isFetchingFor(Strand strand, Handle handle) {
+    return fetches.getOrDefault(handle, List.of()).contains(strand);
+  }
+
   /** Also asks for followed copies, which the caller expects to be invalidated. */
   public void recheck(List<Handle> handles) {
     fetch(handles, handle -> handle.creation == Creation.SAVED);

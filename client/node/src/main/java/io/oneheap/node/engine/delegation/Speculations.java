@@ -185,7 +185,7 @@ public final class Speculations {
     try {
       boolean waits =
           run.hasAskedForCopy
-              ? copies.isFetching(handle) && strand.fetched == null
+              ? copies.isFetchingFor(strand, handle)
               : unsaved != null && !strand.stall.isWaiting();
       isOver = checks.finish(strand, checks.mayGoOn(strand, handle) && !waits);
       return isOver;
