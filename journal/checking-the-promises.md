@@ -134,3 +134,48 @@ Not tried: the rest of each deck, TLS, JDK 25 and virtual threads. One stripe ha
 
 At 6c037a6d, with that fix, the program printed one moment in 2 of 2 runs. But the whole load without the web nodes, on one stripe and with no fault, still split 1 of 498 renderings, in 90,688 calls.
 It took 4.0 s, and was of the `shown` cells. It and the seven had [two causes, both in the product](bug-slow-rendering-splits.md).
+
+## Moves, covers, watches and permits
+
+| Choice | Why |
+|---|---|
+| A move's partitions go back within the fault | The judge takes each cell to lie where it was placed. So no other fault meets a changed layout |
+| Covers and speculations across stripes are counted from `DEBUG` lines | A metric would have changed the wire |
+| A watch's call is due by the second recovery after the change | The deck leaves a second between faults, so a limit on calm time would seldom apply |
+| One name has a single permit | A permit that a dead node kept would then break `recovering` |
+| A restarted rendering's excuses count from its last start | The manual says that it begins then. Before, a block that was inside at its first start excused it, and one at its last start did not |
+
+The judge caught four doctored lines: a failed move, a watch with no calls, calls that overlap, and a permit that is held twice. None tests the change to the excuses.
+
+The machine was busy. The cores in the last three rows are what those runs got, as measured.
+
+| Commit | Stripes | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| 93a1ddda | 3, before the new checks | 843333098 | 8 | 181,312 | None, also with the new excuses |
+| ca53b426, before a rebase | 3, beside a build | 602480709 | 1 move, stopped by hand | | Not judged. Its record has `moved` 1 |
+| The same | 2, `PACE=1000`, no web nodes | 9846006 | The 3 moves | 68,555 | None |
+| ca53b426 | 4 | 702006886 | A frozen node and 1 move, stopped by hand | | Not judged. Its record has `moved` 1 |
+| ca53b426 | 1, no web nodes | 528598342 | 8, mostly of nodes | 119,018 | None |
+| ca53b426 | 1, on about 4 cores | 513891843 | 36 | 505,750 | `moment` 1 and `moment-existed` 1, in one rendering |
+| ca53b426 | 4, on 1.1 cores near its end | 244182775 | 2, and it ended there | 36,767 | `moment` 1, `recovering` 1, `failover` 3, `fair` 2 |
+| ca53b426 | 4, a control on 3.4 to 7.6 cores | 244182775 | 16 | 239,378 | None |
+
+The last two had no moves, full store or `DiskFaults` in their deck. Not tried: TLS, JDK 25, virtual threads, adding or removing a stripe, and the fixes that followed ca53b426.
+
+| Reached | One stripe | The control on four |
+|---|---|---|
+| Covers begun, and recalled | | 30,457 and 1,145 |
+| Speculations, and those across stripes | 5,046 | 866 and 422 |
+| Shipped sections | 44,385 | 12,260 |
+| Cases of `watched`, and of `permits` | 48,959 and 5,334 | 9,674 and 2,400 |
+| Renderings, and those with no excuse at any lock | 2,277 and 179 | 756 and 27 |
+| Untried, beside `moved`, `switchover` and the checks of TLS | The three of `spared`, `evict`, `stops` | `timeout`, `never-stale-in-outage`, `damaged-disks` |
+
+Every other check was kept. In no judged run was a saved change lost or doubled, and no lock had two holders.
+
+| Finding | What is known |
+|---|---|
+| A rendering of 30.3 s showed half of a batch, on four stripes | **Not explained**, and starvation excuses no wrong answer. Its first cell is from 24 s after its start, and it logged no new start. Another node expired meanwhile. The first exposed block entered 6.7 s after it began. It is `slow-rendering-splits` |
+| A rendering of 2.1 s did so on one stripe, just after a full store | **Not explained.** It split at a lock that another node's exposed block entered 473 ms after it began, and the judge allowed about 445 ms. So it may be the manual's margin, with a longer delay than the bystanders showed. The judge was not loosened |
+| At the usual pace, neither of two moves ended in 90 s | All 38 and 50 lulls failed. In the first run they waited for nodes to end their calls, which took 0.7 s on average if delegated, and 1.4 s if shipped. A lull lasts 250 ms and never grows. At `PACE=1000`, all six moves ended. It is `overloaded-heap-cannot-move` |
+| `recovering`, `failover` and `fair` | All are limits on time: four loops were not served for 60 s, three writes took 8.2 to 9.2 s, and two waiters got no permit in 15 s. Every thread ended. The control passed the same two faults, so starvation is the likely cause |
