@@ -40,3 +40,7 @@ So a lock whose sections log stays put, at 40 to 50% of the plain rate. That inc
 - Each answer carries its format, and for the JDK's logger its class and method, through the stripe's log. Constants could travel as numbers.
 - With 1% of sections in place, the rate is 50 to 63% of the plain one, where the target is 80%. Two causes are suspected from the code, and neither is tested.
   Calls go to the last node in the lock's queue, so each waits for every hand-off. And on one stripe `CallQueue.isDraining` is false, so a recalled holder queues again for its leftover calls.
+
+## At full size
+
+[benchmarks.md](../docs/benchmarks.md#the-present-code) has three runs on a somewhat busy host. Sections that all log served as many as plain ones. With 1% in place, 32%, 51% and 76% of the rate was left, where 80% is the target.
