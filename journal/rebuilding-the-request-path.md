@@ -51,8 +51,9 @@ Three alternating runs on a quiet host, with 36 s of warm-up and phases of 8 s.
 | 8e7eedae | 112 / 128 / 142 | 86 / 78 / 71 | 153 / 86 / 26 | 245 / 295 / 40 | 31 / 25 / 25 |
 | The logic of 46629100 | 143 / 151 / 142 | 70 / 62 / 68 | 41 / 96 / 20 | 43 / 49 / 30 | 21 / 20 / 15 |
 
-- **The wrong guess** was that the active alone set a save's time. Under a driver that has no nodes' costs, a change takes 1.4 to 1.9 ms at 150,000 a second. With real nodes it takes 2.8 to 4.6 at 100,000.
-  Those nodes use over 10 of their 12 cores at that rate, so the rest is probably their run queues. That was not traced, and real nodes also cost the active more than the driver does.
+- Under a synthetic driver, a change takes 1.4 to 1.9 ms at 150,000 a second. With real nodes it takes 2.8 to 4.6 at 100,000.
+- **A wrong guess** was that the nodes' cores had become the limit. At a149da52, with 28 s of warm-up, nodes on 24 cores served 162 / 151 / 147 thousand, and on 12 cores 157 / 157; a third such run was cut off at 90 s with no result.
+  The p99 at 120,000 fell only from 35 / 30 ms to 18 / 21 / 20. So one thread still sets the rate: probably the active's, which real nodes load more than the driver does, or else each node's network thread.
 - An open loop costs a node 35 to 40 µs more than a closed one, since each request also sleeps until it is due, and wakes an idle core.
 - **Virtual threads gained nothing.** At 8e7eedae, in the one pair of runs on a quiet host, JDK 25 with them served 113,000 at 75 µs, and JDK 17 without 147,000 at 61.
   The other two pairs, on a busy host, were 60 against 73 and 92 against 79. They saved the skeleton a third of its CPU, so that path deserves a profile.
