@@ -243,7 +243,7 @@
     <profile>
       <!-- Other products for `oneheap bench` to compare with. Off, since their libraries are large;
            the time to fetch them was not measured. Turn it on to build or test the peers.
-           See journal/benchmark-method.md. -->
+           See journal/decisions/benchmark-method.md. -->
       <id>peers</id>
       <modules>
         <module>benchmarks/peers</module>

@@ -15,7 +15,8 @@ from jobs import ROOT, Job, all_jobs
 from workers import Result, log_of, run, share_machine
 
 SECONDS = Path(__file__).with_name("seconds.json")
-# A test runs up to a dozen JVMs, and most fail if one stalls for 3 s. See journal/one-test-queue.md.
+# A test runs up to a dozen JVMs, and most fail if one stalls for 3 s.
+# See journal/decisions/one-test-queue.md.
 CORES_PER_JOB = 4
 MOST_JOBS = 16  # More would leave each too few ports.
 LINES_OF_A_FAILURE = 150

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What one phase measured. The names are those of the JSON, which docs/benchmarks.md explains. */
+/**
+ * What one phase measured. The names are those of the JSON, which docs/reference/benchmarks.md
+ * explains.
+ */
 public record Figures(
     String phase,
     double requestsPerSecond,

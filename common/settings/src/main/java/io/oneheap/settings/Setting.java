@@ -24,14 +24,14 @@ public final class Setting<T> {
   // Turns on mutual TLS, so that only the cluster's own processes reach the heap. Off by default,
   // since one machine needs none and the files must be made first. Set it once a link leaves
   // loopback, or if others use the machine. Its cost is given at ALLOW_PLAINTEXT. See
-  // journal/security.md.
+  // journal/decisions/security.md.
   public static final Setting<Optional<Path>> CREDENTIALS =
       new Setting<>("credentials", Setting::pathOrNone);
 
   // Lets links leave loopback with no credentials, which saves making them and the cost of TLS:
   // medians of 153,000 bookings a second against 132,000, though runs differed by more. Off by
   // default, since whoever reaches a port can then read and change the heap. Turn it on only where
-  // the whole network is trusted. See journal/security.md.
+  // the whole network is trusted. See journal/decisions/security.md.
   public static final Setting<Boolean> ALLOW_PLAINTEXT = of("allow.plaintext", Setting::truth);
 
   public static final Setting<Path> DATA_DIR = new Setting<>("data.dir", Setting::path);
@@ -42,7 +42,7 @@ public final class Setting<T> {
 
   // Serves metrics, probes and the console; that gain has no figure. Off by default, so that a
   // server opens no port that nobody chose. Set it when something is to watch the server. See
-  // journal/monitoring.md.
+  // journal/decisions/monitoring.md.
   public static final Setting<Address> HTTP = of("http", Address::parse);
   public static final Setting<Long> CAPACITY = of("capacity", Units::parseBytes);
   public static final Setting<Duration> LEASE = of("lease.length", Units::parseDuration);

@@ -19,7 +19,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prints the figures in docs/spring.md. It runs only when named: {@code -Dit.test=Speed}. */
+/**
+ * Prints the figures in docs/guides/spring.md. It runs only when named: {@code -Dit.test=Speed}.
+ */
 class Speed {
   private static final Jvm JVM =
       Jvm.current().plusOptions("-Xmx6g", "-Xms2g").plusOptions(profiler());

@@ -32,7 +32,8 @@ public final class ClusterOptions {
   @Nullable String credentials;
 
   // Saves making credentials. Off, since anyone on the network could then use the heap: turn it on
-  // only where all are trusted. Setting.ALLOW_PLAINTEXT has the figures. See journal/security.md.
+  // only where all are trusted. Setting.ALLOW_PLAINTEXT has the figures. See
+  // journal/decisions/security.md.
   @Option(
       names = "--allow-plaintext",
       description = "Allows links off loopback with no credentials, which anyone may then use.")

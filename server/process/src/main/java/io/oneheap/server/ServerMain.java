@@ -93,7 +93,7 @@ public final class ServerMain implements Callable<Integer> {
 
   // Lets the JVM be sized for the capacity; the gain was not measured. Off, since it starts no
   // server. Only the oneheap script turns it on, before the real start. See
-  // journal/server-memory.md.
+  // journal/decisions/server-memory.md.
   @Option(names = "--print-jvm-options", hidden = true)
   boolean printJvmOptions;
 

@@ -43,7 +43,7 @@ final class BackupCommand extends Subcommand {
   Path file;
 
   // A lost site then loses under a second, not all since the last backup. Off, since it never ends.
-  // Turn it on in a service at a second site. See journal/backup-that-follows.md.
+  // Turn it on in a service at a second site. See journal/decisions/backup-that-follows.md.
   @Option(
       names = "--follow",
       description = "Keeps copying, so that any recent time can be restored.")
@@ -65,7 +65,7 @@ final class BackupCommand extends Subcommand {
   @Mixin final ClusterOptions cluster = new ClusterOptions();
 
   // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
-  // gain; journal/operations.md covers the command.
+  // gain; journal/decisions/operations.md covers the command.
   @Option(
       names = "--json",
       description = "Prints one line of JSON. With --follow, prints one each second.")

@@ -106,7 +106,7 @@ final class BenchCommand extends Subcommand {
 
   // Shows what TLS costs: medians of 132,000 bookings a second against 153,000, though runs
   // differed by more. Off, since the peers run in plain text. Turn it on to size a cluster that
-  // will use TLS. See journal/security.md.
+  // will use TLS. See journal/decisions/security.md.
   @Option(names = "--tls", description = "Puts mutual TLS on every link of the run's own cluster.")
   boolean tls;
 
@@ -150,7 +150,7 @@ final class BenchCommand extends Subcommand {
   @Mixin final NodeMachineOptions here = new NodeMachineOptions();
 
   // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
-  // gain; journal/benchmark-method.md covers the command.
+  // gain; journal/decisions/benchmark-method.md covers the command.
   @Option(names = "--json", description = "Prints the result as one line of JSON.")
   boolean json;
 

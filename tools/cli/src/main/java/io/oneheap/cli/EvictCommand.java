@@ -38,7 +38,7 @@ final class EvictCommand extends Subcommand {
   @Mixin final ClusterOptions cluster = new ClusterOptions();
 
   // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
-  // gain; journal/operations.md covers the command.
+  // gain; journal/decisions/operations.md covers the command.
   @Option(names = "--json", description = "Prints one line of JSON.")
   boolean json;
 

@@ -30,7 +30,7 @@ abstract class LookCommand extends Subcommand {
   @Mixin final ClusterOptions cluster = new ClusterOptions();
 
   // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
-  // gain; journal/monitoring.md covers the command.
+  // gain; journal/decisions/monitoring.md covers the command.
   @Option(names = "--json", description = "Prints one line of JSON.")
   boolean json;
 

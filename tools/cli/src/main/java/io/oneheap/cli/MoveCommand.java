@@ -25,7 +25,8 @@ abstract class MoveCommand extends Subcommand {
       description = "The most to copy in a second, such as 200m. Default: 50m.")
   @Nullable String rate;
 
-  // Off, since the command's job is to move. Turn it on to review a plan. See journal/moves.md.
+  // Off, since the command's job is to move. Turn it on to review a plan. See
+  // journal/decisions/moves.md.
   @Option(names = "--dry-run", description = "Prints the moves, and makes none.")
   boolean dryRun;
 

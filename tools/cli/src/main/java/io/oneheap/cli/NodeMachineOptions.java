@@ -38,7 +38,7 @@ final class NodeMachineOptions {
 
   // Avoids the 1.3 parks of a thread that a request costs; the gain in speed was not measured. Off,
   // since JDK 17 has no virtual threads. Turn it on to model an application that uses them. See
-  // journal/node-speed.md.
+  // journal/decisions/node-speed.md.
   @Option(
       names = "--virtual-threads",
       description = "Makes requests on virtual threads, which need JDK 21 or later.")
@@ -46,7 +46,7 @@ final class NodeMachineOptions {
 
   // Names the classes that lengthen a node's young pauses. Off, since counting lengthens them
   // further, by an amount that was not measured. Turn it on to explain long pauses, and take no
-  // latencies from that run. See journal/node-pauses.md.
+  // latencies from that run. See journal/decisions/node-pauses.md.
   @Option(
       names = "--survivors",
       description = "Counts the objects that survive a young collection. It lengthens the pauses.")

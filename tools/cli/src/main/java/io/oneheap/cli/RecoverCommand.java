@@ -46,7 +46,7 @@ final class RecoverCommand extends Subcommand {
 
   // Brings a stripe back from one disk. Off, since acknowledged changes may be lost, and how many
   // cannot be measured. Turn it on only when neither other disk can come back. See
-  // journal/bug-recover-reuses-numbers.md.
+  // journal/bugs/recover-reuses-numbers.md.
   @Option(names = "--accept-data-loss", description = "Goes ahead.")
   boolean accepted;
 

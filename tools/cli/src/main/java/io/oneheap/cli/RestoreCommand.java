@@ -58,7 +58,7 @@ final class RestoreCommand extends Subcommand {
 
   // Saves restoring each server's directory in turn. Off, since a real cluster has them on several
   // machines. Turn it on to try a backup on one machine. It has no measured gain;
-  // journal/operations.md covers backups.
+  // journal/decisions/operations.md covers backups.
   @Option(names = "--local", description = "Makes DIR a whole cluster for `oneheap up` instead.")
   boolean local;
 

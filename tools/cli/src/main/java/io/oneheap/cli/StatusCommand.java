@@ -29,7 +29,7 @@ final class StatusCommand extends Subcommand {
   @Mixin final ClusterOptions cluster = new ClusterOptions();
 
   // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
-  // gain; journal/monitoring.md covers the command.
+  // gain; journal/decisions/monitoring.md covers the command.
   @Option(names = "--json", description = "Prints one line of JSON.")
   boolean json;
 

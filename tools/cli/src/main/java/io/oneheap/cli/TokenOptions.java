@@ -14,7 +14,7 @@ final class TokenOptions {
 
   // Spares looking up that token. Off, since tokens can fall if it is untrue. Turn it on if the
   // heap was never restored or recovered on a wrong clock.
-  // See journal/bug-tokens-fall-after-restore.md.
+  // See journal/bugs/tokens-fall-after-restore.md.
   @Option(
       names = "--no-clock-ran-ahead",
       description =

@@ -53,7 +53,7 @@ final class UpCommand extends Subcommand {
 
   // Keeps the machine's other users out of the heap. Off, since every node then needs credentials,
   // and TLS costs speed (Setting.ALLOW_PLAINTEXT has the figures). Turn it on for a shared machine,
-  // or to try a secured setup. See journal/security.md.
+  // or to try a secured setup. See journal/decisions/security.md.
   @Option(names = "--tls", description = "Makes credentials, and uses mutual TLS from now on.")
   boolean tls;
 

@@ -33,14 +33,14 @@ final class UpgradeCommand extends Subcommand {
   @Mixin final ClusterOptions cluster = new ClusterOptions();
 
   // Lets the heap use what the new release adds. Off, since older releases are refused from then
-  // on. Turn it on once the new release has proved itself. See journal/levels.md.
+  // on. Turn it on once the new release has proved itself. See journal/decisions/levels.md.
   @Option(
       names = "--finish",
       description = "Raises the heap to the new release's level. There is no way back after that.")
   boolean finish;
 
   // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
-  // gain; journal/levels.md covers the command.
+  // gain; journal/decisions/levels.md covers the command.
   @Option(names = "--json", description = "Prints one line of JSON.")
   boolean json;
 

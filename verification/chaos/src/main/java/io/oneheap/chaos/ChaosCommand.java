@@ -57,13 +57,13 @@ public final class ChaosCommand implements Callable<Integer> {
 
   // Puts handshakes and encrypted links under the faults too; what more that finds was not
   // measured. Off, as for any cluster on loopback. Turn it on after a change to the transport or to
-  // credentials. See journal/security.md.
+  // credentials. See journal/decisions/security.md.
   @Option(names = "--tls", description = "Puts mutual TLS on every link.")
   boolean tls;
 
   // Shows races that only optimized code has. Off, since a dozen JVMs that compile at once starve a
   // small machine. Turn it on after a change to code that threads share. See
-  // journal/one-test-queue.md.
+  // journal/decisions/one-test-queue.md.
   @Option(
       names = "--optimized",
       description = "Runs the JVMs as in production: with the optimizing compiler, and G1.")

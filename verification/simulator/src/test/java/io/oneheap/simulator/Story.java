@@ -27,7 +27,7 @@ import org.junit.jupiter.api.extension.TestWatcher;
  * The stage for a scripted scenario: three servers, nodes {@code a} and {@code b}, and the locks
  * {@code one} and {@code two}. The checker watches throughout, and the audit ends every story. A
  * tag such as L-cascade names the misreading of the protocol that a story would expose;
- * journal/simulator.md lists them.
+ * journal/decisions/simulator.md lists them.
  */
 abstract class Story {
   /** Long enough for anything to happen that nothing holds up, and too short for any timeout. */

@@ -1,6 +1,8 @@
 package io.oneheap.chaos.check;
 
-/** What the checker looks for. docs/promises.md states each exactly, under the same name. */
+/**
+ * What the checker looks for. docs/reference/promises.md states each exactly, under the same name.
+ */
 public enum Promise {
   SAVED("an acknowledged change is never lost"),
   ONCE("a change takes effect at most once"),

@@ -43,7 +43,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A cluster set up as docs/security.md says, and the mistakes that its users can make. */
+/**
+ * A cluster set up as docs/operating/security.md says, and the mistakes that its users can make.
+ */
 class SecuredClusterIT {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final String AGENT = NodeSpec.agentJar().toString();

@@ -118,7 +118,7 @@ class RenderingsInFaultsIT {
     assertPrints(Way.ONCE_SHARED_COUNTER, "time 1: ");
   }
 
-  /** A limit: see docs/limits.md. */
+  /** A limit: see docs/reference/limits.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void oneThatWritesToAStreamShowsOneMoment() {

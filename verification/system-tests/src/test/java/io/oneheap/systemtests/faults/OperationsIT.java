@@ -35,7 +35,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The procedures in docs/operations.md, each over TLS and under traffic that is audited. */
+/**
+ * The procedures in docs/operating/operations.md, each over TLS and under traffic that is audited.
+ */
 class OperationsIT {
   private static final int BALLAST_BYTES = 6 << 20;
 

@@ -24,7 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The procedures in docs/growing.md, by hand, on a TLS cluster whose node keeps working. */
+/**
+ * The procedures in docs/operating/growing.md, by hand, on a TLS cluster whose node keeps working.
+ */
 class StripeCommandsIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 

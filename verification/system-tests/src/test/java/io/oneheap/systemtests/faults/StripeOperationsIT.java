@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The procedures in docs/operations.md, on a heap of two stripes. */
+/** The procedures in docs/operating/operations.md, on a heap of two stripes. */
 class StripeOperationsIT {
   @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofStripes(2);
   @TempDir Path folder;

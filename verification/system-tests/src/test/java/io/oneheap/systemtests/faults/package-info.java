@@ -1,4 +1,7 @@
-/** The promises under faults, on real processes. docs/promises.md says which test shows which. */
+/**
+ * The promises under faults, on real processes. docs/reference/promises.md says which test shows
+ * which.
+ */
 @NullMarked
 package io.oneheap.systemtests.faults;
 

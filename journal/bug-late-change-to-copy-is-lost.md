@@ -1,53 +1,0 @@
-# A change to a copy was lost once its request had ended (fixed by a rule)
-
-[Attributes are shared or refused](rule-share-or-refuse.md) has the fix, and what is left. This page has the earlier attempts, and the tests of that time.
-
-**Found** by a model, in the search for the bugs of `61f5d626`.
-
-**How it showed.** A background thread marked a copied order as paid, with or without `setAttribute`. Other nodes read it as unpaid.
-
-**Cause.** The change was left to the request's next save, which never came.
-
-**Fix.** `setAttribute` saves a changed object at once, through whichever view of the session it is called. For a change in place,
-`LateChanges` looks at the objects that requests have left, and at those that a kept session hands out. It looks before the
-session's lock is recalled, so the next request on another node sees the change, and at growing intervals, for a node that no longer has the lock.
-The thread may be in mid-change, so that save copies new parts and does not share them, or the thread's next write would throw.
-A later request on that node has the same object, and its save could meet the thread in a collection. That failed the request, and dropped the object
-with half of the thread's work saved. Such a save now tries again, for up to 10 s.
-
-**Test.** `CopiesIT.settingAChangedObject…`, `aSaveWaitsOut…` and `aChangeInPlaceAfterTheResponse…`.
-
-**Cost.** For sessions with a changeable copy of the program's: a recall waits for one local look, the lock no longer goes back ahead of
-its recall, and there are about 120 looks in half an idle hour.
-
-**Left.** A change in place to an object that was kept while another node changed the attribute, or that races with that node's request.
-A long poll that has since taken the object over saves it only with its own output, which widens that race: saving for it could tear its blocks.
-It is also lost if the node dies or evicts the session before the next look, or loses its lease in that save. `aChangeInPlaceToAnOutdatedObject…` shows the first.
-Looking cannot refuse a write that has already returned. Only a barrier on each write could.
-
-## A barrier was built, and undone
-
-It is in the commits "Save or refuse each write to a kept copy as it is made", "Hear of a library's changes to a kept copy's collections" and "Leave a copy to the block that is changing it".
-The agent told of each write to the application's fields and arrays, and of each call that changes a collection, a `StringBuilder` or a library's object. Such a write then saved the copy before its thread went on, or threw.
-Under a shared lock or the copy's own monitor, that waited for the block's end.
-
-It did end the loss. Of 44 cases with 18 kinds of write, 37 failed without it and none with it. Under 35 s of concurrent requests and workers on two nodes, none of 2,609 confirmed changes was lost.
-It missed the JDK's own writes, as by a `Formatter`. An uncached Spring Boot start took about 6% more processor time for the hooks in libraries alone.
-
-But a model acting as a tester found that it broke plain programs, with no fault:
-
-| The program | Without the barrier | With it |
-|---|---|---|
-| A cart holds an object of the node's own catalog, and another node changes the cart | Works | Every later write to that object throws, for all visitors |
-| A worker calls `add`, which makes two writes, and then `setAttribute`, while another node adds too | 147 calls, all whole | The lock leaves between the writes. After 87 calls the count was 173 for 195 items, 21 of them twice |
-| A worker adds 10,000 rows, and then sets the attribute | 26 ms | 3,194 rows after 25 s |
-| A worker changes the copy, and then signals a request that waits on another node | 8 ms | Both stall for 20 s |
-| A worker fills the copy inside `heap.snapshot` | Saved | Throws |
-| A worker reads, changes and sets the attribute under the session's mutex | Works | Always throws, though the change is saved |
-
-The last two could be mended. The first four come from the design. One write does not tell whose object it is, or where the program's change ends. Saving later than the write
-is looking again, and cannot refuse. Refusing only writes to objects that are known to be outdated keeps the first failure, and misses those that the node has not yet heard of.
-Those faults are commoner than the loss, so the barrier was removed. `CopiesIT.anObjectOfTheNodes…`, `aWorkersFirstWrite…` and `aWorkerMayChange…` keep such programs working.
-
-**No fix is left to try.** A write that returns with no hook cannot be refused or saved before a crash, and a hook on each write broke the programs above.
-A barrier only under shared locks misses these writes, which take none. Merging an outdated object's change into the newer copy would invent a state: two threads that each add one to a count both write the same number.

@@ -1,0 +1,35 @@
+# A thread that was told of a write from inside the writer's block read the old value
+
+Ended by [one rule](../decisions/rule-only-tasks-see-drafts.md). This page tells of the fixes before it.
+
+**Found** by a model, in the search for the bugs of `61f5d626`.
+
+Partly fixed: for the application's synchronizers, and for all the JDK's futures.
+
+**How it showed.** `synchronized (order) { order.status = "paid"; latch.countDown(); }`, and the waiting thread then read "new". Likewise with a volatile flag, a monitor or a derived future.
+
+**Cause.** The write is a draft until the release, and only pools, threads and queues made a task.
+
+**Fix.** There are two kinds of signal.
+
+- A latch, barrier, phaser, exchanger, future or empty semaphore that the application signals makes the waiter a task. The writer then ships no more sections until it leaves its lock.
+- A monitor, an explicit lock, a condition, a semaphore that is a limiter, a volatile field, an atomic, a concurrent collection, or the completion of any future only notes the section at that object. A thread that passes there later, and reads a slot which the section has written,
+  waits until that is saved. It stops after 1 s, or if it holds the writer up, and then reads what is saved.
+
+**Not chosen.** Tasks for the second kind too: every request passes a controller's monitor, so none would ship, and unlocked readers would see half a batch beside any counter.
+Making the reader a task after its wait was built twice, for every reader and then for blocks that had set a boolean. Both [showed half a block](unrelated-flag-shows-half-block.md).
+Only waiting fails whenever the writer waits for the reader. Waiting at the signal, and not at the read, would run a node's requests one after another.
+
+**Cost.** A hook at each such use in the application. A section that has passed one takes the node's mutex for each further write. A writer that waits for its reader waits 1 s.
+
+**What remains.** Each has a test that is expected to fail.
+
+- A block that lasts over 1 s, or waits for the reader, shows its drafts only to its tasks. Java demands the new value there, and the brief forbids part of a batch, so only an exception could serve both. That failed ordinary requests.
+- A library's or the JDK's own lock or volatile field, as in a `Vector`, passes nothing on. Nor does a method reference to an atomic, or a queue's `isEmpty`. Nothing tells it from a logger's, so every log line in a block would order all threads after it, and a slow block would hold up all who read its writes.
+- A told thread's shipped section or delegated call stays in place only if it is given the written object. Keeping all in place would move a hot lock for each request.
+- The application's subclass of a JDK queue, concurrent collection or lock passes nothing on, since the hooks are in the classes that stand in for the JDK's own. A model acting as a tester of the clients found that. The last release has it too.
+
+**Test.** `SignalsIT`, `OrderingsIT`, `ToldCallersIT`.
+
+**Left to try.** Two fixes, neither built. For a shipped section, send the written ids with the call, and have the holder decline if it has read one; that changes the protocol.
+For subclasses, hook the application's calls by the receiver's type. For a slow block and a library's lock, none is left.

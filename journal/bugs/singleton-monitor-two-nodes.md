@@ -1,0 +1,51 @@
+# Updates under a service's own monitor were lost on two nodes
+
+Fixed for locks, but for writes that rest on other data, and together with `early-read-of-old-version`. Where threads are kept apart with no lock, no fix is possible.
+[A later rule](../decisions/rule-unshared-locks.md) covers executors with one thread, atomic bodies and every spelling of a limit.
+
+**How it showed.** `synchronized void sell() { show.setSold(show.getSold() + 1); }` in a singleton is exact on one JVM. On two nodes, 400 calls returned and the heap had about 300.
+Volatile fields, atomics and concurrent maps did the same.
+
+**Cause.** Reads under an unshared lock were forgotten at each shared lock or volatile read, the setter's lock excused the other node's change, and buckets were never checked.
+A read of an old version, in a getter's moment, was not noted as old.
+
+**Fix.** While a thread holds an unshared lock, the node keeps a digest of what it last saw in each field, element and key. A write is refused, as it is drafted, if the place now holds
+something else and another node has changed it. A new read replaces the digest, so double checks and atomic calls pass.
+
+Listing reads by object, as a section does, was not enough. `put` reads its map too, which would hide the change, and a change to one key would refuse a write to any other.
+So collections name the key that they used.
+
+**Other locks.** At first only monitors and the application's own `ReentrantLock`s counted. Now every woven class, a library's too, reports its calls on the JDK's
+exclusive locks. Hooking those classes themselves would have put a thread-local look-up into every executor and queue. Tomcat is left out: it holds a connection's lock for a whole request,
+so no request could have shipped. A semaphore is a lock until it shows a second permit or is released by a thread that does not hold it. Otherwise a signal would leave its receiver locked for good.
+A run-once gate did just that at first, so a permit that has never come back counts only until the end of a method that also releases it.
+
+**Other writes.** A `getAndSet` is judged as a `set`, unless its result is used and its value is a constant: `if (n.get() > 0) send(n.getAndSet(0))` is right on two nodes.
+An addition is judged against the size that the program last asked for. Only a collection's shell can note that, since `add` itself calls `size`.
+
+No object holds the size of a concurrent hash map, so a thread that has counted one takes a turn to add, and counts again.
+
+**What no check can see.** Threads may be kept apart with no lock: by one executor thread, or by a protocol of their own, such as a spin on a flag or a coroutine's mutex. And a write may rest on a read of some other place.
+A thread that calls `getSold()` and then `setSold(5)` is right on two nodes, and the heap sees the very same calls from one that has worked out the 5. Under a lock we refuse both, since the lock says that the read matters.
+With no such sign, refusing would fail every request that overwrites what its pool thread once read.
+
+**A function that ignores the old value.** Under an unshared lock, `n = count.get(); count.updateAndGet(x -> n + 1)` lost updates, and so did such a `compute` or `merge`.
+The agent now marks a lambda that never loads that parameter (`BlindFunctionWeaver`), and the call is judged as a `set` or a `put`.
+
+**A limit on an atomic.** Found while fixing that: `if (sold.get() < limit) sold.incrementAndGet()` oversold. Where a comparison decides whether its method adds to an atomic, the node notes the range of values with the same outcome (`NumberWeaver`, `UsedNumbers`).
+The addition is refused if another node has moved the value out of it. A comparison in another method than the `get` or the addition is not seen.
+
+**Needless refusals.** Any `size()` refused the next addition if another node had added meanwhile, which in a tight race was 20 to 50% of calls. Now a size that is only logged is not noted,
+and one that is only compared is noted as such a range. Nor is a view that is made only to remove from. A size that leaves its method, or a walk, still counts:
+`save(list.size())` may number a ticket or feed a gauge, and whether the number matters is undecidable in general. Saving both would hand out one ticket twice.
+
+**Other data.** The commit "Try refusing a write if any data read under its unshared lock has changed" built the check. It caught the staged case, but refused three right programs of `LocalLockIT`.
+And in a tight race of `if (a + b < limit)`, with one node adding to each, both still passed in 102 of 200 rounds, since neither had heard of the other's write yet.
+
+A check by the servers would close that race, but no check can spare the right programs. `aWriteThatRestsOnOtherDataIsSavedIfItOutlastsTheKeptGrant` and `aWriteThatRestsOnASettingIsNotRefusedAsThatChanges` differ only in what the number means: a count of sales, or a switch that closes them.
+Refusing both would fail a correct request whenever a setting changes. The same holds for `n = count.get(); count.addAndGet(-n)`, which is right beside other nodes' additions, and wrong beside another such drain.
+
+**Cost.** Under an unshared lock, each read of a field takes the node's mutex, and nothing ships. A write that ignores what the thread read may now be refused, if another node raced it.
+A `size()` that is compared or logged gains two or three static calls, which do nothing on an unshared collection. More library methods are woven, and each call on a JDK lock costs a thread-local look-up.
+
+**Tests.** `LocalLockIT`, `UsedNumbersIT`.

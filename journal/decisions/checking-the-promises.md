@@ -1,0 +1,181 @@
+# Checking a record of calls against each promise
+
+**The problem.** The tests and the chaos command were written with the code, and share its blind spots. [verification/promises](../../verification/promises/README.md) takes its list from the
+requirements and the manual, records what clients send and get back under faults, and judges that record. A whole deck of faults takes half an hour or more, so CI only lints it.
+
+## Runs
+
+A run asks for three cores. Those marked "starved" got 0.6 to 2, measured every 5 s. In no run was a saved change lost or doubled, and no lock had two holders.
+
+| Commit | Stripes | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| 7ef8007c | 4, with JDK 25, starved, before the new checks | 1046272672 | 7, stopped by hand at 50 s a fault | 83,516 | `moment` 3, `moment-existed` 4, `quiet` 1; `recovering` by the stop |
+| 7ef8007c | 2, starved, a trial of the new checks | 1 | 6, stopped by hand | 47,171 | `moment` 2, `moment-existed` 3, `failover` 3; `recovering` and `fair` 2 by the stop |
+| d1748479 | 4, `PACE=1000` | 862911531 | None. Stopped as it started, to make three kinds of request keep their pace | | Not judged |
+| d1748479 | 1, starved for its first minutes | 538197318 | All 47 | 526,487 | `quiet` 1. Before the judge was corrected, also `truthful` 1 and `additions` 1 |
+| d1748479 | 4, with JDK 25, `PACE=1000`, starved for its first minutes | 862911531 | All 55 | 316,275 | `polled` 1, `final-fields` 11, `truthful` 2, `quiet` 2, `recovering` 1. Before the judge knew of seals, also `moment` 10 and `moment-existed` 11 |
+| 800b2c1d | 4 | 983790984 | 27, in 780 s | 344,469 | `final-fields` 6 |
+| 4202c473 | 4, with JDK 25, on five cores | 363747410 | All 55, and 20 of them again, in 1,380 s | 925,255 | `moment` 395, `moment-existed` 551, `final-fields` 2 |
+| 4202c473 | 1 | 829822937 | All 47 | 533,411 | `moment` 439, `moment-existed` 575, `truthful` 2 |
+| 4202c473 | 1, a control with no tasks | 829822937 | None, for 60 s | 57,169 | `moment` 53, `moment-existed` 71, in 166 renderings |
+| 4202c473 | 1, a control with no tasks and no hot sections | 829822937 | None, for 45 s | 45,066 | None, in 120 renderings |
+
+`PACE=1000` makes most pauses ten times as long. It was chosen so that a whole deck would end on starved cores, and does not replace a run at the usual pace.
+
+## What they found in the product
+
+The causes come from reading the code beside the record.
+
+| Check | What happened | Likely cause |
+|---|---|---|
+| `moment` | Renderings that began 1 to 2.2 s into a slow failover printed half of a batch | `Soundings` skips a stripe as soon as its lease lapses, which breaks the seal |
+| `polled` | In three failovers in a row, a timed poll found a full queue empty. That stripe had acknowledged its node's write 1.8 s before | Only a renewal resets the time that `Lease.isAway` counts |
+| `final-fields` | Reads that began in the first 1.3 s of an outage waited it out, or threw | `FieldAccess` asks whether the stripe serves only before the read begins to wait |
+| `truthful` | A signalled reader threw `UnshareableException` after 5 s of an outage | `DraftWaits` allows only for the stripes of the block's locks, and this block was stalled on another |
+| `truthful` | A lock around a snapshot threw `PartlySavedException`, with nothing written | A parallel stream's unfinished forks count as saving, though in a snapshot they cannot write |
+| `quiet` | Renderings took about 40 s while the run was starved, and threw since their moments were over 30 s old | A sealed rendering keeps its moment while it queues for each lock |
+
+The first cause is not confirmed. On one stripe, nine renderings that began while all servers were paused did not tear, perhaps since the first read waits for the lease. Several stripes were not tried.
+The three `failover` calls took 8.6 to 10 s. No control shows that starvation alone caused them.
+
+### At 4202c473
+
+**`later-block-splits-rendering`.** On one stripe, 575 of 1,464 renderings showed no one moment, and 11 of them half of an `atomically`. On four, it was 551 of 1,816, and 8 showed half of a batch.
+That needs no fault. No call, snapshot or backup did so.
+Since f4816bab, a lock starts a new moment once a block under it has handed over a task, or written after saving a part. The load has both kinds: the parents of tasks, and the callers of hot sections.
+With neither, no rendering was split. The manual gives this as a limit, but the lock does not record when its block began. So a block that began after the rendering, and cannot have set it off, splits it too.
+The judge was not changed, so its counts include the documented cases, and could hide a rare second cause.
+Test: `RenderingLocksIT.aRenderingKeepsItsMomentBesideALaterBlockThatHasATask`.
+
+**`snapshot-fork-claims-save`.** A lock around a snapshot still throws `PartlySavedException` with nothing written. `Tasks.fork` leaves a snapshot's fork uncounted. But a fork from a thread outside the pool
+also passes the pool's own hook, and `Tasks.handOver` counts it. The test of that fix forks from the pool's thread.
+Test: `RethrownRefusalsIT.norDoesASnapshotsForkFromAPlainThread`. It is [now fixed](../bugs/snapshot-fork-claims-save.md).
+
+**`final-field-waits-for-lease`.** Twice, a read of a final field began as its node went deaf, and returned the right value after 2.05 and 2.07 s. The check allows 2 s.
+No connection closes in that fault, so `FinalReads` [waits until the lease lapses](../bugs/final-field-throws-in-outage.md). No read waited out an outage or threw. No test is expected to fail for this.
+
+The four stripes never reached `never-stale-in-outage`, and had only 5 timed polls under a lock of a stripe that was away.
+
+## Changes to the judge
+
+| Change | Why | Instead it demands |
+|---|---|---|
+| A task excuses `PartlySavedException` only if it had not ended 0.5 s before | It was asked before the release, which can stall | |
+| A parallel stream in a snapshot, and a bell's last wait, excuse nothing | Both could hide a false claim. The first did | The final audit reads each bell |
+| Only the queue's own stripe excuses an empty poll | The manual promises that | |
+| A rendering that begins while its node is kept from a stripe may show two moments | It has no seal, by design. A failover is no excuse | Each cell is whole and fresh, and none is older than one before it |
+| A block with an addition may take effect and throw `PartlySavedException` | A wrong guess: the addition saves the block, and the release can then find the lease expired | The whole block is saved |
+| `restore` gets `--no-clock-ran-ahead` | It refuses without an option. `--highest-token` would tell it the answer | Tokens rise, as before |
+| A pause ends when the run does | `recovering` broke over a thread that was in the load's own pause, of up to 50 s at `PACE=1000` | |
+
+## Excusing a split rendering
+
+The first excuse ran from 3 s before a fault until 6 s after it, and covered 205 of 1,349 renderings on four stripes at d1748479. The manual allows two things, and each now has its own evidence.
+
+| The manual | The evidence | Covered, at 3925b333 and 1e249948 |
+|---|---|---|
+| No seal, once a stripe has been silent for 3 s in an outage, or 10 s otherwise | The gaps between the answers to that node's bystander on that stripe | 69 of 3,073 on one stripe; 96 of 1,065 on four, whose deck was mostly cuts |
+| A new moment at a lock with an exposed block inside | The load notes each such block. A message's delay is taken to be the slowest bystander's write in that second | 2,352 and 878 |
+
+The second is wide because nearly every block of the load is exposed, and on starved cores blocks and delays are long. So the `shown` cells were added, whose blocks seldom are. They had every violation.
+
+## TLS, web sessions, damaged disks and bookings
+
+| Choice | Why |
+|---|---|
+| A cart and a booking are ledgers, like a cell | Every check of cells then judges them, with no second judge |
+| Bookings and purses are born all through a run | Only a young object has been under one lock alone. A fixed set would meet another lock in its first second |
+| A disk is damaged while the third server lags, and its server is then made the active | With two good copies and a mirror that never serves, a wrong repair would not show |
+| Each process has its own copy of its credentials | With one directory, all would rotate at once |
+
+Each run had four cores of a busy machine, and filled them: a bystander's write took about 130 ms at `PACE=100` and at 500. Lowering the nodes' priority did not help. So these ran at `PACE=1500`.
+
+| Commit | Stripes | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| fc439e74 | 2, TLS, `PACE=500` | 1 | 11 | 87,444 | `moment` 81, `moment-existed` 121, before `later-block-splits-rendering` was fixed |
+| fc439e74 | 1, TLS | | 9 | | Not judged: the node that forces snapshots wrote for too long, and the run gave up on it |
+| 3925b333 | 1, TLS | 296578492 | 26 | 164,579 | `moment` 58, `moment-existed` 42 |
+| 1e249948 | 4 | 125752358 | 20 | 115,596 | `moment` 16, `moment-existed` 14 |
+| 1e249948 | 1, a control with shipping off | | None | 64,944 | `moment` 2, `moment-existed` 2, in 1,426 renderings |
+| e6bdcc2d | 1, only bookings, purses, hot sections and bystanders, at `PACE=100` | 116879748 | 7 | 25,185 | None |
+
+**`unsent-offer-exposes-block`.** An inner section is offered for shipping, and then runs in place. `Calls.send` has already noted a saved part, so the section's own writes expose the outer block.
+A rendering that begins meanwhile then shows half of its batch. A program with one such block splits a rendering each time, and not with shipping off.
+
+The control's two splits are not explained. Both were on the node with the smallest cache, and an exposed block entered 113 and 254 ms after each began. The rendering may have reached its round trip that late. The judge was not loosened.
+
+## Lanes and speculation
+
+The load's hot sections all write one ledger, so they conflict. `Seats` adds sections that can speculate. A holder's look is recorded as of the end of its stay, so a sale beside it breaks `fresh`.
+The judge caught four doctored lines: a lost sale, a doubled one, a map that disagrees with its counter, and a sale beside a holder.
+
+| Seats, with only bystanders beside them | Speculated |
+|---|---|
+| Two maps of 24 seats, each seat an object, and a holder every 0.5 s | 126 of 1,577 sales |
+| Maps of 128 seats in flat arrays, new every 10 s, and a holder every 2.5 s | 4,496 of 5,959 |
+
+Both runs below were at 890cdc1d and the usual pace, side by side for 706 s, on five and seven cores of a busy machine. No saved change was lost or doubled, and no lock had two holders.
+
+| Stripes | Seed | Faults | Calls | Through lanes | Speculated | Shipped | Broken |
+|---|---|---|---|---|---|---|---|
+| 1 | 209696789 | 41 | 536,828 | 246,320 of 850,163 locks | 5,585 | 48,595 | `moment` 29, `moment-existed` 26 |
+| 4 | 468216807 | 31 | 442,956 | 234,236 of 643,075 locks | 0, by design | 27,464 | `moment` 7, `moment-existed` 6, `fair` 2, `final-fields` 1 |
+
+Both played kills, wipes and rollbacks of actives, failovers in a row, damaged disks, outages of a stripe, lost packets, killed and frozen nodes, switchovers and backups. Four stripes also had cuts between stripes, an eviction and a rolling restart.
+Not tried: the rest of each deck, TLS, JDK 25 and virtual threads. One stripe had no eviction, and four never reached `never-stale-in-outage`.
+
+| Finding | What is known |
+|---|---|
+| A refused speculation exposed its outer block | Found by reading. A program with one such block split a rendering in 2 of 2 runs, and not with shipping off. 141309a1 fixes it, after these runs began |
+| 31 split renderings on one stripe | All of the `shown` cells, beside nested blocks. That fits the bug above, but the record does not say which calls speculated |
+| 7 split renderings on four stripes | **Not explained**, and not that bug, since nothing speculated. All were of the `shown` cells, took 3.9 to 8.4 s, and began in or just after a fault. In six, an exposed block entered 52 to 478 ms after the start. In one, none did for 6.6 s |
+| `fair` | [Since fixed](../bugs/fair-waiter-overtaken.md). The overtaken waiters had asked 1.02 and 1.11 s earlier. The judge takes a place to be saved after 1 s |
+| `final-fields` | A read began 0.4 s before its node was cut off, and returned the right value after 2.46 s. It has the shape of `final-field-waits-for-lease` |
+
+At 6c037a6d, with that fix, the program printed one moment in 2 of 2 runs. But the whole load without the web nodes, on one stripe and with no fault, still split 1 of 498 renderings, in 90,688 calls.
+It took 4.0 s, and was of the `shown` cells. It and the seven had [two causes, both in the product](../bugs/slow-rendering-splits.md).
+
+## Moves, covers, watches and permits
+
+| Choice | Why |
+|---|---|
+| A move's partitions go back within the fault | The judge takes each cell to lie where it was placed. So no other fault meets a changed layout |
+| Covers and speculations across stripes are counted from `DEBUG` lines | A metric would have changed the wire |
+| A watch's call is due by the second recovery after the change | The deck leaves a second between faults, so a limit on calm time would seldom apply |
+| One name has a single permit | A permit that a dead node kept would then break `recovering` |
+| A restarted rendering's excuses count from its last start | The manual says that it begins then. Before, a block that was inside at its first start excused it, and one at its last start did not |
+
+The judge caught four doctored lines: a failed move, a watch with no calls, calls that overlap, and a permit that is held twice. None tests the change to the excuses.
+
+The machine was busy. The cores in the last three rows are what those runs got, as measured.
+
+| Commit | Stripes | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| 93a1ddda | 3, before the new checks | 843333098 | 8 | 181,312 | None, also with the new excuses |
+| ca53b426, before a rebase | 3, beside a build | 602480709 | 1 move, stopped by hand | | Not judged. Its record has `moved` 1 |
+| The same | 2, `PACE=1000`, no web nodes | 9846006 | The 3 moves | 68,555 | None |
+| ca53b426 | 4 | 702006886 | A frozen node and 1 move, stopped by hand | | Not judged. Its record has `moved` 1 |
+| ca53b426 | 1, no web nodes | 528598342 | 8, mostly of nodes | 119,018 | None |
+| ca53b426 | 1, on about 4 cores | 513891843 | 36 | 505,750 | `moment` 1 and `moment-existed` 1, in one rendering |
+| ca53b426 | 4, on 1.1 cores near its end | 244182775 | 2, and it ended there | 36,767 | `moment` 1, `recovering` 1, `failover` 3, `fair` 2 |
+| ca53b426 | 4, a control on 3.4 to 7.6 cores | 244182775 | 16 | 239,378 | None |
+
+The last two had no moves, full store or `DiskFaults` in their deck. Not tried: TLS, JDK 25, virtual threads, adding or removing a stripe, and the fixes that followed ca53b426.
+
+| Reached | One stripe | The control on four |
+|---|---|---|
+| Covers begun, and recalled | | 30,457 and 1,145 |
+| Speculations, and those across stripes | 5,046 | 866 and 422 |
+| Shipped sections | 44,385 | 12,260 |
+| Cases of `watched`, and of `permits` | 48,959 and 5,334 | 9,674 and 2,400 |
+| Renderings, and those with no excuse at any lock | 2,277 and 179 | 756 and 27 |
+| Untried, beside `moved`, `switchover` and the checks of TLS | The three of `spared`, `evict`, `stops` | `timeout`, `never-stale-in-outage`, `damaged-disks` |
+
+Every other check was kept. In no judged run was a saved change lost or doubled, and no lock had two holders.
+
+| Finding | What is known |
+|---|---|
+| A rendering of 30.3 s showed half of a batch, on four stripes | **Not explained**, and starvation excuses no wrong answer. Its first cell is from 24 s after its start, and it logged no new start. Another node expired meanwhile. The first exposed block entered 6.7 s after it began. It is `slow-rendering-splits` |
+| A rendering of 2.1 s did so on one stripe, just after a full store | **Not explained.** It split at a lock that another node's exposed block entered 473 ms after it began, and the judge allowed about 445 ms. So it may be the manual's margin, with a longer delay than the bystanders showed. The judge was not loosened |
+| At the usual pace, neither of two moves ended in 90 s | All 38 and 50 lulls failed. In the first run they waited for nodes to end their calls, which took 0.7 s on average if delegated, and 1.4 s if shipped. A lull lasts 250 ms and never grows. At `PACE=1000`, all six moves ended. It is `overloaded-heap-cannot-move` |
+| `recovering`, `failover` and `fair` | All are limits on time: four loops were not served for 60 s, three writes took 8.2 to 9.2 s, and two waiters got no permit in 15 s. Every thread ended. The control passed the same two faults, so starvation is the likely cause |
