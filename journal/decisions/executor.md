@@ -55,7 +55,7 @@ A node therefore keeps its own date while that is within what the lag could expl
 
 ## What was measured
 
-[executor.md](../../docs/guides/executor.md#times) has the table for one stripe, which is from before the change below. Three million waiting tasks slowed nothing. The rate of 15,000 was missed:
+[feature-timings.md](../measurements/feature-timings.md#the-executor) has the table for one stripe, which is from before the change below. Three million waiting tasks slowed nothing. The rate of 15,000 was missed:
 five JVMs on 4 shared cores scheduled and ran about 4,200 a second. Nothing has been profiled, or run on more cores.
 
 On four stripes, tasks with a delay of 5 s did far worse than those with none. The likely cause: each second needs new pages, and every thread that found none made its own, so a slow agenda got more visits, for nearly empty pages.

@@ -3,7 +3,7 @@
 `CollectionTimings` and `CoordinationTimings` time every feature through a program's own calls. Five rows
 stood out from their neighbours. Each pair below is one run before and one after, on a busy machine, where
 rows that did not change moved by up to a half. Current figures are in
-[collections.md](../../docs/guides/collections.md#times) and [coordination.md](../../docs/guides/coordination.md#times).
+[feature-timings.md](../measurements/feature-timings.md#collections) and [feature-timings.md](../measurements/feature-timings.md#coordination).
 
 | Call | Before | After | Cause |
 |---|---|---|---|

@@ -31,7 +31,7 @@ A map has no stamp, and keeping one would tax every put. The active keeps a flag
 
 ## Numbers
 
-[The manual](../../docs/guides/watch.md#times) has the second run of `WatchTimings`. In its last 12 alternating pairs, three watching nodes left the writers 85% of their median rate, and single pairs ranged from 54% to 119%.
+[The manual](../measurements/feature-timings.md#watches) has the second run of `WatchTimings`. In its last 12 alternating pairs, three watching nodes left the writers 85% of their median rate, and single pairs ranged from 54% to 119%.
 The watchers shared the writers' 3 cores, so the run cannot say how much of that loss would remain on machines of their own.
 
 The first run was useless for this: over five pairs, the unwatched rate rose from 875 to 12,157 as the compilers caught up.

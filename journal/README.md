@@ -1,0 +1,177 @@
+# The journal
+
+Why OneHeap is built as it is: each problem, the options that were tried, their numbers, and the wrong guesses.
+An entry describes the code of its time. Where it differs from [the manual](../docs/README.md), the manual is right.
+
+## Decisions
+
+The second column names the part of an entry that later work has replaced.
+
+### Sharing objects
+
+| Entry | Superseded |
+|---|---|
+| [Weaving and object layout](decisions/weaving-and-object-layout.md) | Leaving libraries alone, by [weaving-libraries.md](decisions/weaving-libraries.md) |
+| [Weaving libraries](decisions/weaving-libraries.md) | |
+| [Code that cannot be woven, and writes that race the sharing](decisions/weaving-unwoven-code.md) | |
+| [Every hook in the JDK must find its place](decisions/rule-jdk-hooks-must-match.md) | |
+| [Two agents stay out of each other's code](decisions/rule-other-agents.md) | |
+| [Sharing the JDK's everyday types](decisions/everyday-types.md) | |
+| [State that a store accepted and did not save](decisions/accepted-but-not-saved.md) | |
+| [What a new field holds in an older object](decisions/added-fields.md) | |
+| [Collections](decisions/collections.md) | |
+| [Large collections and long walks](decisions/large-collections.md) | |
+| [Leads that had no case: collections, and the manual's limits](decisions/leads-in-collections-and-java.md) | |
+| [Volatile fields and atomics](decisions/atomics.md) | |
+| [Waiting, explicit locks and queues](decisions/coordination.md) | |
+| [Errors at any depth](decisions/errors-at-any-depth.md) | |
+
+### What threads see and save
+
+| Entry | Superseded |
+|---|---|
+| [What a node keeps for an object](decisions/node-versions.md) | |
+| [Whole blocks, and locks that an exception skips](decisions/whole-blocks.md) | |
+| [Reading one moment, and asking whether a lock is in use](decisions/snapshots-and-probes.md) | Keeping old versions only for an open snapshot, by [moments.md](decisions/moments.md) |
+| [Keeping old versions for moments](decisions/moments.md) | |
+| [Which reads share a moment](decisions/one-moment-calls.md) | Locks in a rendering, by [rule-sealed-renderings.md](decisions/rule-sealed-renderings.md) |
+| [A rendering's lock shows an older moment only while nothing can tell](decisions/rule-sealed-renderings.md) | |
+| [Work that a thread hands to other threads](decisions/helper-threads.md) | Workers behind a queue, by [rule-only-tasks-see-drafts.md](decisions/rule-only-tasks-see-drafts.md) |
+| [Only a block and its tasks see its unsaved writes](decisions/rule-only-tasks-see-drafts.md) | |
+| [Refusing lost updates](decisions/lost-updates.md) | Extended by [rule-unshared-locks.md](decisions/rule-unshared-locks.md) and [rule-object-header.md](decisions/rule-object-header.md) |
+| [An unshared lock guards one node, so the node keeps its grants and checks the write](decisions/rule-unshared-locks.md) | |
+| [What the store knows of each object](decisions/rule-object-header.md) | |
+
+### Hot locks
+
+| Entry | Superseded |
+|---|---|
+| [Locks that move between nodes](decisions/moving-locks.md) | |
+| [Keeping a hot lock in one place](decisions/delegation.md) | |
+| [Outlining sections, and guarding them](decisions/outlining-and-guards.md) | That a log line traps, by [shipping-sections-that-log.md](decisions/shipping-sections-that-log.md) |
+| [Shipping a section: the node and the stripe](decisions/shipping.md) | |
+| [Shipping sections that log](decisions/shipping-sections-that-log.md) | |
+| [The seat step: shipping, and running it without its lock](decisions/speculation.md) | That several stripes only ship, by [speculation-across-stripes.md](decisions/speculation-across-stripes.md) |
+| [What a speculation's read set does not cover](decisions/speculation-unchecked.md) | |
+| [The seat step across stripes](decisions/speculation-across-stripes.md) | |
+
+### Web sessions and services
+
+| Entry | Superseded |
+|---|---|
+| [Web sessions](decisions/web-sessions.md) | Saving through a spare lock, by [rule-save-before-output.md](decisions/rule-save-before-output.md); which attributes are copied, by [rule-share-or-refuse.md](decisions/rule-share-or-refuse.md) |
+| [Whose object a copied attribute is](decisions/session-copies.md) | |
+| [No byte reaches the container before the save](decisions/rule-save-before-output.md) | |
+| [A session attribute that can change is shared, or refused](decisions/rule-share-or-refuse.md) | |
+| [The path of a web request](decisions/web-request-path.md) | |
+| [An executor whose tasks take effect once](decisions/executor.md) | |
+| [A cache with a life and a limit](decisions/cache.md) | |
+| [Watching an object](decisions/watch.md) | |
+| [Permits that end with their node](decisions/permits.md) | |
+
+### One stripe
+
+| Entry | Superseded |
+|---|---|
+| [Two mirrors, and how views change](decisions/two-mirrors.md) | |
+| [The log and its snapshots](decisions/log-and-snapshots.md) | |
+| [A failed sync of the data directory is final](decisions/rule-failed-directory-sync.md) | |
+| [The object store](decisions/object-store.md) | The object's header, by [rule-object-header.md](decisions/rule-object-header.md) |
+| [The stripe's core](decisions/stripe-core.md) | |
+| [Refreshing a copy](decisions/refreshing-copies.md) | |
+| [Collecting garbage](decisions/garbage.md) | |
+| [Large batches and objects](decisions/large-batches.md) | |
+| [A slow active](decisions/slow-active.md) | |
+| [Failing over at speed](decisions/failing-over-at-speed.md) | |
+
+### Many stripes
+
+| Entry | Superseded |
+|---|---|
+| [One heap on many stripes](decisions/stripes.md) | |
+| [Stamps and floors](decisions/stripes-floors.md) | A floor for each thread, by [unshared-signal-misses-change.md](bugs/unshared-signal-misses-change.md); most waits for a floor, by [covers.md](decisions/covers.md). Stamps now keep up with the date |
+| [A node's batches and calls over several stripes](decisions/stripes-parts.md) | |
+| [A stripe's part of a batch](decisions/stripes-prepare.md) | |
+| [Garbage across stripes](decisions/stripes-garbage.md) | |
+| [Setting up, and backing up, several stripes](decisions/stripes-topology.md) | A fixed number of stripes, by [list-of-stripes.md](decisions/list-of-stripes.md) |
+| [Upkeep, waits and bytes on many stripes](decisions/stripes-trips.md) | |
+| [Covers: reading a cached session without asking its stripe](decisions/covers.md) | |
+| [Changing the list of stripes while the heap serves](decisions/list-of-stripes.md) | |
+| [Moving partitions](decisions/moves.md) | |
+
+### Operating
+
+| Entry | Superseded |
+|---|---|
+| [Backup, switchover and eviction](decisions/operations.md) | Tokens after a restore, by [tokens-fall-after-restore.md](bugs/tokens-fall-after-restore.md) |
+| [A backup that follows](decisions/backup-that-follows.md) | |
+| [Levels, so that releases can roll](decisions/levels.md) | |
+| [Seeing a heap without slowing it](decisions/monitoring.md) | |
+| [Security and configuration](decisions/security.md) | |
+| [One setting for a server's memory](decisions/server-memory.md) | |
+
+### Speed
+
+| Entry | Superseded |
+|---|---|
+| [The main job and its target](decisions/main-job-and-target.md) | |
+| [Measuring fairly](decisions/benchmark-method.md) | |
+| [Rebuilding a request's path](decisions/rebuilding-the-request-path.md) | |
+| [What a request costs a node](decisions/node-speed.md) | Its figures, by [rebuilding-the-request-path.md](decisions/rebuilding-the-request-path.md) |
+| [A node's threads and its mutex](decisions/node-threads.md) | Waking callers, by [serving-sleeping-callers.md](decisions/serving-sleeping-callers.md) |
+| [Visits to the node's mutex](decisions/visits-to-the-mutex.md) | By [lanes.md](decisions/lanes.md) |
+| [Who makes a sleeping thread's call](decisions/serving-sleeping-callers.md) | |
+| [Lanes: a plain section with no mutex](decisions/lanes.md) | |
+| [What a read of a field costs](decisions/field-reads.md) | |
+| [A request for an object that is on another node](decisions/away-path.md) | |
+| [Shortening a node's young collections](decisions/node-pauses.md) | Strings and `==`, by [strings-without-interning.md](decisions/strings-without-interning.md) |
+| [The compiler, the survivors and the hot locks](decisions/compiling-and-survivors.md) | Its pauses, by [cards-and-weak-entries.md](decisions/cards-and-weak-entries.md) |
+| [Strings without interning](decisions/strings-without-interning.md) | |
+| [Visits to another node's session, and what they leave in a pause](decisions/bundles-in-the-cache.md) | |
+| [What a node's pause and its reads really spend on](decisions/cards-and-weak-entries.md) | |
+| [The slowest collection and coordination calls](decisions/slowest-calls.md) | |
+| [The server's speed](decisions/server-speed.md) | Its figures, by [server-hot-path.md](decisions/server-hot-path.md) |
+| [The active's thread, a second time](decisions/server-hot-path.md) | Its figures, by [active-cache-misses.md](decisions/active-cache-misses.md) |
+| [The active's thread, a third time](decisions/active-cache-misses.md) | |
+
+### Testing
+
+| Entry | Superseded |
+|---|---|
+| [Simulating the whole system](decisions/simulator.md) | |
+| [Simulating several stripes](decisions/stripes-simulator.md) | |
+| [What the simulator's checker excuses](decisions/simulator-excuses.md) | |
+| [Making the Spin model small enough to search](decisions/view-model.md) | |
+| [Checking the promises on real processes](decisions/chaos.md) | |
+| [Checking a record of calls against each promise](decisions/checking-the-promises.md) | |
+| [Tests of real threads that can fail](decisions/real-thread-tests.md) | |
+| [Tests that can fail by chance](decisions/flaky-tests.md) | |
+| [One queue for all tests](decisions/one-test-queue.md) | |
+
+### The code's layout
+
+| Entry | Superseded |
+|---|---|
+| [The layout of protocol, store, replication and the simulator](decisions/layout-common.md) | |
+| [Layers in the node](decisions/layout-node.md) | |
+| [Layers in the runtime](decisions/layout-runtime.md) | |
+| [The layout of the server](decisions/layout-server.md) | |
+
+## Measurements
+
+These are all of older commits. [benchmarks.md](../docs/reference/benchmarks.md) has the present figures.
+
+- [The baseline](measurements/baseline.md)
+- [One stripe on real machines](measurements/one-stripe-on-machines.md)
+- [What the fixes for wrong answers cost](measurements/cost-of-right-answers.md)
+- [What the fixes after 61f5d626 cost](measurements/cost-of-format-4-fixes.md)
+- [What the rules for threads, sessions and identity cost](measurements/cost-of-the-rules.md)
+- [Timings of single features](measurements/feature-timings.md)
+- [Timings of operations](measurements/operation-timings.md)
+- [Garbage beside a node that keeps crashing](measurements/crashing-neighbours.md)
+- [Three verdicts of the record that are not explained](measurements/check-under-overload.md)
+
+## Bugs
+
+[bugs/](bugs) has a file for each bug, under its name: how it showed, its cause, and the fix. [known-issues.md](../docs/reference/known-issues.md) lists those that are open,
+and [limits.md](../docs/reference/limits.md) those that became stated limits. Where a decision named `rule-*` lists a bug, it supersedes the earlier fixes in that bug's file.
