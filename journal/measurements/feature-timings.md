@@ -222,3 +222,5 @@ The last two rows are each run's fifth percentile, on two cores of a busy machin
 On the quiet machine, `report` varied from +23% to +105% between runs.
 
 Apart from the start, the programs use only unshared objects.
+
+Hashing the named packages' enums by name added 3 to 5 ns to any enum's `hashCode`.

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Prints the figures in docs/guides/spring.md. It runs only when named: {@code -Dit.test=Speed}.
+ * Times single requests, and the expiry of many sessions. It runs only when named: {@code
+ * -Dit.test=Speed}.
  */
 class Speed {
   private static final Jvm JVM =

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints what the agent adds to a Spring Boot start, and to programs on unshared objects. It runs
- * only when named: see docs/guides/sharing.md. Variants take turns, each in a new JVM.
+ * only when named: see docs/reference/agent.md. Variants take turns, each in a new JVM.
  */
 class AgentCost {
   private static final int RUNS = Integer.getInteger("runs", 5);

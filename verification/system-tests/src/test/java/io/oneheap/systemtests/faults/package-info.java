@@ -1,6 +1,6 @@
 /**
- * The promises under faults, on real processes. docs/reference/promises.md says which test shows
- * which.
+ * The promises under faults, on real processes. docs/internals/verification.md says which test
+ * shows which.
  */
 @NullMarked
 package io.oneheap.systemtests.faults;

@@ -1,2 +1,2 @@
-/** Prints the timings that the docs publish. These run only when named, and assert no speed. */
+/** Prints the timings of single features. These run only when named, and assert no speed. */
 package io.oneheap.systemtests.speed;
