@@ -6,31 +6,51 @@ import java.util.List;
 import org.springframework.stereotype.Component;
 import org.springframework.web.context.annotation.SessionScope;
 
-/** The seats that one visitor holds. It needs no lock of its own, and nothing saves it. */
+/** The seats that one visitor has chosen. It needs no lock of its own, and nothing saves it. */
 @Component
 @SessionScope
 public class Cart {
+  /** The attribute in which Spring keeps this bean. */
+  static final String ATTRIBUTE = "scopedTarget.cart";
+
   private final List<Ticket> tickets = new ArrayList<>();
 
-  public List<Ticket> tickets() {
-    return tickets;
+  /** A chosen seat, whose hold has run out if no seconds are left. */
+  public record Line(Train train, String seat, int fare, long secondsLeft) {}
+
+  /** What a page shows of a cart. */
+  public record Bill(List<Line> lines, int total) {}
+
+  /** One call reads one moment, so the lines add up even while a hold expires. */
+  public Bill bill() {
+    return new Bill(
+        tickets.stream()
+            .map(each -> new Line(each.train(), each.label(), each.fare(), each.secondsLeft()))
+            .toList(),
+        total());
+  }
+
+  public List<Ticket> held() {
+    return tickets.stream().filter(Ticket::isHeld).toList();
   }
 
   public int total() {
-    return tickets.stream().mapToInt(ticket -> ticket.train().fare()).sum();
+    return held().stream().mapToInt(Ticket::fare).sum();
   }
 
-  /** Returns how many tickets were bought. */
-  public int buy(String customer, String passenger) {
-    int count = tickets.size();
-    tickets.forEach(ticket -> ticket.sell(customer, passenger));
-    tickets.clear();
-    return count;
+  public void add(Ticket ticket) {
+    tickets.removeIf(earlier -> !earlier.isHeld());
+    tickets.add(ticket);
   }
 
-  /** Runs on one node when the session ends. */
+  public void remove(Ticket ticket) {
+    tickets.remove(ticket);
+    ticket.train().free(ticket); // Leaving the train's lock saves both changes as one batch.
+  }
+
+  /** Frees the seats that were not sold. It also runs, on one node, when the session ends. */
   @PreDestroy
-  public void freeSeats() {
-    List.copyOf(tickets).forEach(ticket -> ticket.train().free(ticket.seat(), tickets));
+  public void clear() {
+    List.copyOf(tickets).forEach(this::remove);
   }
 }

@@ -1,18 +1,18 @@
 package com.larkspur.shop;
 
 import com.larkspur.shop.Shop.Departures;
-import jakarta.servlet.http.HttpServletRequest;
+import io.oneheap.Heap;
 import java.security.Principal;
 import java.util.List;
 import org.springframework.http.HttpStatus;
 import org.springframework.stereotype.Controller;
 import org.springframework.ui.Model;
 import org.springframework.web.bind.annotation.GetMapping;
-import org.springframework.web.bind.annotation.ModelAttribute;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.server.ResponseStatusException;
+import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 import org.springframework.web.servlet.mvc.support.RedirectAttributes;
 
 /** An ordinary controller. */
@@ -20,32 +20,38 @@ import org.springframework.web.servlet.mvc.support.RedirectAttributes;
 class Pages {
   private static final int LONGEST_NAME = 60;
 
+  private final Heap heap;
   private final List<Train> trains;
+  private final BoxOffice office;
+  private final Fares fares;
   private final Cart cart;
 
-  Pages(Departures departures, Cart cart) {
+  Pages(Heap heap, Departures departures, BoxOffice office, Fares fares, Cart cart) {
+    this.heap = heap;
     this.trains = departures.trains();
+    this.office = office;
+    this.fares = fares;
     this.cart = cart;
-  }
-
-  @ModelAttribute
-  void everyPage(Model model, HttpServletRequest request) {
-    model.addAttribute("cart", cart);
-    model.addAttribute("customer", request.getRemoteUser());
-    model.addAttribute("port", request.getLocalPort());
   }
 
   @GetMapping("/")
   String seats(@RequestParam(defaultValue = "0") int train, Model model) {
     model.addAttribute("trains", trains);
     model.addAttribute("train", find(train, 0));
-    model.addAttribute("seats", find(train, 0).seatsFor(cart.tickets()));
+    model.addAttribute("seats", find(train, 0).seatsFor(cart.held()));
+    model.addAttribute("fares", trains.stream().map(fares::of).toList());
+    model.addAttribute("bill", cart.bill());
     return "seats";
+  }
+
+  @GetMapping("/trains/{train}/seats")
+  SseEmitter liveSeats(@PathVariable int train) {
+    return new SeatFeed(find(train, 0), cart.held()).start(heap);
   }
 
   @PostMapping("/trains/{train}/hold")
   String hold(@PathVariable int train, @RequestParam int seat, RedirectAttributes flash) {
-    if (!find(train, seat).hold(seat, cart.tickets())) {
+    if (!office.hold(find(train, seat), seat, cart)) {
       flash.addFlashAttribute("notice", "Someone has just taken seat " + Train.label(seat) + ".");
     }
     return "redirect:/?train={train}";
@@ -53,7 +59,10 @@ class Pages {
 
   @PostMapping("/trains/{train}/free")
   String free(@PathVariable int train, @RequestParam int seat) {
-    find(train, seat).free(seat, cart.tickets());
+    Ticket ticket = find(train, seat).ticketFor(seat);
+    if (ticket != null && cart.held().contains(ticket)) {
+      cart.remove(ticket);
+    }
     return "redirect:/?train={train}";
   }
 
@@ -63,19 +72,26 @@ class Pages {
   }
 
   @GetMapping("/checkout")
-  String checkout() {
+  String checkout(Model model) {
+    model.addAttribute("bill", cart.bill());
     return "checkout";
   }
 
   @PostMapping("/checkout")
-  String buy(Principal customer, @RequestParam String passenger, RedirectAttributes flash) {
+  String buy(
+      Principal customer,
+      @RequestParam String passenger,
+      @RequestParam int total,
+      RedirectAttributes flash) {
     if (passenger.isBlank() || passenger.length() > LONGEST_NAME) {
       flash.addFlashAttribute("notice", "Give a name of up to " + LONGEST_NAME + " characters.");
       return "redirect:/checkout";
     }
-    int bought = cart.buy(customer.getName(), passenger.strip());
-    flash.addFlashAttribute(
-        "notice", bought == 0 ? "Your cart was empty." : "Have a good trip, " + passenger + ".");
+    if (!office.sell(cart, total, customer.getName(), passenger.strip())) {
+      flash.addFlashAttribute("notice", "Your cart has changed, so nothing was bought.");
+      return "redirect:/checkout";
+    }
+    flash.addFlashAttribute("notice", "Have a good trip, " + passenger.strip() + ".");
     return "redirect:/tickets";
   }
 
@@ -83,7 +99,10 @@ class Pages {
   String tickets(Principal customer, Model model) {
     model.addAttribute(
         "tickets",
-        trains.stream().flatMap(train -> train.soldTo(customer.getName()).stream()).toList());
+        trains.stream()
+            .flatMap(train -> train.sold().stream())
+            .filter(ticket -> ticket.isOwnedBy(customer.getName()))
+            .toList());
     return "tickets";
   }
 

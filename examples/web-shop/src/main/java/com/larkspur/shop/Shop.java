@@ -5,12 +5,14 @@ import java.time.LocalTime;
 import java.util.List;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.cache.annotation.EnableCaching;
 import org.springframework.context.annotation.Bean;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
 
 /** One node of the shop. */
 @SpringBootApplication
+@EnableCaching
 public class Shop {
   /** Today's trains, numbered from 0. */
   record Departures(List<Train> trains) {}
@@ -38,6 +40,8 @@ public class Shop {
                 pages
                     .requestMatchers("/checkout", "/tickets")
                     .authenticated()
+                    .requestMatchers("/revenue")
+                    .hasRole("STAFF")
                     .anyRequest()
                     .permitAll())
         .formLogin(login -> login.loginPage("/login"))

@@ -1,6 +1,7 @@
 package com.larkspur.shop;
 
 import java.time.LocalTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +14,17 @@ public final class Train {
   private final int number;
   private final String destination;
   private final LocalTime departs;
-  private final int fare;
+  private final int baseFare;
   private final @Nullable Ticket[] seats = new Ticket[SEATS];
 
   /** A seat as one customer sees it: {@code free}, {@code mine} or {@code taken}. */
   public record Seat(int number, String label, String state) {}
 
-  Train(int number, String destination, LocalTime departs, int fare) {
+  Train(int number, String destination, LocalTime departs, int baseFare) {
     this.number = number;
     this.destination = destination;
     this.departs = departs;
-    this.fare = fare;
+    this.baseFare = baseFare;
   }
 
   public int number() {
@@ -38,8 +39,12 @@ public final class Train {
     return departs;
   }
 
-  public int fare() {
-    return fare;
+  public int capacity() {
+    return SEATS;
+  }
+
+  int baseFare() {
+    return baseFare;
   }
 
   static boolean hasSeat(int seat) {
@@ -61,26 +66,31 @@ public final class Train {
     return ticket == null ? "free" : cart.contains(ticket) ? "mine" : "taken";
   }
 
-  /** The seat and the cart change in one batch, so no crash leaves one without the other. */
-  synchronized boolean hold(int seat, List<Ticket> cart) {
-    if (seats[seat] == null) {
-      Ticket ticket = new Ticket(this, seat);
-      seats[seat] = ticket;
-      cart.add(ticket);
-    }
-    return cart.contains(seats[seat]);
+  @Nullable Ticket ticketFor(int seat) {
+    return seats[seat];
   }
 
-  synchronized void free(int seat, List<Ticket> cart) {
-    if (cart.remove(seats[seat])) {
-      seats[seat] = null;
+  boolean has(Ticket ticket) {
+    return ticket.equals(seats[ticket.seat()]);
+  }
+
+  /** Gives the ticket its seat, if that is free. */
+  synchronized boolean take(Ticket ticket) {
+    if (seats[ticket.seat()] != null) {
+      return false;
+    }
+    seats[ticket.seat()] = ticket;
+    return true;
+  }
+
+  /** Ends a hold, unless it has ended already or its seat is sold. */
+  synchronized void free(Ticket ticket) {
+    if (ticket.isHeld()) {
+      seats[ticket.seat()] = null;
     }
   }
 
-  synchronized List<Ticket> soldTo(String customer) {
-    return IntStream.range(0, SEATS)
-        .mapToObj(seat -> seats[seat])
-        .filter(ticket -> ticket != null && ticket.isOwnedBy(customer))
-        .toList();
+  synchronized List<Ticket> sold() {
+    return Arrays.stream(seats).filter(ticket -> ticket != null && ticket.isSold()).toList();
   }
 }

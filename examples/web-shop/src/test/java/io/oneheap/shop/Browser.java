@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
@@ -74,12 +75,34 @@ final class Browser implements AutoCloseable {
   void follow(String id) {
     driver.executeScript("window.old = true");
     element(id).click();
-    String loaded = "return !window.old && document.readyState === 'complete'";
-    assertThat(Await.within(Duration.ofMinutes(1), () -> (Boolean) driver.executeScript(loaded)))
-        .isTrue();
+    await("!window.old && document.readyState === 'complete'");
   }
 
+  /** Waits until the page has an element that matches. */
+  void awaitElement(String selector) {
+    await("document.readyState === 'complete' && !!document.querySelector('" + selector + "')");
+  }
+
+  private void await(String condition) {
+    assertThat(Await.within(Duration.ofMinutes(1), () -> holds(condition))).as(condition).isTrue();
+  }
+
+  private boolean holds(String condition) {
+    return Boolean.TRUE.equals(driver.executeScript("return " + condition));
+  }
+
+  /** Saves the page as a desktop and a phone show it. It must fit the phone's width. */
   void screenshot(String name) throws IOException {
+    save(name);
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 1500, "deviceScaleFactor", 1, "mobile", true));
+    save(name + "-phone");
+    assertThat(holds("document.documentElement.scrollWidth <= 360")).as(name + " fits").isTrue();
+    driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+  }
+
+  private void save(String name) throws IOException {
     Path directory = Files.createDirectories(Path.of("target", "screenshots"));
     Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
   }
