@@ -1,5 +1,6 @@
 package io.oneheap.node.api;
 
+import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.engine.sections.Lanes;
 import io.oneheap.node.host.Breakdown;
 import io.oneheap.node.host.CoreRunner;
@@ -44,6 +45,11 @@ final class LaneCalls {
   /** It has the room that taking the lock made sure of. Its caller sees to any error. */
   boolean leave(Strand strand, Handle lock, boolean mayHaveWritten) {
     return !breakdown.hasHappened() && lanes.leave(strand, lock, mayHaveWritten);
+  }
+
+  /** Returns null instead of false. After a breakdown, a draft may be half made. */
+  @Nullable EncodedBatch prepare(Strand strand, Handle lock) {
+    return breakdown.hasHappened() ? null : lanes.prepare(strand, lock);
   }
 
   boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {

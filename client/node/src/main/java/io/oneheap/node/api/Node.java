@@ -497,7 +497,7 @@ public final class Node implements AutoCloseable {
       commitListeners.beforeRelease(strand, handle);
       PartlySaved.locate(strand, handle);
       if (!lanes.leave(strand, handle, true)) {
-        EncodedBatch prepared = core.lanes.prepare(strand, handle);
+        EncodedBatch prepared = lanes.prepare(strand, handle);
         runner.leave(strand, () -> core.release(strand, handle, prepared));
       }
     } catch (HeapUnavailableException e) {

@@ -113,6 +113,7 @@ public final class HeapLock {
     if (gate == null || mode == Mode.READ) {
       return attempt.take(node, strand, handle, mode);
     } else if (isOnlyReading()) {
+      node.requireUnbroken(); // An unlock that was cut short leaves what looks like a read hold.
       throw cannotUpgrade();
     }
     Handle turn = UNLESS_USED.equals(attempt) ? awaitTurnToTry(strand) : null;
