@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what a test and its own child processes tell each other into lines, and back. */
 final class Parcels {
-  record Request(long id, Task<?> task) implements Serializable {}
+  record Request(long id, Task<?> task) implements Serializable {
+    String threadName() {
+      return "task-" + id;
+    }
+  }
 
   record Reply(long id, @Nullable Object result, @Nullable Throwable failure)
       implements Serializable {}

@@ -5,24 +5,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** A task that a node is running. */
 public final class Pending<T> {
   private static final Duration LIMIT = Duration.ofMinutes(3);
 
   private final CompletableFuture<T> outcome;
+  private final Supplier<String> stacks;
 
-  Pending(CompletableFuture<T> outcome) {
+  Pending(CompletableFuture<T> outcome, Supplier<String> stacks) {
     this.outcome = outcome;
+    this.stacks = stacks;
   }
 
   public boolean isDone() {
     return outcome.isDone();
   }
 
+  /** Returns the stacks of the node's threads, with the task's first. */
+  public String stacks() {
+    return stacks.get();
+  }
+
   /**
    * Returns the task's result, or throws what it threw, with the node's stack trace. A checked
-   * exception comes as the cause of an {@link IllegalStateException}.
+   * exception comes as the cause of an {@link IllegalStateException}. After three minutes it fails
+   * with the {@link #stacks}.
    */
   public T get() {
     try {
@@ -36,7 +45,7 @@ public final class Pending<T> {
       }
       throw new IllegalStateException(e.getCause());
     } catch (TimeoutException | InterruptedException e) {
-      throw new AssertionError("The task did not finish", e);
+      throw new AssertionError("The task did not finish. " + stacks(), e);
     }
   }
 }

@@ -4,10 +4,13 @@ import io.oneheap.cluster.NodeProcess;
 import io.oneheap.junit.Parcels.Reply;
 import io.oneheap.junit.Parcels.Request;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +53,16 @@ public final class TestNode {
   @SuppressWarnings("unchecked") // The reply with this id holds this task's result.
   public <T> Pending<T> submit(Task<T> task) {
     CompletableFuture<Object> outcome = new CompletableFuture<>();
-    process.send(Parcels.pack(new Request(register(outcome), task)));
-    return new Pending<>((CompletableFuture<T>) outcome);
+    Request request = new Request(register(outcome), task);
+    process.send(Parcels.pack(request));
+    return new Pending<>((CompletableFuture<T>) outcome, () -> stacks(request.threadName()));
+  }
+
+  private String stacks(String firstThread) {
+    return Stream.of(process.threadDump().split("\n\n"))
+        .filter(thread -> thread.contains("\tat "))
+        .sorted(Comparator.comparing(thread -> !thread.matches("(?s)." + firstThread + "\\b.*")))
+        .collect(Collectors.joining("\n", "From " + process.log() + ":\n", ""));
   }
 
   /** The process, to kill, stop, freeze or thaw. */

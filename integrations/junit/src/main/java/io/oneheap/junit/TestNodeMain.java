@@ -13,7 +13,7 @@ final class TestNodeMain {
     CommandChannel channel = CommandChannel.open();
     while (true) {
       Request request = Parcels.unpack(channel.receive(), Request.class);
-      new Thread(() -> channel.send(answer(request)), "task-" + request.id()).start();
+      new Thread(() -> channel.send(answer(request)), request.threadName()).start();
     }
   }
 
@@ -21,7 +21,13 @@ final class TestNodeMain {
     try {
       return Parcels.pack(new Reply(request.id(), request.task().call(Heap.connect()), null));
     } catch (Throwable failure) {
-      return Parcels.pack(new Reply(request.id(), null, portable(failure)));
+      try {
+        return Parcels.pack(new Reply(request.id(), null, portable(failure)));
+      } catch (RuntimeException unsendable) {
+        Throwable inWords = new IllegalStateException(failure.toString());
+        inWords.setStackTrace(failure.getStackTrace());
+        return Parcels.pack(new Reply(request.id(), null, inWords));
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class NodeProcess implements AutoCloseable {
   private static final Duration STOP_LIMIT = Duration.ofSeconds(30);
+  private static final Duration DUMP_LIMIT = Duration.ofSeconds(10);
 
   private final Process process;
   private final Path log;
@@ -115,6 +117,25 @@ public final class NodeProcess implements AutoCloseable {
 
   public Path log() {
     return log;
+  }
+
+  /** Has the JVM log its threads, deadlocks and memory, and returns that. A frozen one says "". */
+  public String threadDump() {
+    long start = log.toFile().length();
+    if (isRunning()) {
+      Processes.askForStacks(pid());
+      Await.within(DUMP_LIMIT, () -> logFrom(start).contains("\nHeap"));
+    }
+    return logFrom(start);
+  }
+
+  private String logFrom(long start) {
+    try (InputStream in = Files.newInputStream(log)) {
+      in.skipNBytes(start);
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new ClusterException("Could not read " + log, e);
+    }
   }
 
   /** Halts every thread, with the sockets left open, until {@link #thaw}. */

@@ -48,6 +48,11 @@ final class Processes {
     signal("CONT", pid);
   }
 
+  /** Has a JVM print its threads' stacks. */
+  static void askForStacks(long pid) {
+    signal("QUIT", pid);
+  }
+
   /** Java sends only TERM and KILL. Every shell has {@code kill}; not every system has it alone. */
   private static void signal(String name, long pid) {
     List<String> command = List.of("sh", "-c", "kill -s " + name + " " + pid);

@@ -27,6 +27,9 @@ import org.objectweb.asm.tree.MethodNode;
 public final class Allocations implements ClassFileTransformer {
   private static final String RUNTIME = "io/oneheap/runtime/";
 
+  /** What an error leaves behind in this code depends on the kind of step. */
+  private static final String PER_STEP = "io/oneheap/(runtime/|node/api/|node/object/Edit).*";
+
   /** Methods of the JDK that may allocate. */
   private static final Set<String> GROWING =
       Set.of("add", "addAll", "put", "computeIfAbsent", "copyOf", "iterator", "stream", "toList");
@@ -41,9 +44,9 @@ public final class Allocations implements ClassFileTransformer {
     instrumentation.addTransformer(new Allocations());
   }
 
-  /** Lets each allocation in the runtime fail once more. */
+  /** Lets each allocation in {@link #PER_STEP} fail once more. */
   public static void forget() {
-    FAILED.removeIf(site -> site.startsWith(RUNTIME));
+    FAILED.removeIf(site -> site.matches(PER_STEP));
   }
 
   /** The next allocation by this thread that has never failed will throw. */
@@ -60,6 +63,7 @@ public final class Allocations implements ClassFileTransformer {
 
   public static void allocate(String site) {
     if (Thread.currentThread().equals(victim) && FAILED.add(site)) {
+      victim.setName(victim.getName().split(" ", 2)[0] + " after " + site); // For a thread dump.
       victim = null;
       throw new OutOfMemoryError("injected");
     }

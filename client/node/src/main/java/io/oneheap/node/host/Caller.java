@@ -1,6 +1,5 @@
 package io.oneheap.node.host;
 
-import io.oneheap.node.object.ThreadIds;
 import io.oneheap.node.section.Strand;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -20,9 +19,6 @@ final class Caller extends Parker {
   /** They have ended the call. */
   static final int DONE = 2;
 
-  private static final ThreadLocal<Caller> CURRENT =
-      ThreadLocal.withInitial(() -> new Caller(ThreadIds.current()));
-
   final long threadId;
 
   /** Whoever sets this hands the other fields over. */
@@ -41,10 +37,6 @@ final class Caller extends Parker {
 
   Caller(long threadId) {
     this.threadId = threadId;
-  }
-
-  static Caller current() {
-    return CURRENT.get();
   }
 
   /** Lets the mutex's holders make this thread's call. */

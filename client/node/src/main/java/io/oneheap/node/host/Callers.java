@@ -28,6 +28,11 @@ final class Callers {
 
   private final Breakdown breakdown;
 
+  /** Not static: a breakdown may leave a caller in any state, and no later node must get that. */
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<Caller> current =
+      ThreadLocal.withInitial(() -> new Caller(ThreadIds.current()));
+
   /** The last of the calls that found the mutex taken, and have had no attempt. */
   private final AtomicReference<@Nullable Caller> queued = new AtomicReference<>();
 
@@ -47,6 +52,11 @@ final class Callers {
 
   Callers(Breakdown breakdown) {
     this.breakdown = breakdown;
+  }
+
+  /** Returns the current thread's caller. Needs no mutex. */
+  Caller current() {
+    return current.get();
   }
 
   /** Adds a served call with no mutex. The thread must then try the mutex once. */

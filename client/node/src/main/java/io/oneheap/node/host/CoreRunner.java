@@ -256,7 +256,7 @@ public final class CoreRunner {
       if (served == null) {
         mutex.lock();
       } else if (!mutex.lockIfFreeSoon()) {
-        Caller caller = Caller.current();
+        Caller caller = callers.current();
         caller.beServed(served, attempt);
         callers.enqueue(caller);
         if (mutex.lockIfFree()) {
@@ -293,7 +293,7 @@ public final class CoreRunner {
       breakdown.endCall();
       T result = attempt.get();
       if (result == null) {
-        Caller caller = Caller.current();
+        Caller caller = callers.current();
         if (served != null) {
           caller.beServed(served, attempt);
         }
@@ -314,7 +314,7 @@ public final class CoreRunner {
       @Nullable Strand locker,
       @Nullable Strand served,
       long limitNanos) {
-    Caller caller = Caller.current();
+    Caller caller = callers.current();
     boolean isTimed = limitNanos != Parker.FOREVER;
     long start = isTimed ? System.nanoTime() : 0;
     boolean interrupted = false;
@@ -377,7 +377,7 @@ public final class CoreRunner {
       Caller caller = null;
       mutex.lock();
       while (attemptAndUnlock(step, null, caller) == null) {
-        caller = Caller.current();
+        caller = callers.current();
         long leftNanos = limitNanos - (System.nanoTime() - start);
         if (leftNanos > 0 && !breakdown.hasHappened()) {
           caller.sleepLong(limitNanos == Parker.FOREVER ? limitNanos : leftNanos);

@@ -100,6 +100,23 @@ class CallersTest {
     }
   }
 
+  @Test
+  void aCallThatOneNodeLeftUnfinishedDoesNotHoldUpTheThreadOnAnother() {
+    CoreRunner runner = newRunner();
+    try {
+      Callers next = new Callers(new Breakdown());
+      for (Callers callers : List.of(new Callers(new Breakdown()), next)) {
+        callers.current().beServed(runner.newStrand(), () -> "served");
+        callers.waits(callers.current());
+        callers.woken(Thread.currentThread());
+      }
+      next.serve();
+      assertThat(next.current().result).isEqualTo("served");
+    } finally {
+      runner.close();
+    }
+  }
+
   /** Threads that take turns. Each call ends at its own turn, and wakes the next thread. */
   private static final class Ring {
     static final int PLAYERS = 4;

@@ -1,10 +1,13 @@
 package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
 import io.oneheap.systemtests.objects.Things.Kind;
 import io.oneheap.unwoven.Allocations;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,6 +53,30 @@ class OutOfMemoryIT extends TwoNodes {
     alice.run(heap -> checkAll(heap, trials));
   }
 
+  @Test
+  void aTaskThatHangsShowsItsStack() {
+    bob.run(heap -> {});
+    Pending<Void> stuck = bob.start(heap -> Thread.currentThread().join());
+
+    String firstThread = "[^\"]*\"task-[^\"]*\"[^\"]*Thread.join[^\"]*\"(?s).*";
+    assertThat(
+            Await.within(
+                Duration.ofSeconds(STUCK_SECONDS), () -> stuck.stacks().matches(firstThread)))
+        .as(stuck::stacks)
+        .isTrue();
+  }
+
+  @Test
+  void aFailureThatCannotBeSentIsNoHang() {
+    assertThatThrownBy(() -> bob.run(heap -> throwUnsendable())).hasMessageContaining("unsendable");
+  }
+
+  private static void throwUnsendable() {
+    throw new IllegalStateException("unsendable") {
+      final Object notSerializable = new Object();
+    };
+  }
+
   private static List<Trial> failEachAllocation(Heap first) throws Exception {
     LogManager.getLogManager().reset(); // Each node that leaves says so.
     for (Kind kind : Kind.values()) {
@@ -63,7 +91,16 @@ class OutOfMemoryIT extends TwoNodes {
         heap = trial.left() ? joinAnew(first) : heap;
       }
     }
+    assertThat(Await.within(Duration.ofSeconds(STUCK_SECONDS), () -> sweepers() <= 2))
+        .as("only the two nodes that have not left keep a sweeper")
+        .isTrue();
     return trials;
+  }
+
+  private static long sweepers() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().equals("oneheap-sweeper"))
+        .count();
   }
 
   /** Returns null if every allocation of the step has failed before. */
