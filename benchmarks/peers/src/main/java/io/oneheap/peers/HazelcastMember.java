@@ -7,6 +7,7 @@ import com.hazelcast.config.NetworkConfig;
 import com.hazelcast.config.SerializerConfig;
 import com.hazelcast.core.Hazelcast;
 import com.hazelcast.core.HazelcastInstance;
+import io.oneheap.bench.servers.PeerServers;
 import io.oneheap.bench.servers.Servers;
 import io.oneheap.bench.servers.Workspace;
 import io.oneheap.cluster.CommandChannel;
@@ -14,6 +15,7 @@ import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.NodeProcess;
 import io.oneheap.cluster.Ports;
 import io.oneheap.protocol.net.Address;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,7 @@ import org.springframework.session.MapSession;
 import org.springframework.session.hazelcast.HazelcastSessionSerializer;
 
 /**
- * One of three Hazelcast servers, with one synchronous backup, no discovery and no phoning home.
+ * A Hazelcast server, with one synchronous backup, no discovery and no phoning home.
  */
 public final class HazelcastMember {
   private static final int MEMBERS = 3;
@@ -90,6 +92,17 @@ public final class HazelcastMember {
     channel.send("");
   }
 
+  /** A member for entry processors that no benchmark started, as on a machine of its own. */
+  public static final class OnItsOwn {
+    private OnItsOwn() {}
+
+    /** Takes this member's index, and then every member's address. */
+    public static void main(String[] args) {
+      List<Address> members = Stream.of(args).skip(1).map(Address::parse).toList();
+      join(members, Integer.parseInt(args[0]), /* forLocks= */ false);
+    }
+  }
+
   static HazelcastInstance join(List<Address> members, int index, boolean forLocks) {
     Config config =
         new Config()
@@ -100,7 +113,8 @@ public final class HazelcastMember {
             .setProperty("hazelcast.initial.min.cluster.size", Integer.toString(members.size()));
     NetworkConfig network =
         config.getNetworkConfig().setPort(members.get(index).port()).setPortAutoIncrement(false);
-    network.getInterfaces().setEnabled(true).addInterface(Ports.HOST);
+    String ip = new InetSocketAddress(members.get(index).host(), 0).getAddress().getHostAddress();
+    network.getInterfaces().setEnabled(true).addInterface(ip);
     network.getJoin().getMulticastConfig().setEnabled(false);
     network.getJoin().getAutoDetectionConfig().setEnabled(false);
     network

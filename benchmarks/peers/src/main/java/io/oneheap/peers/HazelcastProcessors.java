@@ -7,7 +7,10 @@ import com.hazelcast.nio.ObjectDataOutput;
 import com.hazelcast.nio.serialization.IdentifiedDataSerializable;
 import io.oneheap.peers.SeatBytes.Change;
 import java.io.IOException;
+import io.oneheap.bench.workload.DayDesk;
+import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Entry processors: each change runs on the key's owner, and again on its backup. */
@@ -17,6 +20,7 @@ final class HazelcastProcessors extends ServerSideStore {
   private static final int READ = 1;
   private static final int ADVANCE = 2;
   private static final int CHANGE_SEAT_MAP = 3;
+  private static final int COUNT_FREE = 4;
 
   private final HazelcastMaps maps;
 
@@ -28,6 +32,7 @@ final class HazelcastProcessors extends ServerSideStore {
     return switch (classId) {
       case READ -> new Read();
       case ADVANCE -> new Advance();
+      case COUNT_FREE -> new CountFree();
       default -> new ChangeSeatMap();
     };
   }
@@ -45,6 +50,11 @@ final class HazelcastProcessors extends ServerSideStore {
   @Override
   public byte[] seatMap(int train) {
     return Store.existing(maps.seatMaps().get(train), "train", train);
+  }
+
+  @Override
+  public Optional<DayDesk> day() {
+    return Optional.of(new HazelcastDay(maps));
   }
 
   @Override
@@ -130,6 +140,22 @@ final class HazelcastProcessors extends ServerSideStore {
 
     @Override
     public @Nullable EntryProcessor<Integer, byte[], byte[]> getBackupProcessor() {
+      return null;
+    }
+  }
+
+  static final class CountFree extends Processor<Integer> implements ReadOnly {
+    CountFree() {
+      super(COUNT_FREE);
+    }
+
+    @Override
+    public Integer process(Map.Entry<Integer, byte[]> entry) {
+      return ByteBuffer.wrap(entry.getValue()).getInt(SeatBytes.FREE_COUNT_AT);
+    }
+
+    @Override
+    public @Nullable EntryProcessor<Integer, byte[], Integer> getBackupProcessor() {
       return null;
     }
   }

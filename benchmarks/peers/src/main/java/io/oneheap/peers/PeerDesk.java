@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.larkspur.Page;
 import com.larkspur.Seat;
 import com.larkspur.Session;
+import io.oneheap.bench.workload.DayDesk;
 import io.oneheap.bench.workload.Desk;
 import io.oneheap.peers.Store.Action;
 import java.util.Objects;
@@ -74,6 +75,11 @@ final class PeerDesk implements Desk {
   @Override
   public Seats seats(int train) {
     return SeatBytes.decode(store.seatMap(train));
+  }
+
+  @Override
+  public DayDesk day() {
+    return store.day().orElseGet(Desk.super::day);
   }
 
   /** The session is decoded and shown after any lock is released, which favours the peer. */

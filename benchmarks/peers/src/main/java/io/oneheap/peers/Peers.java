@@ -41,8 +41,11 @@ public final class Peers implements Peer.Catalog {
 
     @Override
     public boolean runs(WorkloadKind workload) {
-      return List.of(WorkloadKind.BOOKING, WorkloadKind.ROAMING, WorkloadKind.HOT)
-          .contains(workload);
+      return switch (workload) {
+        case BOOKING, ROAMING, HOT -> true;
+        case DAY -> style == Style.HAZELCAST_PROCESSORS;
+        default -> false;
+      };
     }
 
     @Override

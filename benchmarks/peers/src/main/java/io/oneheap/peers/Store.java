@@ -1,6 +1,8 @@
 package io.oneheap.peers;
 
+import io.oneheap.bench.workload.DayDesk;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One product's way to keep {@link SessionBytes} and {@link SeatBytes}. Thread-safe. */
@@ -39,6 +41,11 @@ interface Store {
   void toggleBlocked(int train, int number);
 
   byte[] seatMap(int train);
+
+  /** As {@link io.oneheap.bench.workload.Desk#day}, if this store has one. */
+  default Optional<DayDesk> day() {
+    return Optional.empty();
+  }
 
   /** Returns the stored value, or throws as a {@link io.oneheap.bench.workload.Desk} must. */
   static byte[] existing(byte @Nullable [] value, String kind, int key) {

@@ -1,5 +1,6 @@
 package io.oneheap.peers;
 
+import io.oneheap.bench.servers.PeerServers;
 import io.oneheap.bench.servers.Servers;
 import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.WorkloadKind;

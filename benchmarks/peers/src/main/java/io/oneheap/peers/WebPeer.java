@@ -2,6 +2,7 @@ package io.oneheap.peers;
 
 import com.hazelcast.core.HazelcastInstance;
 import io.oneheap.bench.servers.Peer;
+import io.oneheap.bench.servers.PeerServers;
 import io.oneheap.bench.servers.Servers;
 import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.Desk;

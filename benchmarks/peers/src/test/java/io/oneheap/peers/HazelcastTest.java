@@ -21,20 +21,20 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Both styles of store, on one member in this JVM. So few sessions make some carts fill up. */
 class HazelcastTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"hazelcast-locks-cached", "hazelcast-processors-cached"})
-  void bookingPassesItsAudit(String name) throws IOException {
+  @CsvSource({"hazelcast-locks-cached, BOOKING", "hazelcast-processors-cached, BOOKING", "hazelcast-processors-cached, DAY"})
+  void theWorkloadPassesItsAudit(String name, WorkloadKind kind) throws IOException {
     List<Address> members = List.of(new Address(Ports.HOST, Ports.free(1)));
     HazelcastInstance member = HazelcastMember.join(members, 0, name.contains("locks"));
     try {
       Desk desk = Peer.named(name).connect(members, 1 << 20);
-      Workload booking = WorkloadKind.BOOKING.open(desk, new Scale(1, 1, 2, 7, true));
+      Workload booking = kind.open(desk, new Scale(1, 1, 2, 7, true));
       IntStream.range(0, booking.items()).forEach(booking::load);
       Path file = directory.resolve("ledger");
       Workload.Post post = new Workload.Post(0, Ledger.open(file, booking.counters()), age -> {});

@@ -197,9 +197,6 @@ final class BenchCommand extends Subcommand {
   }
 
   private Subject subject() {
-    require(
-        peer == null || servers == null, "--peer starts its own servers, so leave out --servers");
-    require(peer == null || workload.needsOnlyADesk(), "--peer runs web, booking, roaming and hot");
     Peer other = peer == null ? null : parse("--peer", peer, Peer::named);
     if (other != null) {
       List<WorkloadKind> known = Stream.of(WorkloadKind.values()).filter(other::runs).toList();

@@ -53,7 +53,7 @@ class MistakesTest {
           bench booking --sessions 3               | 2 | --sessions must be from 8
           bench hot --rate NaN                     | 2 | --rate
           bench spill --rate 1,2                   | 2 | its own phases
-          bench day --peer valkey-locks            | 2 | booking, roaming and hot
+          bench day --peer valkey-locks            | 2 | There is no peer valkey-locks
           bench hot --listen 127.0.0.1:1           | 2 | needs --servers
           bench hot --servers 127.0.0.1:1 --fault kill-node | 2 | --fault strikes only
           bench-worker --driver nonsense           | 2 | host:port

@@ -2,6 +2,7 @@ package io.oneheap.bench.rig;
 
 import io.oneheap.bench.node.Assignment;
 import io.oneheap.bench.node.Assignment.Role;
+import io.oneheap.bench.servers.PeerServers;
 import io.oneheap.bench.servers.Servers;
 import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.Scale;
@@ -42,7 +43,10 @@ public final class Rig {
     this.scale = scale;
     this.subject = subject;
     this.workspace = workspace;
-    if (subject.peer() != null) {
+    if (subject.peer() != null && !subject.servers().isEmpty()) {
+      cluster = null;
+      servers = new PeerServers(subject.servers(), List.of());
+    } else if (subject.peer() != null) {
       progress.accept("Starting " + subject.peerName() + " in " + workspace.directory());
       cluster = null;
       servers = subject.peer().start(workload, workspace, machine.servers());

@@ -1,6 +1,5 @@
 package io.oneheap.bench.workload;
 
-import com.larkspur.BookingService;
 import com.larkspur.SeatMap;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,13 +14,13 @@ final class Day implements Workload {
   static final int FARES = 10_000;
   private static final int FARE_THREADS = 4;
 
-  private final BookingService service;
+  private final DayDesk day;
   private final Desk desk;
   private final Scale scale;
   private final Booking booking;
 
-  Day(BookingService service, Desk desk, Scale scale) {
-    this.service = service;
+  Day(Desk desk, Scale scale) {
+    this.day = desk.day();
     this.desk = desk;
     this.scale = scale;
     this.booking = Booking.atHome(desk, scale);
@@ -43,7 +42,7 @@ final class Day implements Workload {
     if (fare < 0) {
       booking.load(item);
     } else if (fare < FARES) {
-      service.addFare(fare, HeapDesk.FARE_CENTS);
+      day.addFare(fare, HeapDesk.FARE_CENTS);
     }
   }
 
@@ -75,7 +74,7 @@ final class Day implements Workload {
     if (fare < 0) {
       booking.audit(item, ledgers, findings);
     } else if (fare < FARES) {
-      long rises = service.fareCents(fare) - HeapDesk.FARE_CENTS;
+      long rises = day.fareCents(fare) - HeapDesk.FARE_CENTS;
       findings.count("fare " + fare, rises, ledgers.expected(item));
     } else {
       visitors(fare - FARES).audit(ledgers, findings);
@@ -86,21 +85,21 @@ final class Day implements Workload {
     return () -> {
       int fare = random.nextInt(FARES);
       ledger.begin(booking.items() + fare);
-      service.adjustFare(fare, 1);
+      day.adjustFare(fare, 1);
       ledger.end(booking.items() + fare, true);
       return RequestClass.FARE_CHANGE;
     };
   }
 
   private void readFare(int fare) {
-    long cents = service.fareCents(fare);
+    long cents = day.fareCents(fare);
     if (cents < HeapDesk.FARE_CENTS) {
       throw new AssertionError("Fare " + fare + " only ever rose, but reads " + cents);
     }
   }
 
   private void readFreeCount(int train) {
-    int free = service.seatMap(train).freeCount();
+    int free = day.freeCount(train);
     if (free < 0 || free > SeatMap.SEATS) {
       throw new AssertionError("Train " + train + " has " + free + " free seats");
     }
@@ -108,7 +107,7 @@ final class Day implements Workload {
 
   private Visitors visitors(int thread) {
     int firstCounter = booking.items() + FARES + Visitors.COUNTERS * thread;
-    return new Visitors(service, desk, scale, thread, firstCounter);
+    return new Visitors(desk, scale, thread, firstCounter);
   }
 
   private int allThreads() {

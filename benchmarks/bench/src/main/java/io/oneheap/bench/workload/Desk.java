@@ -37,6 +37,11 @@ public interface Desk {
 
   Seats seats(int train);
 
+  /** Only for a product that runs the workload {@code day}. */
+  default DayDesk day() {
+    throw new UnsupportedOperationException("This product does not run day");
+  }
+
   /** Returns false if each node has only what it has created itself. */
   default boolean isShared() {
     return true;

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.IntConsumer;
 
 /** The booking job on OneHeap: the example's own classes. */
-final class HeapDesk implements Desk {
+final class HeapDesk implements Desk, DayDesk {
   static final long FARE_CENTS = 4500;
 
   private final BookingService service;
@@ -65,5 +65,45 @@ final class HeapDesk implements Desk {
   @Override
   public int freeStrandedSeats(int train) {
     return service.freeStrandedSeats(train);
+  }
+
+  @Override
+  public DayDesk day() {
+    return this;
+  }
+
+  @Override
+  public void addFare(int fare, long cents) {
+    service.addFare(fare, cents);
+  }
+
+  @Override
+  public void adjustFare(int fare, long cents) {
+    service.adjustFare(fare, cents);
+  }
+
+  @Override
+  public long fareCents(int fare) {
+    return service.fareCents(fare);
+  }
+
+  @Override
+  public int freeCount(int train) {
+    return service.seatMap(train).freeCount();
+  }
+
+  @Override
+  public void admit(int id, Session session) {
+    service.open(id, session);
+  }
+
+  @Override
+  public boolean isOpen(int id) {
+    return service.isOpen(id);
+  }
+
+  @Override
+  public boolean close(int id) {
+    return service.isOpen(id) && service.close(id);
   }
 }

@@ -1,7 +1,5 @@
 package io.oneheap.bench.workload;
 
-import com.larkspur.BookingService;
-
 /**
  * The sessions that one thread creates and later removes, oldest first. Each has an id that was
  * never used before. Two counters say how many have come and how many have gone.
@@ -12,7 +10,7 @@ final class Visitors {
   /** All threads together keep this many, so that a session is long saved when it is removed. */
   private static final int STAYING = 1024;
 
-  private final BookingService service;
+  private final DayDesk day;
   private final Desk desk;
   private final long seed;
   private final int firstId;
@@ -24,8 +22,8 @@ final class Visitors {
   private int went;
 
   /** {@code thread} is numbered across all nodes. */
-  Visitors(BookingService service, Desk desk, Scale scale, int thread, int firstCounter) {
-    this.service = service;
+  Visitors(Desk desk, Scale scale, int thread, int firstCounter) {
+    this.day = desk.day();
     this.desk = desk;
     this.seed = scale.seed();
     this.firstId = scale.sessions() + 1 + thread;
@@ -43,8 +41,8 @@ final class Visitors {
   private RequestClass come(Ledger ledger) {
     int id = id(came);
     ledger.begin(cameCounter);
-    service.open(id, RandomSessions.create(seed, id));
-    service.view(id, new SummingPage());
+    day.admit(id, RandomSessions.create(seed, id));
+    desk.view(id, new SummingPage());
     ledger.end(cameCounter, true);
     came++;
     return RequestClass.CREATE;
@@ -54,7 +52,7 @@ final class Visitors {
     int id = id(went);
     boolean triedBefore = ledger.expected(wentCounter).inDoubt() > 0;
     ledger.begin(wentCounter);
-    if (!(service.isOpen(id) && service.close(id)) && !triedBefore) {
+    if (!day.close(id) && !triedBefore) {
       throw new AssertionError("Session " + id + " was created, and is gone");
     }
     ledger.end(wentCounter, true);
@@ -67,7 +65,7 @@ final class Visitors {
     Expected goers = ledgers.expected(wentCounter);
     for (int visitor = 0; visitor <= comers.acknowledged(); visitor++) {
       int id = id(visitor);
-      if (!service.isOpen(id)) {
+      if (!day.isOpen(id)) {
         if (visitor < comers.acknowledged() && visitor >= goers.most()) {
           findings.problem("lost: session " + id + " was created, and is gone");
         }

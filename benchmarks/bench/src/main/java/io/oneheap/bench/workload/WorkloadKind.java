@@ -54,7 +54,6 @@ public enum WorkloadKind {
     BookingService service = new BookingService(heap, seatStep);
     Desk desk = new HeapDesk(service);
     return switch (this) {
-      case DAY -> new Day(service, desk, scale);
       case HOT -> Hot.mixed(service, desk, scale);
       case FANOUT -> new Fanout(service.notice(), desk, scale);
       case SPILL -> new Spill(service, desk, heap::statistics, scale);
@@ -62,15 +61,11 @@ public enum WorkloadKind {
     };
   }
 
-  /** Returns whether other products can run it too. */
-  public boolean needsOnlyADesk() {
-    return this == BOOKING || this == ROAMING || this == HOT || this == WEB;
-  }
-
   public Workload open(Desk desk, Scale scale) {
     return switch (this) {
       case BOOKING, WEB -> Booking.atHome(desk, scale);
       case ROAMING -> Booking.roaming(desk, scale);
+      case DAY -> new Day(desk, scale);
       case HOT -> new Hot(desk);
       default -> throw new IllegalArgumentException(this + " runs only on OneHeap");
     };

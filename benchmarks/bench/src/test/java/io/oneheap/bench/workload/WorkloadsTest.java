@@ -118,7 +118,7 @@ class WorkloadsTest {
 
   @Test
   void dayCreatesAndRemovesSessionsAndAuditsThemAndTheFares() throws IOException {
-    load(new Day(service, desk, SCALE));
+    load(new Day(desk, SCALE));
     Map<RequestClass, Integer> counts = run(100_000);
     int created = counts.get(RequestClass.CREATE);
     assertThat(created).isCloseTo(1000, withinPercentage(10));

@@ -1,12 +1,11 @@
-package io.oneheap.peers;
+package io.oneheap.bench.servers;
 
-import io.oneheap.bench.servers.Servers;
 import io.oneheap.protocol.net.Address;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A peer's processes on this machine, and those of them that clients call. */
-record PeerServers(List<Address> called, List<Long> pids) implements Servers {
+/** The servers of a peer that clients call, and its processes on this machine. */
+public record PeerServers(List<Address> called, List<Long> pids) implements Servers {
   @Override
   public String addresses() {
     return called.stream().map(Address::toString).collect(Collectors.joining(","));
