@@ -12,7 +12,10 @@ import java.util.List;
 
 /** A client's maps. It calls each key's owner directly. */
 record HazelcastMaps(
-    IMap<Integer, byte[]> sessions, IMap<Integer, byte[]> details, IMap<Integer, byte[]> seatMaps, IMap<Integer, Long> fares) {
+    IMap<Integer, byte[]> sessions,
+    IMap<Integer, byte[]> details,
+    IMap<Integer, byte[]> seatMaps,
+    IMap<Integer, Long> fares) {
 
   static HazelcastMaps connect(List<Address> members, boolean fewThreads) {
     return of(client(members, fewThreads));
@@ -41,6 +44,9 @@ record HazelcastMaps(
 
   static HazelcastMaps of(HazelcastInstance client) {
     return new HazelcastMaps(
-        client.getMap("sessions"), client.getMap("details"), client.getMap("seatMaps"), client.getMap("fares"));
+        client.getMap("sessions"),
+        client.getMap("details"),
+        client.getMap("seatMaps"),
+        client.getMap("fares"));
   }
 }

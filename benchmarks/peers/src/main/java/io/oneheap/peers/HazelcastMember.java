@@ -24,9 +24,7 @@ import java.util.stream.Stream;
 import org.springframework.session.MapSession;
 import org.springframework.session.hazelcast.HazelcastSessionSerializer;
 
-/**
- * A Hazelcast server, with one synchronous backup, no discovery and no phoning home.
- */
+/** A Hazelcast server, with one synchronous backup, no discovery and no phoning home. */
 public final class HazelcastMember {
   private static final int MEMBERS = 3;
   private static final Duration JOIN_LIMIT = Duration.ofMinutes(2);

@@ -28,7 +28,11 @@ class HazelcastTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"hazelcast-locks-cached, BOOKING", "hazelcast-processors-cached, BOOKING", "hazelcast-processors-cached, DAY"})
+  @CsvSource({
+    "hazelcast-locks-cached, BOOKING",
+    "hazelcast-processors-cached, BOOKING",
+    "hazelcast-processors-cached, DAY"
+  })
   void theWorkloadPassesItsAudit(String name, WorkloadKind kind) throws IOException {
     List<Address> members = List.of(new Address(Ports.HOST, Ports.free(1)));
     HazelcastInstance member = HazelcastMember.join(members, 0, name.contains("locks"));
