@@ -4,6 +4,7 @@ import com.hazelcast.map.EntryProcessor;
 import com.larkspur.Session;
 import io.oneheap.bench.workload.DayDesk;
 import java.util.Map;
+import java.util.Objects;
 
 /** The rest of a day on Hazelcast. Fares come from its own near cache, since they may be stale. */
 record HazelcastDay(HazelcastMaps maps) implements DayDesk {
@@ -19,7 +20,7 @@ record HazelcastDay(HazelcastMaps maps) implements DayDesk {
 
   @Override
   public long fareCents(int fare) {
-    return maps.fares().get(fare);
+    return Objects.requireNonNull(maps.fares().get(fare));
   }
 
   @Override
