@@ -96,8 +96,15 @@ public final class HazelcastMember {
 
     /** Takes this member's index, and then every member's address. */
     public static void main(String[] args) {
-      List<Address> members = Stream.of(args).skip(1).map(Address::parse).toList();
+      List<Address> members =
+          Stream.of(args).skip(1).map(Address::parse).map(OnItsOwn::numeric).toList();
       join(members, Integer.parseInt(args[0]), /* forLocks= */ false);
+    }
+
+    /** Members that are listed by name, but known by number, each form a cluster of their own. */
+    private static Address numeric(Address named) {
+      String ip = new InetSocketAddress(named.host(), named.port()).getAddress().getHostAddress();
+      return new Address(ip, named.port());
     }
   }
 
@@ -111,8 +118,7 @@ public final class HazelcastMember {
             .setProperty("hazelcast.initial.min.cluster.size", Integer.toString(members.size()));
     NetworkConfig network =
         config.getNetworkConfig().setPort(members.get(index).port()).setPortAutoIncrement(false);
-    String ip = new InetSocketAddress(members.get(index).host(), 0).getAddress().getHostAddress();
-    network.getInterfaces().setEnabled(true).addInterface(ip);
+    network.getInterfaces().setEnabled(true).addInterface(members.get(index).host());
     network.getJoin().getMulticastConfig().setEnabled(false);
     network.getJoin().getAutoDetectionConfig().setEnabled(false);
     network

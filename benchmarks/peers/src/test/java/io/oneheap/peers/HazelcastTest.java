@@ -38,7 +38,7 @@ class HazelcastTest {
     HazelcastInstance member = HazelcastMember.join(members, 0, name.contains("locks"));
     try {
       Desk desk = Peer.named(name).connect(members, 1 << 20);
-      Workload booking = kind.open(desk, new Scale(1, 1, 2, 7, true));
+      Workload booking = kind.open(desk, new Scale(1, 30, 2, 7, true));
       IntStream.range(0, booking.items()).forEach(booking::load);
       Path file = directory.resolve("ledger");
       Workload.Post post = new Workload.Post(0, Ledger.open(file, booking.counters()), age -> {});
