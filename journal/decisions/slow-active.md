@@ -92,6 +92,20 @@ Real processes, with 4 nodes behind a proxy that held 5% of what a server sent t
 
 Real packet loss has not been tried again.
 
+## Slow from its own work
+
+With 200 nodes and 3 million sessions on four stripes, three actives handed over with no fault: two for their disks, and one for late answers.
+Its thread was 42% busy, so the rule on saturation did not apply. The logs had no figures, so both causes below are inferred. They have the three delays now.
+
+A mirror is a fair comparison only while it does the same work. It does not in two cases.
+
+| Case | Chosen | Not chosen |
+|---|---|---|
+| Each server writes its snapshots at its own time, at up to 200 MiB/s | After 0.5 s of slowness the snapshot pauses. If the slowness ends, it was the snapshot | Excusing the disk during a snapshot. One of 7.5 GB takes up to three minutes |
+| Only the active's link carries the nodes' traffic. Round trips there took up to 30 ms, which is a delay of 9 ms | Unless the load is light, late answers count only from 10 ms | A longer wait. Such a delay lasts as long as the peak does |
+
+So a busy active now keeps the role with up to about 30 ms added to its link. Only the simulator has tested these rules: each has a story in `SlowActiveTest` that fails without it.
+
 ## "A message came out of turn"
 
 A link takes no message before the peer's first `State`. After a lost packet, an active that dialled

@@ -29,6 +29,9 @@ public final class SlowActiveDetector {
   /** A smaller delay must last twice as long. */
   private static final long PLAINLY_SLOW_NANOS = 2 * SLOW_NANOS;
 
+  /** Slowness that stops now is forgotten before it has lasted {@link #HAND_OVER_NANOS}. */
+  private static final long SUSPECT_NANOS = 500_000_000;
+
   /** Nodes complain for this long about a stall that the mirrors have seen and counted already. */
   private static final long ECHO_NANOS = 3_000_000_000L;
 
@@ -54,6 +57,7 @@ public final class SlowActiveDetector {
   private long echoLeftNanos;
   private long promptForNanos;
   private boolean isOnTrial;
+  private boolean isSuspect;
 
   public SlowActiveDetector(Timing timing) {
     this.timing = timing;
@@ -98,8 +102,17 @@ public final class SlowActiveDetector {
     return Math.max(link.pings().heard().diskNanos(), link.pings().delayNanos());
   }
 
+  /**
+   * Returns whether the active is on its way to handing over. Its snapshot must then pause, since
+   * that may be all that slows it.
+   */
+  public boolean isSuspect() {
+    return isSuspect;
+  }
+
   /** Notes that another server leads. */
   public void forget() {
+    isSuspect = false;
     slowForNanos = 0;
     complaintsForNanos = 0;
     promptForNanos = 0;
@@ -129,7 +142,9 @@ public final class SlowActiveDetector {
     }
     // Overload would make any successor as slow.
     boolean mayBlame = replaceable && !isOnTrial && !workload.isMoreThanEverCarried();
-    long lateNanos = workload.isSaturated() ? 0 : answerNanos;
+    // A busy active's answers queue behind its nodes' traffic, which no mirror has.
+    boolean isQueueing = !workload.isLight() && answerNanos < PLAINLY_SLOW_NANOS;
+    long lateNanos = workload.isSaturated() || isQueueing ? 0 : answerNanos;
     long delayNanos = Math.max(lateNanos, disk.nanos());
     boolean slow = mayBlame && delayNanos >= Math.max(SLOW_NANOS, TIMES_SLOWER * mirrorsNanos);
     boolean lossy =
@@ -137,11 +152,16 @@ public final class SlowActiveDetector {
     long slowNanos = delayNanos >= PLAINLY_SLOW_NANOS ? elapsedNanos : elapsedNanos / 2;
     slowForNanos = bounded(slowForNanos + (slow ? slowNanos : -elapsedNanos));
     complaintsForNanos = bounded(complaintsForNanos + (lossy ? elapsedNanos : -elapsedNanos));
+    isSuspect = slowForNanos > (isSuspect ? 0 : SUSPECT_NANOS) && slowForNanos < HAND_OVER_NANOS;
     if (slow && slowForNanos == HAND_OVER_NANOS) {
       // A starved process hears of its writes late too, while a slow disk delays no answer.
-      return lateNanos >= Math.max(SLOW_NANOS, disk.nanos() / TIMES_SLOWER)
-          ? "it answers both mirrors late, so its network or its processor is slow"
-          : "its disk is much slower than the mirrors'";
+      String reason =
+          lateNanos >= Math.max(SLOW_NANOS, disk.nanos() / TIMES_SLOWER)
+              ? "it answers both mirrors late, so its network or its processor is slow"
+              : "its disk is much slower than the mirrors'";
+      return "%s (delays: its disk %d ms, its answers %d ms, the mirrors' %d ms)"
+          .formatted(
+              reason, disk.nanos() / 1_000_000, answerNanos / 1_000_000, mirrorsNanos / 1_000_000);
     }
     return lossy && complaintsForNanos == HAND_OVER_NANOS
         ? "its links to the nodes keep stalling, and the mirrors' do not, so its network is at fault"

@@ -42,6 +42,11 @@ public final class Workload {
     return saturated;
   }
 
+  /** Returns whether any server could carry the load. */
+  boolean isLight() {
+    return batches.isLight() && bytes.isLight();
+  }
+
   boolean nodesComplain() {
     return nodesComplain;
   }
@@ -61,13 +66,19 @@ public final class Workload {
     private static final double NOISE = 1.15;
 
     long total;
+    private final double light;
     private long lastTotal;
     private double perSecond;
     private double mostCarried;
 
     /** Any server can carry {@code light} a second. */
     Rate(double light) {
+      this.light = light;
       mostCarried = light;
+    }
+
+    boolean isLight() {
+      return perSecond <= light;
     }
 
     void advance(double seconds) {

@@ -237,7 +237,7 @@ public final class Roles implements Link.Handler {
     if (active != null) {
       active.send(links);
     }
-    storage.advanceCheckpoint();
+    storage.advanceCheckpoint(serving() != null && slowActive.isSuspect());
   }
 
   private void ship(ActiveRole leader, List<Link> links) {

@@ -302,12 +302,16 @@ public final class ReplicaStorage {
     identity.setLog(new LogExtent(log.filesEnd(), Math.min(noted, log.forced())));
   }
 
-  /** Takes a snapshot's next chunks, or begins one if it is due. */
-  public void advanceCheckpoint() {
+  /**
+   * Takes a snapshot's next chunks, or begins one if it is due.
+   *
+   * @param pauses whether it should stand still, unless something waits for it
+   */
+  public void advanceCheckpoint(boolean pauses) {
     Timing timing = context.timing();
     if (checkpoint != null) {
       boolean isAwaited = checkpoint == forBackup || mending || isLow();
-      if (!checkpoint.advance(applier.applied().position(), isAwaited)) {
+      if ((isAwaited || !pauses) && !checkpoint.advance(applier.applied().position(), isAwaited)) {
         checkpoint = null;
         checkpointSlack = drawSlack();
       }

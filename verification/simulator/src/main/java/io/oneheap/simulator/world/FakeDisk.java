@@ -21,6 +21,7 @@ public final class FakeDisk {
   private final FakeDirectory files;
   private long minLatencyNanos = 100 * World.MICROSECOND;
   private long maxLatencyNanos = World.MILLISECOND;
+  private long crowdedNanos;
   private boolean stuck;
 
   public FakeDisk(World world) {
@@ -37,6 +38,11 @@ public final class FakeDisk {
   public void setLatency(long minNanos, long maxNanos) {
     minLatencyNanos = minNanos;
     maxLatencyNanos = maxNanos;
+  }
+
+  /** Has every task take this much longer while a snapshot is being read or written. */
+  public void slowDuringSnapshots(long nanos) {
+    crowdedNanos = nanos;
   }
 
   /** While stuck, no task ends. */
@@ -85,7 +91,10 @@ public final class FakeDisk {
     }
 
     private void begin(Queue<Supplier<Runnable>> queue) {
-      world.after(world.between(minLatencyNanos, maxLatencyNanos), () -> finish(queue));
+      Queue<Supplier<Runnable>> snapshots = lanes.get(Lane.SNAPSHOTS);
+      long extraNanos = snapshots == null || snapshots.isEmpty() ? 0 : crowdedNanos;
+      world.after(
+          extraNanos + world.between(minLatencyNanos, maxLatencyNanos), () -> finish(queue));
     }
 
     private void finish(Queue<Supplier<Runnable>> queue) {

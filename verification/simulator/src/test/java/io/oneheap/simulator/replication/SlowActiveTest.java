@@ -112,6 +112,38 @@ class SlowActiveTest extends Story {
     assertThat(awaitSuccessorOf(a)).isLessThan(6 * SECOND);
   }
 
+  @Test
+  void anActiveThatOnlyItsSnapshotsSlowStaysAndFinishesThem() {
+    stripe.maxAppendsPerTick = 20;
+    a.disk.slowDuringSnapshots(50 * MILLISECOND);
+    assertViewLasts(15 * SECOND);
+    long snapshot = a.status().snapshot();
+
+    assertViewLasts(15 * SECOND);
+    assertThat(a.status().snapshot()).isGreaterThan(snapshot);
+  }
+
+  @Test
+  void aBusyActiveMayAnswerALittleLateButNotMuch() {
+    offerBatches(20_000);
+    assertViewLasts(8 * SECOND);
+    network.impair(a.host(), 28 * MILLISECOND, 0);
+    assertViewLasts(20 * SECOND);
+
+    inflict(Fault.DELAY, a);
+    assertThat(awaitSuccessorOf(a)).isLessThan(3 * SECOND);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBusyActiveThatFallsSickHandsOverWithinFiveSeconds(Fault fault) {
+    offerBatches(20_000);
+    assertViewLasts(8 * SECOND);
+
+    inflict(fault, a);
+    assertThat(awaitSuccessorOf(a)).isLessThan(5 * SECOND);
+  }
+
   private void offerBatches(long perSecond) {
     if (batchesPerSecond == 0) {
       world.after(0, this::countBatches);
