@@ -129,6 +129,10 @@ public final class ObjectStore {
     return past;
   }
 
+  public Census census() {
+    return new Census(this, cells, maps);
+  }
+
   public Transit transit() {
     return transit;
   }
@@ -292,7 +296,7 @@ public final class ObjectStore {
   }
 
   /** Finds an object for a reader, who must not see one that is condemned or in transit. */
-  private @Nullable Cell shown(long id) {
+  @Nullable Cell shown(long id) {
     Cell cell = cells.find(id);
     return cell == null || verdict.hides(cell) || transit.hidden().hold(id) ? null : cell;
   }

@@ -30,6 +30,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodesCommand.class,
       BrowseCommand.Roots.class,
       BrowseCommand.One.class,
+      UsageCommand.class,
       LocksCommand.class,
       HotLocksCommand.class,
       AgentPathCommand.class,

@@ -43,6 +43,17 @@ public final class Reply {
     }
   }
 
+  /** A bucket that has entries of a map. */
+  public record MapBucket(long map, long bucket) {
+    public Output write(Output out) {
+      return out.writeVar(map).writeVar(bucket);
+    }
+
+    static MapBucket read(Input in) {
+      return new MapBucket(in.readVar(), in.readVar());
+    }
+  }
+
   /**
    * A node, and how many locks it has and awaits. Only a connected one is asked for a report. Its
    * release is unknown until it has checked in with this active.

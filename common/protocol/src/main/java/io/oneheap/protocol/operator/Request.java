@@ -27,6 +27,8 @@ public final class Request<T> {
   private static final int NODES = 54;
   private static final int GRANTEES = 55;
   private static final int MEMBERS = 56;
+  private static final int BUCKETS_AFTER = 57;
+  private static final int OUTLINES = 58;
   private static final int REACH = 90;
   private static final int COPY_LOG = 91;
   private static final int MARK = 60;
@@ -67,6 +69,15 @@ public final class Request<T> {
   public static Request<Reply.Buckets> buckets(long map, long afterBucket, int limit) {
     return new Request<>(
         begin(BUCKETS).writeVar(map).writeVar(afterBucket).writeVar(limit), Reply.Buckets::read);
+  }
+
+  public static Request<List<Reply.MapBucket>> bucketsAfter(Reply.MapBucket last) {
+    return new Request<>(
+        last.write(begin(BUCKETS_AFTER)), in -> Reply.readList(in, Reply.MapBucket::read));
+  }
+
+  public static Request<List<Outline>> outlines(long[] ids) {
+    return new Request<>(Ids.writeAll(begin(OUTLINES), ids), Outline::readAll);
   }
 
   public static Request<List<Reply.Node>> nodes(boolean withThreads) {
@@ -150,6 +161,8 @@ public final class Request<T> {
       case OBJECT -> to.object(Ids.read(in));
       case TYPE -> to.type(Ids.read(in));
       case BUCKETS -> to.buckets(Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
+      case BUCKETS_AFTER -> to.bucketsAfter(Reply.MapBucket.read(in));
+      case OUTLINES -> to.outlines(Ids.readAll(in));
       case NODES -> to.nodes(in.readBoolean());
       case GRANTEES -> to.grantees(Ids.read(in));
       case MEMBERS -> to.members();

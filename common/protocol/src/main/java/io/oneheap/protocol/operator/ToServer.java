@@ -24,6 +24,12 @@ public interface ToServer {
   /** Asks for a map's size and its next buckets. */
   void buckets(long map, long afterBucket, int limit);
 
+  /** Asks for the next buckets of all maps, in order. */
+  void bucketsAfter(Reply.MapBucket last);
+
+  /** Asks for objects' outlines, in order. The answer may stop after any one of them. */
+  void outlines(long[] ids);
+
   /** Asks the active for its nodes. Each node's report then follows as a further reply. */
   void nodes(boolean withThreads);
 

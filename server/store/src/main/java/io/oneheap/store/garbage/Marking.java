@@ -269,7 +269,7 @@ public final class Marking {
     }
     followBuckets(top, 0);
     Cell cell = cells.find(top);
-    if (cell != null && holdsValues(cell)) {
+    if (cell != null && cell.holdsValues()) {
       body.clear();
       cell.copy(0, cell.size(), body);
       stepsLeft -= cell.size() / COPIED_BYTES_PER_STEP;
@@ -304,12 +304,6 @@ public final class Marking {
     met.addElements(0, buckets);
     keepMet();
     stepsLeft--;
-  }
-
-  private boolean holdsValues(Cell cell) {
-    scratch.clear();
-    cell.copy(0, 1, scratch);
-    return Body.readWidth(scratch.toInput()) == Body.VALUES;
   }
 
   private void open(Input next) {

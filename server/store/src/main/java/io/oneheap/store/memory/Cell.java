@@ -1,5 +1,6 @@
 package io.oneheap.store.memory;
 
+import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import java.nio.ByteBuffer;
@@ -93,6 +94,12 @@ public final class Cell implements BodySource {
   /** Returns whether the body was found to hold no reference, and has not changed since. */
   public boolean isLeaf() {
     return (buffer.getInt(header + SIZE) & LEAF) != 0;
+  }
+
+  /** Returns false if the body is packed. */
+  public boolean holdsValues() {
+    long body = start + HEADER_BYTES;
+    return region.buffer(body).get(region.index(body)) == Body.VALUES;
   }
 
   public void setLeaf() {

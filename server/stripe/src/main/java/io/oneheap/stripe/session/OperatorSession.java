@@ -98,6 +98,17 @@ public final class OperatorSession implements ToServer {
   }
 
   @Override
+  public void bucketsAfter(Reply.MapBucket last) {
+    connection.send(
+        Reply.ofList(saved.store().census().bucketsAfter(last), Reply.MapBucket::write));
+  }
+
+  @Override
+  public void outlines(long[] ids) {
+    answer(out -> saved.store().census().outline(ids, out));
+  }
+
+  @Override
   public void nodes(boolean withThreads) {
     connection.send(Reply.ofList(survey().begin(connection, withThreads), Reply.Node::write));
   }

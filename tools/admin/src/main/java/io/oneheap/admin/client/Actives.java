@@ -3,6 +3,7 @@ package io.oneheap.admin.client;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.transport.Security;
 import java.io.Closeable;
@@ -49,20 +50,34 @@ public final class Actives implements Closeable {
 
   /** Asks the stripe that owns an object or a lock. */
   public <T> T askOwner(long id, Request<T> request) throws IOException {
+    return ask(ownerOf(id), request);
+  }
 
+  /** Returns the stripe that owns an id, or else one that may but has no active. */
+  public int ownerOf(long id) throws IOException {
     if (stripes() == 1) {
-      return ask(0, request);
+      return 0;
     }
-    for (int stripe : serving()) {
-      if (ownedBy(stripe).hold(id)) {
-        return ask(stripe, request);
+    for (int stripe = 0; stripe < stripes(); stripe++) {
+      if (addresses.get(stripe).isPresent() && ownedBy(stripe).hold(id)) {
+        return stripe;
       }
     }
     int absent = addresses.indexOf(Optional.<Address>empty());
     if (absent < 0) {
       throw new IOException("Partition " + Ids.partition(id) + " is moving. Try again.");
     }
-    return ask(absent, request);
+    return absent;
+  }
+
+  /** Throws unless each active still serves, and owns what it did when it was first asked. */
+  public void requireNoMove() throws IOException {
+    for (int stripe = 0; stripe < stripes(); stripe++) {
+      Holdings now = askInOwnTime(stripe, Request.holdings());
+      if (!now.owned().equals(ownedBy(stripe))) {
+        throw new IOException("Objects have moved between stripes. Try again once that has ended.");
+      }
+    }
   }
 
   private Partitions ownedBy(int stripe) throws IOException {
@@ -75,6 +90,15 @@ public final class Actives implements Closeable {
   }
 
   public <T> T ask(int stripe, Request<T> request) throws IOException {
+    return onLink(stripe, link -> link.ask(request));
+  }
+
+  /** The same as {@link #ask}, but the link's time starts afresh. */
+  public <T> T askInOwnTime(int stripe, Request<T> request) throws IOException {
+    return onLink(stripe, link -> link.begin(request, limit).await());
+  }
+
+  private <T> T onLink(int stripe, Work<OperatorLink, T> work) throws IOException {
     return use(
         stripe,
         address -> {
@@ -83,7 +107,7 @@ public final class Actives implements Closeable {
             link = OperatorLink.open(address, security, limit);
             links.put(stripe, link);
           }
-          return link.ask(request);
+          return work.with(link);
         });
   }
 

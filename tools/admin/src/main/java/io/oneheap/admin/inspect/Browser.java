@@ -88,6 +88,15 @@ public final class Browser {
     return show(inBuckets(Ids.ROOTS, 1, root -> name.equals(root.key()))).stream().findFirst();
   }
 
+  String nameOfRootIn(long bucket) throws IOException {
+    List<Entry> roots = entriesIn(bucket, Ids.ROOTS);
+    return roots.isEmpty() ? "(a root that has been removed)" : String.valueOf(roots.get(0).key());
+  }
+
+  String nameOf(int type) {
+    return types.name(type);
+  }
+
   /** Returns an object with up to {@code limit} entries, or nothing if there is no such object. */
   public Optional<Contents> object(long id, int limit) throws IOException {
     Stored stored = read(id, MAX_ENTRY_SLOTS * (limit + 1));

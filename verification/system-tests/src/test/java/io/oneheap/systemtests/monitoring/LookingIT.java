@@ -4,6 +4,7 @@ import static io.oneheap.systemtests.monitoring.Operator.list;
 import static io.oneheap.systemtests.monitoring.Operator.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.Gson;
 import com.google.gson.JsonObject;
 import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
@@ -12,6 +13,7 @@ import io.oneheap.admin.inspect.Browser.Reference;
 import io.oneheap.admin.inspect.Browser.Value;
 import io.oneheap.admin.inspect.LockSurvey;
 import io.oneheap.admin.inspect.Nodes;
+import io.oneheap.admin.inspect.Usage;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.protocol.net.Address;
@@ -195,6 +197,35 @@ class LookingIT {
     Value monday = new Value("java.time.DayOfWeek", List.of("MONDAY"));
     assertThat(contents.get(11)).containsExactly(new Entry(monday, "v"));
     assertThat(contents.get(12)).containsExactly(new Entry(0, monday));
+  }
+
+  @Test
+  void usageCountsEachObjectOnce_forItsClassAndItsNearestRoot() {
+    a.run(Freight::make);
+
+    Usage usage = new Gson().fromJson(operator.json("usage", "--limit=1000"), Usage.class);
+
+    assertThat(row(usage.classes(), Freight.Wagon.class.getName()).objects())
+        .isEqualTo(Freight.WAGONS);
+    // Each root has an entry of its own. The train also has its map, with an entry for each wagon.
+    assertThat(row(usage.roots(), "freight").objects()).isEqualTo(3 + 2 * Freight.WAGONS);
+    assertThat(row(usage.roots(), "manifest").objects()).isEqualTo(3);
+    assertThat(row(usage.roots(), Depot.HOSTILE).objects()).isEqualTo(2);
+    assertThat(row(usage.classes(), "float[]").bytes())
+        .isBetween((long) Freight.LOAD_BYTES, Freight.LOAD_BYTES * 9L / 8);
+    for (Usage.Table table : List.of(usage.roots(), usage.classes())) {
+      assertThat(table.rows().stream().mapToLong(Usage.Row::bytes).sum())
+          .isEqualTo(usage.reached().bytes())
+          .isBetween(usage.stored().bytes() * 99 / 100, usage.stored().bytes());
+    }
+    assertThat(operator.run("usage", "--limit=1").succeeded().out())
+        .contains("\\u001b[2J", "float[]", "more. See --limit.")
+        .doesNotContain("\u001b", "freight");
+    assertThat(operator.run("usage", "--limit=0").exitCode()).isEqualTo(2);
+  }
+
+  private static Usage.Row row(Usage.Table table, String name) {
+    return table.rows().stream().filter(row -> row.name().equals(name)).findAny().orElseThrow();
   }
 
   private static List<LockSurvey.User> firstWaitersOf(String root) throws IOException {
