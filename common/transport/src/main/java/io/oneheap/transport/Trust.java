@@ -37,7 +37,7 @@ final class Trust implements X509TrustManager {
   public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
     Party party = partyOf(List.of(chain));
     if (party != Party.SERVER) {
-      throw new CertificateException(THEIRS + " is an " + party.label() + "'s, not a server's");
+      throw new CertificateException(THEIRS + " is the " + party.label() + "'s, not a server's");
     }
   }
 
@@ -52,7 +52,8 @@ final class Trust implements X509TrustManager {
     requireSigned(chain, THEIRS, keyring.refreshed(), keyring.file);
     Party party = Credentials.partyOf(chain.get(0));
     if (party == null) {
-      throw new CertificateException(THEIRS + " needs one OU of server, application or operator");
+      throw new CertificateException(
+          THEIRS + " needs one OU of server, application, operator or monitor");
     }
     return party;
   }

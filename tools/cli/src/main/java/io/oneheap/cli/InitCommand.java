@@ -125,7 +125,8 @@ final class InitCommand extends Subcommand {
     print("Made credentials in " + keys + ". Copy each file only to where it is needed:");
     print("  server.pem       the servers");
     print("  application.pem  the nodes");
-    print("  operator.pem     whoever runs `oneheap status` and the like, or reads metrics");
+    print("  operator.pem     whoever runs `oneheap status` and the like");
+    print("  monitor.pem      whatever reads metrics, probes or the console");
     print("  authority.pem    a safe place; only `oneheap rotate` needs it");
     if (topology.count() == 1) {
       print("Start server N with `oneheap server --config " + cluster + " --index N`.");

@@ -24,7 +24,9 @@ import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -53,7 +55,7 @@ public record CredentialFiles(Path directory) {
       throw new ClusterException(directory + " holds credentials. `oneheap rotate` renews them.");
     }
     Credentials authority = Authority.create(List.of());
-    List<Credentials> issued = issue(authority, servers, life);
+    Map<Party, Credentials> issued = issue(authority, servers, life);
     writeAuthority(authority);
     write(issued);
   }
@@ -74,7 +76,7 @@ public record CredentialFiles(Path directory) {
   /** Has every role trust only the newest authority, and returns whether any trusted another. */
   public boolean dropOldAuthority() {
     Credentials authority = authority();
-    for (Party party : Party.values()) {
+    for (Party party : issuedRoles()) {
       X509Certificate own = read(party).certificate();
       if (!own.getIssuerX500Principal().equals(authority.certificate().getSubjectX500Principal())) {
         throw new ClusterException(
@@ -84,27 +86,37 @@ public record CredentialFiles(Path directory) {
       }
     }
     boolean dropped =
-        Stream.of(Party.values()).anyMatch(party -> read(party).authorities().size() > 1);
+        issuedRoles().stream().anyMatch(party -> read(party).authorities().size() > 1);
     trust(new Credentials(authority.key(), authority.chain(), authority.chain()));
     return dropped;
   }
 
+  /** Release 0.1 made no file for the monitor. The next renewal does. */
+  private List<Party> issuedRoles() {
+    return Stream.of(Party.values())
+        .filter(
+            party -> party != Party.MONITOR || Files.exists(directory.resolve(party.fileName())))
+        .toList();
+  }
+
   private void trust(Credentials authority) {
-    List<Credentials> changed =
-        Stream.of(Party.values())
-            .map(this::read)
-            .map(own -> new Credentials(own.key(), own.chain(), authority.authorities()))
-            .toList();
+    Map<Party, Credentials> changed = new EnumMap<>(Party.class);
+    for (Party party : issuedRoles()) {
+      Credentials own = read(party);
+      changed.put(party, new Credentials(own.key(), own.chain(), authority.authorities()));
+    }
     writeAuthority(authority);
     write(changed);
   }
 
-  private static List<Credentials> issue(
+  private static Map<Party, Credentials> issue(
       Credentials authority, List<Address> servers, Duration life) {
     Instant end = Instant.now().plus(life);
-    return Stream.of(Party.values())
-        .map(party -> Authority.issue(authority, party, servers, end))
-        .toList();
+    Map<Party, Credentials> issued = new EnumMap<>(Party.class);
+    for (Party party : Party.values()) {
+      issued.put(party, Authority.issue(authority, party, servers, end));
+    }
+    return issued;
   }
 
   /** Refuses an old copy of its file, which would have the roles trust what was revoked. */
@@ -147,15 +159,13 @@ public record CredentialFiles(Path directory) {
     write(TRUSTED, null, authority.authorities());
   }
 
-  /** Takes one for each role, in their order. */
-  private void write(List<Credentials> byParty) {
-    for (Party party : Party.values()) {
-      Credentials own = byParty.get(List.of(Party.values()).indexOf(party));
-      write(
-          party.fileName(),
-          own.key(),
-          Stream.concat(own.chain().stream(), own.authorities().stream()).toList());
-    }
+  private void write(Map<Party, Credentials> byParty) {
+    byParty.forEach(
+        (party, own) ->
+            write(
+                party.fileName(),
+                own.key(),
+                Stream.concat(own.chain().stream(), own.authorities().stream()).toList()));
   }
 
   private void write(String name, @Nullable PrivateKey key, List<X509Certificate> certificates) {

@@ -52,6 +52,20 @@ class CredentialFilesTest {
   }
 
   @Test
+  void filesFromBeforeTheMonitorCanBeRotated_andThenIncludeIt() throws IOException {
+    Path monitor = directory.resolve("monitor.pem");
+    Files.delete(monitor);
+
+    assertThat(files.dropOldAuthority()).isFalse();
+    files.addAuthority();
+    files.renew(List.of(), DEFAULT_LIFE);
+    assertThat(files.dropOldAuthority()).isTrue();
+
+    assertThat(Credentials.read(monitor).authorities())
+        .isEqualTo(Credentials.read(server).authorities());
+  }
+
+  @Test
   void droppingWithNoReplacementSaysThatNothingWasRevoked() {
     assertThat(files.dropOldAuthority()).isFalse();
   }

@@ -6,7 +6,9 @@ import java.util.Locale;
 public enum Party {
   SERVER,
   APPLICATION,
-  OPERATOR;
+  OPERATOR,
+  /** Reads metrics, probes and the console over HTTP. No server's own port admits it. */
+  MONITOR;
 
   /** The role as a certificate's organisational unit names it. */
   public String label() {

@@ -18,6 +18,7 @@ import io.oneheap.admin.client.Probe;
 import io.oneheap.admin.client.StripeServers;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Party;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -165,8 +166,9 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   private Reply answer(HttpExchange exchange) throws IOException {
-    if (!isOperator(exchange)) {
-      return Reply.text(HTTP_FORBIDDEN, "This port needs the operator's certificate.");
+    if (!mayRead(exchange)) {
+      return Reply.text(
+          HTTP_FORBIDDEN, "This port needs the monitor's or the operator's certificate.");
     } else if (isForAnotherSite(exchange)) {
       return Reply.text(
           HTTP_FORBIDDEN, "In plain text, ask for localhost, or for " + ownName + ", as the host.");
@@ -186,9 +188,13 @@ public final class HttpEndpoint implements AutoCloseable {
     return !host.equalsIgnoreCase(ownName) && !LOCAL_HOST.matcher(host).matches();
   }
 
-  private boolean isOperator(HttpExchange exchange) throws IOException {
-    return !(exchange instanceof HttpsExchange secured)
-        || Greeting.OPERATOR.isOpenTo(security.peer(secured.getSSLSession()));
+  /** A monitor may read every page, so none may show a stored value or a root's name. */
+  private boolean mayRead(HttpExchange exchange) throws IOException {
+    if (!(exchange instanceof HttpsExchange secured)) {
+      return true;
+    }
+    Party caller = security.peer(secured.getSSLSession());
+    return caller == Party.MONITOR || Greeting.OPERATOR.isOpenTo(caller);
   }
 
   private Reply answer(String method, String path) {

@@ -89,7 +89,7 @@ class SecuredClusterIT {
     oneheap("backup", CONFIG, "heap.backup").succeeded();
     node.finish().succeeded();
     assertThat(oneheap("status", CONFIG).succeeded().out()).contains("active", "mirror");
-    for (String name : List.of("authority", "server", "application", "operator")) {
+    for (String name : List.of("authority", "server", "application", "operator", "monitor")) {
       assertThat(Files.getPosixFilePermissions(credentials.resolve(name + ".pem")))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
@@ -100,6 +100,10 @@ class SecuredClusterIT {
   @CsvSource({
     "APPLICATION,SERVER",
     "APPLICATION,OPERATOR",
+    "MONITOR,NODE",
+    "MONITOR,SERVER",
+    "MONITOR,STRIPE",
+    "MONITOR,OPERATOR",
     "OPERATOR,SERVER",
     "OPERATOR,NODE",
     "SERVER,NODE"
@@ -116,7 +120,8 @@ class SecuredClusterIT {
   }
 
   @Test
-  void metricsAreForOperators() throws Exception {
+  void metricsAreForMonitorsAndOperators() throws Exception {
+    assertThat(metrics(Security.tls(credentials, Party.MONITOR).context())).isEqualTo(200);
     assertThat(metrics(Security.tls(credentials, Party.OPERATOR).context())).isEqualTo(200);
     assertThat(metrics(Security.tls(credentials, Party.APPLICATION).context())).isEqualTo(403);
     assertThatThrownBy(() -> metrics(trustingWithNoCertificate())).isInstanceOf(IOException.class);
