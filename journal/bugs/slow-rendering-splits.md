@@ -52,14 +52,45 @@ If it counts as new, it is right, but may never end beside a busy writer. A few 
 
 **Tests.** `RenderingsInFaultsIT`, and `ExposuresTest.theLatestEightBlocksAreNeverOwedToAnEarlierTime`.
 
-## One more
+## Two more
 
-At ca53b426, on four starved stripes with seed 244182775, one sealed rendering of 2,728 printed half of a nested batch. It took 30.3 s, and did not start again. **This is open.**
+At ca53b426, two sealed renderings printed half of a nested batch, and did not start again. One took 30.3 s on four starved stripes (seed 244182775). Its first lock's first exposed block
+entered 6.7 s after its start, on a node that took up to 5.6 s for a write. The other took 2.1 s on one stripe (seed 513891843), and split for a block that entered after 473 ms.
 
-- Its first three cells fit a moment about 24 s after its start, and its last cell one about 29 s after. It probably waited those 24 s for its first lock, and took a new moment and a new seal there.
-- If so, the last split is by design, since an exposed block entered that lock at 24.7 s, on a node whose writes then took 3 s.
-- The first is not explained. That lock's first exposed block entered 6.7 s after the start, on a node that took up to 5.6 s for a write. It could be dated that early only if the lock's return was seconds on its way.
-  The judge allows only for the delay at the rendering's start, and the record has no times of returns.
-- The rule on 1,000 renderings with no lock is ruled out, and the round trip's limit of 10 s is unlikely.
+Those records have no times of recalls, so they cannot say which cause it was. Instead, every caller of `Strand.restartMoment` and `Seal.breakOpen` was read. The first row fits both records,
+and reproduces in the simulator with one recall that is held for a second.
 
-The next step is to log the owed exposure's time and origin in `Sections.fitMomentTo`, and to repeat the starved run.
+| A way to a new moment | Now | Test |
+|---|---|---|
+| A node dated its blocks by the active's time in the last message alone. A recall that was 5 s on its way made them 5 s older | It also keeps the reading that says most | `RenderingScenariosTest.aSlowRecallDoesNotMakeALaterBlockSeemEarlier` |
+| Locks with the same hash owed each other's blocks | A slot knows which lock was exposed last, and spares the others its blocks | `LockStampsTest` |
+| After a second's wait for any block that had signalled the thread, the seal broke. That rule was older than the blocks' times, which made it needless | Removed | `ExposedBlocksIT.itStaysSealedAfterASlowBlockUnderAnotherLockHasWokenIt` |
+| A moment that opened under a lock ended at the release, if the lock's last batch was unsaved | The moment keeps that batch | `RenderingScenariosTest.itKeepsItsMomentAsItLeavesAFirstLockWhoseBatchWasUnsaved` |
+| A queue's `size` went round its lock after a second | It runs again | `ExposedBlocksIT.itShowsOneMomentAfterGoingRoundALockThatIsKeptForLong` |
+| An exposed block, a merged one, or one in doubt | It runs again | `ExposedBlocksIT` |
+| A fault | It starts again, as before | `RenderingsInFaultsIT` |
+| A body that may write, a wait, a write, a snapshot, a new field, a stripe that is away, the habit, ten million locks | As before: the rendering is not sealed there | |
+| A moment that is lost or too old | It throws, as before. Waits for locks no longer age it, which ends `sealed-rendering-outlasts-moment` | `RenderingScenariosTest.itsWaitForALockDoesNotAgeItsMoment` |
+
+**The rule** does not rest on that list. The seal counts the moments that open, and a rendering with more than one runs again. These options were reasoned, not measured.
+
+| Option | Result |
+|---|---|
+| Date exactly | Impossible. A node with a cached grant sends nothing as its block is exposed |
+| Start anew until no order is in doubt | It never ends beside one busy writer that logs |
+| Hold every doubtful lock in the next run | It always ends, but a `toString` could hold a thousand locks, in any order |
+| Throw after some tries | A log line would throw with no fault |
+| Run again in the last moment, and fall back on the first output | Chosen. That moment opened under the busy lock, which so owes it nothing. The result is never worse than the first run's, so the judge is unchanged |
+
+**What is left** is the manual's limit: output in a stream, or several locks whose exposed blocks never pause.
+
+## Half a block under its own lock
+
+Weighing those options showed a worse fault. A rendering's moment moved on, like a call's, while nothing that it had shown had changed. So it could reach the first part of a block that began later,
+and then backdate that block's lock. `ExposedBlocksIT.itShowsNoPartOfALaterBlockThoughAllThatItHasShownIsUnchanged` printed `1 0` under the lock, which no JVM does.
+
+A sealed moment now stays where it opened, and blocks are owed up to that time, not just to the start of the round trip. That costs a fetch for each object that has changed since.
+On the rendering's own node, the later time counts only for a lock whose blocks save in parts. For all locks, it would split every streamed rendering beside a busy writer that logs.
+So a block there that is first exposed during the round trip still comes after the rendering, even if another thread has heard from it and saved something within that same trip.
+
+A first version kept the unsaved batch in view, but not once it was saved, and so showed a new value and then an old one. The scenario caught that.

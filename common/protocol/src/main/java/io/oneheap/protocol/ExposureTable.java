@@ -37,6 +37,13 @@ public final class ExposureTable {
     return new Exposures(Arrays.copyOfRange(page, start, start + (int) page[start - 1]));
   }
 
+  /** Returns the stamp of a row's last block, or 0. */
+  public long highestStamp(int row) {
+    long[] page = pages[row / PAGE_ROWS];
+    int at = row % PAGE_ROWS * ROW;
+    return page[at] == 0 ? 0 : page[at + (int) page[at]];
+  }
+
   /** Does {@link Exposures#plus(Exposures, long)} in place. */
   public void add(int row, Exposures more, long highest) {
     long[] page = pages[row / PAGE_ROWS];

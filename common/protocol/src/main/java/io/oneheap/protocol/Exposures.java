@@ -156,6 +156,20 @@ public final class Exposures {
     return all;
   }
 
+  /** Returns the same blocks, given that their stamps are {@code highest} at most. */
+  public Exposures atMost(long highest) {
+    int last = 0;
+    while (last < blocks.length && blocks[last + 1] < highest) {
+      last += 2;
+    }
+    if (highest == 0 || last == blocks.length) {
+      return highest == 0 ? NONE : this;
+    }
+    long[] capped = Arrays.copyOf(blocks, last + 2);
+    capped[last + 1] = highest;
+    return new Exposures(capped);
+  }
+
   /** Returns the same blocks by another clock. */
   public Exposures withTimes(LongUnaryOperator converter) {
     if (blocks.length == 0) {

@@ -131,6 +131,50 @@ class RenderingScenariosTest extends StripesStory {
     assertThat(getter.finish().failures).isEmpty();
   }
 
+  @Test
+  void aSlowRecallDoesNotMakeALaterBlockSeemEarlier() {
+    Getter writer = new Getter(b).incrementExposed().finish();
+    new Getter(a).increment().finish();
+    writer.incrementExposed().finish();
+    Getter getter = new Getter(a).render().readCounter().finish();
+    sim.world.runFor(SECOND / 2);
+    writer.incrementExposed().finish();
+
+    Faults.Fault slow = holdMessagesTo(b, 1);
+    getter.readUnder(LOCK);
+    sim.world.runFor(SECOND);
+    slow.heal();
+
+    assertThat(getter.finish().seen).isEqualTo(3);
+  }
+
+  @Test
+  void itKeepsItsMomentAsItLeavesAFirstLockWhoseBatchWasUnsaved() {
+    Getter writer = new Getter(a).increment(BESIDE_COUNTER).lock(BESIDE_COUNTER).finish();
+    Getter getter = new Getter(a);
+    getter.run(() -> getter.strand.readView().enterRendering());
+    getter.readUnder(BESIDE_COUNTER);
+    aWhile();
+    writer.increment(BESIDE_COUNTER).unlock(BESIDE_COUNTER).finish();
+    assertThat(getter.finish().seen).isEqualTo(2);
+    writer.increment(BESIDE_COUNTER).finish();
+
+    assertThat(getter.readCounter().finish().seen).isEqualTo(2);
+  }
+
+  @Test
+  void itsWaitForALockDoesNotAgeItsMoment() {
+    Getter writer = new Getter(b).lock(LOCK).finish();
+    Getter getter = new Getter(a);
+    getter.run(() -> getter.strand.readView().enterCall());
+    getter.render().readCounter().finish().readUnder(LOCK);
+    sim.world.runFor(31 * SECOND);
+    writer.increment().unlock(LOCK).finish();
+
+    assertThat(getter.finish().failures).isEmpty();
+    assertThat(getter.seen).isZero();
+  }
+
   private final class Getter extends TillWorker {
     final List<HeapException> failures = new ArrayList<>();
     int seen;
@@ -164,6 +208,16 @@ class RenderingScenariosTest extends StripesStory {
     Getter readCounter() {
       read(strand, counter.id(), version -> seen = version.get(0) instanceof Integer n ? n : 0);
       return this;
+    }
+
+    Getter readUnder(long lock) {
+      run(() -> strand.readView().seal.bodyOnlyReads = true);
+      return lock(lock).readCounter().unlock(lock);
+    }
+
+    Getter incrementExposed() {
+      lock(LOCK).run(strand::expose);
+      return increment().unlock(LOCK);
     }
 
     Getter increment() {

@@ -136,6 +136,9 @@ public final class LookUps {
 
   /** The lock's writer has published nothing yet, so what is saved now is the latest. */
   private void catchUpWithStripe(Strand strand, Handle lock) {
+    if (strand.readView().seal.passesAgain(lock.id())) {
+      return;
+    }
     runner.run(() -> core.quietReads.forgetSounding(strand));
     runner.blockUntil(() -> core.quietReads.hasSounded(strand, lock));
   }

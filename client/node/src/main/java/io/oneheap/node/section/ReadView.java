@@ -190,6 +190,10 @@ public final class ReadView {
     return holds.count() == holdsBeforeRendering;
   }
 
+  public boolean isUnderLock() {
+    return holds.count() > 0;
+  }
+
   /** Ends a rendering and its moment, so that the next can be sealed even inside a call. */
   public void dropRendering() {
     inRendering[0] = false;
@@ -357,8 +361,12 @@ public final class ReadView {
   /** Opens a moment, or moves on one that has shown nothing. */
   public void open() {
     catchUp();
+    long ceiling = stamp == NOT_OPEN ? Long.MAX_VALUE : seal.ceiling();
     if (stamp == NOT_OPEN) {
       takeFloor();
+      if (inRendering[0]) {
+        seal.opened(holds.count() == 0 ? 0 : holds.get(holds.count() - 1).lock.handle.id());
+      }
     }
     if (hasSignals) {
       shown.listObjects();
@@ -372,7 +380,7 @@ public final class ReadView {
         absent == 0
             ? memberships.recentStampAt(openedNanos, wallNanos)
             : Math.max(memberships.stamps.renewed(), lastHeardFrom(absent));
-    moveTo(Math.max(floor, recent));
+    moveTo(Math.min(ceiling, Math.max(floor, recent)));
   }
 
   private long lastHeardFrom(long stripes) {
@@ -408,7 +416,7 @@ public final class ReadView {
   public void pin() {
     if (!isPinned) {
       isPinned = true;
-      moveTo(Math.min(shown.lowest(), memberships.stamps.highest()));
+      moveTo(Math.min(seal.ceiling(), Math.min(shown.lowest(), memberships.stamps.highest())));
     }
   }
 
@@ -441,7 +449,7 @@ public final class ReadView {
       raiseFloor(since);
       return true;
     } else if (since > stamp) {
-      if (isPinned || since > shown.lowest()) {
+      if (isPinned || since > shown.lowest() || since > seal.ceiling()) {
         return false;
       }
       moveTo(since);
@@ -460,8 +468,16 @@ public final class ReadView {
     return isInMoment() ? stamp : floor;
   }
 
+  /** Lets a sealed rendering's moment reach a stamp. */
+  public void raiseCeiling(long later) {
+    if (seal.isUnbroken()) {
+      seal.raiseCeiling(later, memberships.nowMicros());
+    }
+  }
+
   private void moveTo(long later) {
     stamp = later;
+    raiseCeiling(later);
     raiseFloor(later);
     noted.forget();
   }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * it has run no code that could tell it of a later change. Its locks and volatile reads may then
  * count as made at that moment, since the program cannot tell otherwise.
  *
+ * <p>Its moment does not move on as a call's does. A later one might have part of a block that is
+ * still inside its lock, or something that such a block has caused.
+ *
  * <p>This refers to nothing in the heap, and so may outlive its strand.
  */
 public final class Seal {
@@ -34,10 +37,25 @@ public final class Seal {
   /** Whether the lock that the program is taking has a body that is known only to read. */
   public boolean bodyOnlyReads;
 
-  /** No earlier than the rendering began, by the node's clock and by each stripe's. */
+  /** When the round trip began, by the node's clock, and when it reached each stripe, by theirs. */
   private long beganAt;
 
   private StripeTime.@Nullable Reading[] beganOn = {};
+
+  // The latest stamp that the moment may have, and when the node chose it.
+  private long ceiling;
+  private long chosenAt;
+
+  /** A lock that the thread held as the moment opened, so that no other block was inside it. */
+  private long openedUnder;
+
+  /** The last lock that a read has gone round, since a writer kept it for long. */
+  private long passedLock;
+
+  /** How many moments this run of the rendering has read. */
+  private int moments;
+
+  private boolean hasUnprovedBody;
 
   private final boolean[] inRendering;
   private State state = State.BROKEN;
@@ -56,6 +74,9 @@ public final class Seal {
     state = mayBeSealed ? State.BEGUN : State.BROKEN;
     bodyOnlyReads = false;
     uses = 0;
+    moments = 0;
+    passedLock = 0;
+    hasUnprovedBody = false;
     isSplitByFault = false;
     habit = null;
     condition = null;
@@ -104,12 +125,41 @@ public final class Seal {
     beganOn = sounding.answeredAt;
   }
 
-  /** Returns a stamp that covers the blocks under a lock that may have set this rendering off. */
+  /** Follows the opening of a moment under a lock, or under none if that is 0. */
+  void opened(long heldLock) {
+    openedUnder = heldLock;
+    moments++;
+    ceiling = ReadView.NOT_OPEN;
+  }
+
+  /** Lets the moment reach a stamp, and so makes it owe the blocks that are exposed by now. */
+  void raiseCeiling(long stamp, long now) {
+    if (stamp > ceiling) {
+      openedUnder = ceiling == ReadView.NOT_OPEN ? openedUnder : 0;
+      ceiling = stamp;
+      chosenAt = now;
+    }
+  }
+
+  /** Returns the latest stamp to which the moment may move by itself. */
+  public long ceiling() {
+    return isIntact() ? ceiling : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns a stamp that covers the blocks under a lock that may have set this rendering off, or
+   * have a part in its moment.
+   */
   public long stampOwedTo(Lock lock, StripeTime time) {
-    StripeTime.Reading began = lock.stripe < beganOn.length ? beganOn[lock.stripe] : null;
-    return Math.max(
-        lock.ownExposures().stampAt(beganAt),
-        lock.grantedExposures.get().stampAt(time.latestAt(began)));
+    return lock.handle.id() == openedUnder
+        ? 0
+        : Math.max(
+            lock.ownExposures().stampAt(lock.hasSentPart ? chosenAt : beganAt),
+            lock.grantedExposures.get().stampAt(chosenOn(lock.stripe, time)));
+  }
+
+  private long chosenOn(int stripe, StripeTime time) {
+    return time.latestAt(stripe < beganOn.length ? beganOn[stripe] : null, chosenAt - beganAt);
   }
 
   /**
@@ -120,12 +170,35 @@ public final class Seal {
   public void splitAt(Lock lock, StripeTime time, long stamp) {
     isSplitByFault |=
         lock.grantedExposures.get().stampAt(0) > stamp
-            || time.latestAt(beganOn[lock.stripe]) == Long.MAX_VALUE;
+            || chosenOn(lock.stripe, time) == Long.MAX_VALUE;
   }
 
   /** Returns whether the rendering had better start again, to show one moment. */
   public boolean isSplitByFault() {
     return isSplitByFault;
+  }
+
+  /** Precedes giving up the moment for a body that may write, as every further run would. */
+  public void splitAtUnprovedBody() {
+    hasUnprovedBody = true;
+  }
+
+  /** Returns how often this run has taken a new moment that another run might not need. */
+  public int avoidableSplits() {
+    return hasUnprovedBody ? 0 : Math.max(0, moments - 1);
+  }
+
+  /** Begins another run, in the moment in which the last one ended if that is still open. */
+  public void runAgain(boolean hasMoment) {
+    moments = hasMoment ? 1 : 0;
+    uses = 0;
+  }
+
+  /** Notes that a read goes round a lock. Returns whether the moment was taken for that before. */
+  public boolean passesAgain(long lock) {
+    boolean again = isIntact() && lock == passedLock;
+    passedLock = lock;
+    return again;
   }
 
   /** Notes that the thread takes a lock, or reads volatile state. */

@@ -111,11 +111,11 @@ public final class CallMoments {
     return output;
   }
 
-  /** Returns an outermost rendering's result, or a second one if a fault has split the first. */
+  /** Returns an outermost rendering's result, or that of a further run if it has two moments. */
   public static @Nullable Object inOneMoment(@Nullable Object result, @Nullable Object[] call)
       throws Throwable {
     Seal seal = Seals.unbroken();
-    return seal != null && seal.isSplitByFault()
+    return seal != null && (seal.isSplitByFault() || seal.avoidableSplits() > 0)
         ? RepeatedRenderings.repeat(ThreadReads.view(), call, result)
         : result;
   }

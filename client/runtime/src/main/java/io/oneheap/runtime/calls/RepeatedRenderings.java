@@ -2,7 +2,9 @@ package io.oneheap.runtime.calls;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.section.ReadView;
+import io.oneheap.node.section.Seal;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.sharing.PlainData;
 import java.lang.invoke.MethodHandle;
@@ -13,15 +15,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a sealed rendering again after a fault has cost it its moment. Nobody can tell, since it
- * has changed nothing, and its output is all in a result that is dropped.
+ * Runs a sealed rendering again if it has read more than one moment. Nobody can tell, since it has
+ * changed nothing, and its output is all in a result that is dropped.
  */
 final class RepeatedRenderings {
   private static final System.Logger LOG = System.getLogger("io.oneheap.renderings");
 
+  /** Beside several locks whose exposed blocks never pause, no run might keep its moment. */
+  private static final int MAX_FURTHER_SPLITS = 8;
+
   private RepeatedRenderings() {}
 
-  /** Returns the second result, or the first if a repetition could be noticed. */
+  /** Returns a later result, or the first if a repetition could be noticed. */
   static @Nullable Object repeat(ReadView view, @Nullable Object[] call, @Nullable Object first)
       throws Throwable {
     List<@Nullable Object> arguments = Arrays.asList(call).subList(1, call.length);
@@ -34,6 +39,25 @@ final class RepeatedRenderings {
       method = find((String) requireNonNull(call[0]), requireNonNull(arguments.get(0)));
     } catch (IllegalAccessException inClosedModule) {
       return first;
+    }
+    Seal seal = view.seal;
+    for (int splits = 0; !seal.isSplitByFault(); splits += seal.avoidableSplits()) {
+      if (splits >= MAX_FURTHER_SPLITS) {
+        return first;
+      }
+      // The last moment was taken under the lock that needed it, so that lock splits no more.
+      seal.runAgain(view.isOpen());
+      try {
+        Object result = method.invokeWithArguments(arguments);
+        if (!seal.isUnbroken() || seal.avoidableSplits() == 0) {
+          return result;
+        }
+      } catch (HeapUnavailableException e) {
+        if (seal.isUnbroken() && !view.isUnderLock()) {
+          return first; // The failed run has left no trace, and has failed no section.
+        }
+        throw e;
+      }
     }
     view.dropRendering();
     LOG.log(System.Logger.Level.DEBUG, "A rendering starts again, since a fault ended its moment");

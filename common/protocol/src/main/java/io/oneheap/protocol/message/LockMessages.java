@@ -76,7 +76,7 @@ public final class LockMessages {
 
     /**
      * Tells how long this active has served. It comes ahead of a recall, of a grant whose lock has
-     * had exposed blocks, and of an opened moment. For that, it was read after the request came.
+     * had exposed blocks, and of an opened moment. For that, it was read as the request came.
      */
     void time(long micros);
 

@@ -15,10 +15,13 @@ final class LockStamps {
   /** Buckets are mostly only read, so their grants are spared what objects' locks have seen. */
   private static final int BUCKET_SLOTS = 1 << 15;
 
-  // What each slot has, side by side: its stamp, and its row of exposed blocks or 0.
+  // What each slot has, side by side: its stamp, its row of exposed blocks or 0, the lock that was
+  // exposed last, and a stamp that covers the exposed blocks of the slot's other locks.
   private static final int HIGHEST = 0;
   private static final int ROW = 1;
-  private static final int NUMBERS = 2;
+  private static final int LAST_EXPOSED = 2;
+  private static final int OTHERS_EXPOSED = 3;
+  private static final int NUMBERS = 4;
 
   private final long[] slots = new long[(OBJECT_SLOTS + BUCKET_SLOTS) * NUMBERS];
   private final ExposureTable exposed = new ExposureTable();
@@ -41,7 +44,13 @@ final class LockStamps {
 
   Exposures exposed(long lock) {
     int row = rowOf(lock);
-    return row == 0 ? exposedEverywhere : exposed.get(row).plus(0, lowest);
+    if (row == 0) {
+      return exposedEverywhere;
+    }
+    int slot = slotOf(lock);
+    long highest =
+        slots[slot + LAST_EXPOSED] == lock ? Long.MAX_VALUE : slots[slot + OTHERS_EXPOSED];
+    return exposed.get(row).atMost(highest).plus(0, lowest);
   }
 
   void raise(long lock, long stamp) {
@@ -53,7 +62,12 @@ final class LockStamps {
   void expose(long lock, Exposures blocks, long stamp) {
     if (!blocks.equals(Exposures.NONE)) {
       int row = hasBeenExposed(lock) ? rowOf(lock) : exposed.newRow();
-      slots[slotOf(lock) + ROW] = row;
+      int slot = slotOf(lock);
+      slots[slot + ROW] = row;
+      if (slots[slot + LAST_EXPOSED] != lock) {
+        slots[slot + LAST_EXPOSED] = lock;
+        slots[slot + OTHERS_EXPOSED] = exposed.highestStamp(row);
+      }
       exposed.add(row, exposedEverywhere, lowest);
       exposed.add(row, blocks, stamp);
     }

@@ -328,11 +328,12 @@ public final class NodeSession {
     NodeStream stream = stream();
     stream.checkBacklog();
     openingSnapshots.add(moment);
+    long arrivedAt = active().locks.nowMicros();
     Runnable open =
         stream.setAside(
             () -> {
               if (openingSnapshots.remove(moment)) {
-                stream.outbox.now().time(active().locks.nowMicros());
+                stream.outbox.now().time(arrivedAt);
                 active().moments.openSnapshot(stream, moment);
               }
             });

@@ -3,6 +3,7 @@ package io.oneheap.systemtests.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.oneheap.Heap;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.junit.TestNode;
@@ -10,11 +11,15 @@ import io.oneheap.systemtests.calls.RenderingLocksIT.Plain;
 import io.oneheap.systemtests.calls.RenderingLocksIT.Show;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.Announcer;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.Vector;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -33,7 +38,7 @@ class ExposedBlocksIT {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
 
   private static final String BEFORE_THE_SALE = "100 0";
-  private static final String SOLD_IS_NEW = "100 1";
+  private static final String AFTER_THE_SALE = "99 1";
 
   private static TestNode node;
   private static TestNode other;
@@ -71,6 +76,48 @@ class ExposedBlocksIT {
       synchronized (inner) {
         return sold.value;
       }
+    }
+  }
+
+  static final class Returnable extends Show {
+    final Queue<String> returns = new LinkedBlockingQueue<>();
+
+    @Override
+    int readSold() {
+      return returns.size() + sold.value;
+    }
+  }
+
+  /** Its block saves the first half as it leaves an inner lock. */
+  static final class Halves {
+    final Object gate = new Object();
+    final Stock.Count steps = new Stock.Count(0);
+    final Stock.Count first = new Stock.Count(0);
+    final Stock.Count second = new Stock.Count(0);
+
+    synchronized void advance(Pause between) {
+      first.value++;
+      synchronized (steps) {
+        steps.value++;
+      }
+      between.pass();
+      second.value++;
+      synchronized (steps) {
+        steps.value++;
+      }
+    }
+
+    synchronized String readBoth() {
+      return first.value + " " + second.value;
+    }
+
+    @Override
+    public String toString() {
+      Stock.Count count;
+      synchronized (gate) {
+        count = steps;
+      }
+      return count.value + ": " + readBoth();
     }
   }
 
@@ -145,7 +192,7 @@ class ExposedBlocksIT {
     String text =
         node.call(heap -> besideABlock(fresh(heap, Plain::new), channel.sender(), () -> {}));
 
-    assertThat(text).isEqualTo(SOLD_IS_NEW);
+    assertThat(text).isEqualTo(AFTER_THE_SALE);
   }
 
   @Test
@@ -154,7 +201,7 @@ class ExposedBlocksIT {
         heap -> {
           Explicit show = fresh(heap, Explicit::new);
           assertThat(besideABlock(show, () -> {}, () -> assertThat(show.lock.tryLock()).isFalse()))
-              .isEqualTo(SOLD_IS_NEW);
+              .isEqualTo(AFTER_THE_SALE);
         });
   }
 
@@ -165,17 +212,17 @@ class ExposedBlocksIT {
           Show plain = fresh(heap, Plain::new);
           Announcer first = new Announcer();
           Job.run(() -> first.inMonitor(plain, plain::sell));
-          assertThat(onceAnnounced(plain, first)).isEqualTo(SOLD_IS_NEW);
+          assertThat(onceAnnounced(plain, first)).isEqualTo(AFTER_THE_SALE);
 
           Explicit explicit = fresh(heap, Explicit::new);
           Announcer second = new Announcer();
           Job.run(() -> second.underLock(explicit.lock, explicit::sell));
-          assertThat(onceAnnounced(explicit, second)).isEqualTo(SOLD_IS_NEW);
+          assertThat(onceAnnounced(explicit, second)).isEqualTo(AFTER_THE_SALE);
 
           Show atomic = fresh(heap, Plain::new);
           Announcer third = new Announcer();
           Job.run(() -> heap.atomically(List.of(atomic), third.before(atomic::sell)));
-          assertThat(onceAnnounced(atomic, third)).isEqualTo(SOLD_IS_NEW);
+          assertThat(onceAnnounced(atomic, third)).isEqualTo(AFTER_THE_SALE);
         });
   }
 
@@ -199,7 +246,7 @@ class ExposedBlocksIT {
           Show show = heap.root("file", Plain::new);
           Job<String> text = Job.start(show::toString).awaitIn(".readSold");
           Files.createFile(Path.of(awaited));
-          assertThat(text.get()).isEqualTo(SOLD_IS_NEW);
+          assertThat(text.get()).isEqualTo(AFTER_THE_SALE);
         });
     sale.get();
   }
@@ -247,7 +294,7 @@ class ExposedBlocksIT {
             text = Job.start(show::toString).awaitIn(".sleepForLock");
             Job.run(() -> show.whileLocked(show::sell)).get();
           }
-          assertThat(text.get()).isEqualTo(SOLD_IS_NEW);
+          assertThat(text.get()).isEqualTo(AFTER_THE_SALE);
         });
   }
 
@@ -255,7 +302,8 @@ class ExposedBlocksIT {
   void anInnerLockShowsItsBlock() {
     node.run(
         heap ->
-            assertThat(besideAnInnerBlock(fresh(heap, Nested::new), false)).isEqualTo(SOLD_IS_NEW));
+            assertThat(besideAnInnerBlock(fresh(heap, Nested::new), false))
+                .isEqualTo(AFTER_THE_SALE));
   }
 
   @Test
@@ -268,6 +316,70 @@ class ExposedBlocksIT {
               .isInstanceOf(HeapUnavailableException.class)
               .hasMessageContaining("one lock inside another");
           assertThat(show.toString()).isEqualTo("99 1");
+        });
+  }
+
+  @Test
+  void itShowsNoPartOfALaterBlockThoughAllThatItHasShownIsUnchanged() {
+    node.run(
+        heap -> {
+          Halves halves = heap.root("halves", Halves::new);
+          Pause gate = Pause.holding(halves.gate);
+          Job<String> text = Job.start(halves::toString).awaitIn(".sleepForLock");
+          Pause between = new Pause();
+          Job.run(() -> halves.advance(between)).awaitIn("Pause.pass");
+          gate.isOver = true;
+          text.awaitIn(".readBoth");
+          between.isOver = true;
+          assertThat(text.get()).isEqualTo("0: 0 0");
+        });
+  }
+
+  @Test
+  void itStaysSealedAfterASlowBlockUnderAnotherLockHasWokenIt() {
+    node.run(
+        heap -> {
+          Show show = heap.root("woken", Plain::new);
+          Stock.Count unrelated = heap.root("unrelated", () -> new Stock.Count(0));
+          Pause gate = Pause.holding(show.gate);
+          CountDownLatch latch = new CountDownLatch(1);
+          Job<String> text =
+              Job.start(
+                  () -> {
+                    latch.await();
+                    StringWriter out = new StringWriter();
+                    new ObjectMapper().writeValue(out, show);
+                    return out.toString();
+                  });
+          synchronized (unrelated) {
+            unrelated.value++;
+            latch.countDown();
+            text.awaitIn(".sleepForLock");
+            Job.run(() -> show.whileLocked(show::sell)).get();
+          }
+          gate.isOver = true;
+          assertThat(text.get()).contains(BEFORE_THE_SALE);
+        });
+  }
+
+  @Test
+  void itShowsOneMomentAfterGoingRoundALockThatIsKeptForLong() {
+    node.run(
+        heap -> {
+          Returnable show = heap.root("kept", Returnable::new);
+          Pause keeper = new Pause();
+          Runnable slowReturn =
+              () -> {
+                show.returns.add("seat");
+                keeper.pass();
+              };
+          Job.run(() -> heap.atomically(List.of(show.free), slowReturn)).awaitIn("Pause.pass");
+          Pause gate = Pause.holding(show.gate);
+          Job<String> text = Job.start(show::toString).awaitIn(".sleepForLock");
+          show.whileLocked(show::sell);
+          gate.isOver = true;
+          assertThat(text.get()).isEqualTo(AFTER_THE_SALE);
+          keeper.isOver = true;
         });
   }
 

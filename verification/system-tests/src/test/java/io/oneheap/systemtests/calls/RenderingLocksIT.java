@@ -47,6 +47,7 @@ class RenderingLocksIT {
 
   private static final String BEFORE_THE_SALE = "100 0";
   private static final String SOLD_IS_NEW = "100 1";
+  private static final String AFTER_THE_SALE = "99 1";
 
   private static TestNode node;
 
@@ -352,13 +353,13 @@ class RenderingLocksIT {
 
   @Test
   void aRenderingThatABlockHasSetOffSeesThatBlockUnderItsLock() {
-    assertThat(fromInsideASale(Start.LATCH)).isEqualTo(SOLD_IS_NEW);
-    assertThat(fromInsideASale(Start.NEW_THREAD)).isEqualTo(SOLD_IS_NEW);
+    assertThat(fromInsideASale(Start.LATCH)).isEqualTo(AFTER_THE_SALE);
+    assertThat(fromInsideASale(Start.NEW_THREAD)).isEqualTo(AFTER_THE_SALE);
   }
 
   @Test
   void soDoesOneThatItsOutputHasSetOff() {
-    assertThat(fromInsideASale(Start.PIPE)).isEqualTo(SOLD_IS_NEW);
+    assertThat(fromInsideASale(Start.PIPE)).isEqualTo(AFTER_THE_SALE);
   }
 
   @Test
@@ -411,7 +412,7 @@ class RenderingLocksIT {
             Thread.yield();
           }
           show.isAwaited.countDown();
-          assertThat(text.get()).isEqualTo("99 2");
+          assertThat(text.get()).isEqualTo("98 2");
         });
     sale.get();
   }

@@ -188,7 +188,11 @@ public final class NodeCore {
         // It waits for another stripe now, and would keep this lock from all behind it.
         node.locks.stopWaiting(strand, handle);
       }
-      return checks.finish(strand, mayGoOn && sections.enter(strand, handle, mode));
+      boolean entered = mayGoOn && sections.enter(strand, handle, mode);
+      if (entered && strand.readView().isFixed()) {
+        node.moments.excuseStall(strand);
+      }
+      return checks.finish(strand, entered);
     } catch (HeapException e) {
       cancel(strand, handle);
       throw e;

@@ -2,7 +2,7 @@ package io.oneheap.node.engine.link;
 
 import org.jspecify.annotations.Nullable;
 
-/** What the active's clock read when it last said so, and when the node heard that. */
+/** Relates the active's clock to the node's, whose times are {@link Memberships#nowMicros}. */
 public final class StripeTime {
   private static final long UNKNOWN = -1;
 
@@ -10,20 +10,29 @@ public final class StripeTime {
   public record Reading(long connection, long micros) {}
 
   private long connection;
-  private long micros = UNKNOWN;
 
-  /** The node's times are {@link Memberships#nowMicros}. */
+  // The last reading, and when the node heard it.
+  private long micros = UNKNOWN;
   private long heardAt;
+
+  // The reading that says most about the present. It is an earlier one if the last came slowly.
+  private long bestMicros = UNKNOWN;
+  private long bestHeardAt;
 
   /** Begins a connection, whose active may have another clock. */
   void forget() {
     connection++;
     micros = UNKNOWN;
+    bestMicros = UNKNOWN;
   }
 
   public void heard(long activesMicros, long now) {
     micros = activesMicros;
     heardAt = now;
+    if (activesMicros >= earliest(bestMicros, now - bestHeardAt)) {
+      bestMicros = activesMicros;
+      bestHeardAt = now;
+    }
   }
 
   /** Returns the last reading, which is later than the request whose answer it came with. */
@@ -31,15 +40,26 @@ public final class StripeTime {
     return new Reading(connection, micros);
   }
 
-  /** Returns the most that the present active's clock can have read at an earlier reading. */
-  public long latestAt(@Nullable Reading reading) {
-    return reading != null && reading.connection == connection ? reading.micros : Long.MAX_VALUE;
+  /**
+   * Returns the most that the present active's clock can have read, some time after the node sent
+   * the request that this reading answered.
+   */
+  public long latestAt(@Nullable Reading reading, long sinceRequest) {
+    return reading != null && reading.connection == connection
+        ? reading.micros + sinceRequest + driftIn(sinceRequest)
+        : Long.MAX_VALUE;
   }
 
   /** Returns the least that the active's clock can have read at a time of the node's. */
   public long earliestAt(long time) {
-    long later = time - heardAt;
-    long drift = Math.abs(later) / (Lease.DRIFT_SHARE - 1);
-    return micros == UNKNOWN ? 0 : Math.max(0, micros + later - drift - 1);
+    return Math.max(earliest(micros, time - heardAt), earliest(bestMicros, time - bestHeardAt));
+  }
+
+  private static long earliest(long reading, long sinceHeard) {
+    return reading == UNKNOWN ? 0 : Math.max(0, reading + sinceHeard - driftIn(sinceHeard));
+  }
+
+  private static long driftIn(long span) {
+    return Math.abs(span) / (Lease.DRIFT_SHARE - 1) + 1;
   }
 }

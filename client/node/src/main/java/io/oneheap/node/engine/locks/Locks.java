@@ -184,6 +184,10 @@ public final class Locks {
     dependents.addHeir(strand);
   }
 
+  public void disinherit(Strand strand) {
+    dependents.removeHeir(strand);
+  }
+
   /** Frees the locks that a batch or a call has pinned, now that it is settled. */
   public void unpin(Batch batch) {
     for (Lock lock : batch.takePinned()) {

@@ -224,8 +224,8 @@ public final class Moments {
     return giveUp(pin(strand));
   }
 
-  /** Time spent waiting for the stripe does not age a moment, so a failover does not end it. */
-  void excuseStall(Strand strand) {
+  /** A wait for the stripe or for a lock does not age a moment, so a failover does not end it. */
+  public void excuseStall(Strand strand) {
     ReadView view = strand.readView();
     if (strand.stall.isWaiting()) {
       view.openedNanos =
@@ -394,6 +394,9 @@ public final class Moments {
       return true;
     }
     moveOn(strand); // Even if that pins the moment, it may be at a later stamp.
+    if (since > view.seal.ceiling()) {
+      view.pin();
+    }
     return view.admits(owner.stripe, since, through, good);
   }
 

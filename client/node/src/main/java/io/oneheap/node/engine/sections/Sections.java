@@ -78,6 +78,9 @@ public final class Sections {
       if (keepsMoment) {
         fitMomentTo(strand.holds.require(handle), strand);
       }
+      if (view.shownBatches == null && view.seal.isIntact()) {
+        view.shownBatches = strand.dependencies; // The new moment then outlasts the release.
+      }
     }
     return entered;
   }
@@ -92,6 +95,9 @@ public final class Sections {
         && !mayHaveBeenSetOff
         && (!strand.mayOnlyRead || seal.bodyOnlyReads || strand.holds.isAnyBackdated())) {
       hold.isBackdated = strand.mayOnlyRead;
+      if (isAhead(hold, view)) {
+        view.pin();
+      }
     } else if (mayHaveBeenSetOff || isAhead(hold, view)) {
       if (strand.holds.all().stream().anyMatch(each -> each.isBackdated && isAhead(each, view))) {
         locks.exit(strand, hold); // A new moment would change what the outer lock guards.
@@ -100,6 +106,8 @@ public final class Sections {
       if (mayHaveBeenSetOff) {
         seal.splitAt(hold.lock, time, view.stamp);
         view.renewSeal();
+      } else {
+        seal.splitAtUnprovedBody();
       }
       strand.restartMoment();
     }
@@ -284,6 +292,9 @@ public final class Sections {
     } else if (newest != null && !memberships.isStopped() && stalls.mayWait(strand)) {
       newest.wakeWhenSettled(strand.waiter);
       strand.section.awaitingResult = true;
+      if (strand.isBehindLock() && strand.readView().keepsItsMoment()) {
+        locks.inherit(strand);
+      }
       return false;
     }
     if (!keepsMoment
@@ -317,6 +328,9 @@ public final class Sections {
 
   private void endIfLast(Strand strand) {
     if (strand.holds.count() == 0) {
+      if (strand.readView().keepsItsMoment()) {
+        locks.disinherit(strand);
+      }
       TaskOrder.endSection(strand);
       drafting.dropDrafts(strand);
       if (strand.dependencies.newestUnsettled() != null) {

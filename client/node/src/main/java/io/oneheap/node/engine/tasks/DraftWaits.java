@@ -178,12 +178,8 @@ public final class DraftWaits {
       return true;
     }
     writes.awaitedSinceTick = writes.awaitedSinceTick == 0 ? tick : writes.awaitedSinceTick;
-    if (isRecent(writes.awaitedSinceTick)
-        && (unsaved == null ? sleeps(reader, writer, false) : sleeps(reader, unsaved))) {
-      return false;
-    }
-    reader.readView().seal.breakOpen(); // That block's lock must show what the moment lacks.
-    return true;
+    return !isRecent(writes.awaitedSinceTick)
+        || !(unsaved == null ? sleeps(reader, writer, false) : sleeps(reader, unsaved));
   }
 
   private static @Nullable Batch unsavedBatchOf(Strand writer, Strand reader) {
@@ -325,6 +321,7 @@ public final class DraftWaits {
   private void show(Strand reader, long stamp) {
     reader.readView().raiseFloor(stamp);
     if (reader.readView().isOpen()) {
+      reader.readView().raiseCeiling(memberships.stamps.highest());
       moments.moveOn(reader);
     }
   }
