@@ -24,8 +24,11 @@ public final class Configuration {
   private static final Path HERE = Path.of("");
   private static final List<Address> LOCAL_SERVERS = List.of(new Address("127.0.0.1", 7800));
 
-  /** The bare names that belong to the Spring starter and to the {@code oneheap} script. */
-  private static final String OTHERS = "session.*|enabled|agentjar";
+  /**
+   * The bare names that belong to the {@code oneheap} script, and to the Spring starter, whose
+   * tests check that none is missing.
+   */
+  private static final String OTHERS = "session.*|caching.*|enabled|agentjar";
 
   private final Map<Setting<?>, Object> values = new HashMap<>();
 
