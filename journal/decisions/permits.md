@@ -22,6 +22,11 @@ An acquire is no part of its caller's batch. The node must know what it held aft
 and a local count cannot follow batches that are undone or in doubt. So the node's count is the truth, and each save writes all of it.
 
 A lost permit's release could have been silent. It throws, as a lost lock's does, since the limit may have been passed.
+At first it threw `LeaseExpiredException`, which everywhere else means that the work may be repeated. A retry around
+`acquire`, a sale and `release` then sold twice. It now throws `PartlySavedException`.
+
+Keeping the old class for a thread that had saved nothing since its `acquire` was ruled out: one thread may acquire, a second
+sell and a third release, as in `PermitsIT`. The price is a needless look after a hold that saved nothing.
 
 The latest count wins. Refusing another count would have made every change of the limit a full stop.
 

@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** No more threads hold a name's permits than it has. */
+/** No more threads hold a name's permits than it has, and no lost one invites a repeat. */
 record PermitChecks(Record record, Verdicts verdicts) {
   void check() {
     record.all("permit").stream()
@@ -16,6 +16,12 @@ record PermitChecks(Record record, Verdicts verdicts) {
         .sorted(Comparator.comparingLong(hold -> hold.number(2)))
         .collect(Collectors.groupingBy(hold -> hold.number(1)))
         .forEach(this::check);
+    for (Line lost : record.all("lost-permit")) {
+      boolean warns =
+          lost.word(1).equals("PartlySavedException")
+              && lost.word(2).equals("LeaseExpiredException");
+      verdicts.that("truthful", warns, lost.number(3), "work under it may be saved", lost);
+    }
   }
 
   private void check(long count, List<Line> holds) {

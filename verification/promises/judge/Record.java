@@ -39,6 +39,7 @@ import java.util.stream.Stream;
  *   inside KEY FROM                       outside KEY FROM TO        an exposed block
  *   watching KEY FROM                     told KEY COUNT START END   a watch, and its call
  *   permit COUNT ENTERED LEFT END         a hold whose release returned
+ *   lost-permit CLASS CAUSE END           a release that threw
  *   statistics NAME COUNT...              every count of NodeStatistics
  *   http PATH 200|failed START END        a request to a web node, whose visitors write its file
  * An audit, of the final heap or a restored one:

@@ -177,11 +177,16 @@ public final class SelfTest {
           new Lie("once", "final", "(ledger seat\\d+ true 0.*) (\\d+)$", "$1 $2 $2"),
           new Lie("whole", "final", "(ledger seat\\d+) true", "$1 false"),
           new Lie("fresh", "node", "(read held \\w+ 0 0) \\d+", "$1 99999999999999"),
-          // Moves, a watch with no calls, calls that overlap, and a permit that is held twice.
+          // Moves, a watch with no calls, calls that overlap, and permits held twice or lost.
           denial("moved", "run"),
           new Lie("watched", "node", "watching hot1", "watching hot0"),
           new Lie("watched", "node", "(told hot1 \\d+) \\d+", "$1 1"),
           new Lie("permits", "node", LAST, "permit 1 1 3 4\npermit 1 2 3 4"),
+          new Lie(
+              "truthful",
+              "node",
+              LAST,
+              "lost-permit LeaseExpiredException LeaseExpiredException 4"),
           // Web sessions, TLS and disks.
           new Lie("web-saved", "carts", "(ledger cart.*)( \\d+){3}$", "$1"),
           new Lie("web-saved", "carts", "ledger cart.*", "lost"),

@@ -7,6 +7,7 @@ import static promises.load.Load.loop;
 import static promises.load.Load.random;
 import static promises.load.Load.sleep;
 
+import io.oneheap.HeapException;
 import java.util.concurrent.Semaphore;
 
 /** Holds permits that end with their node. One name has a single permit, so a leak stops all. */
@@ -22,7 +23,13 @@ final class Permits {
     long entered = now();
     sleep(random(300));
     long left = now();
-    permits.release();
+    try {
+      permits.release();
+    } catch (HeapException e) {
+      HeapException reason = (HeapException) Section.reason(e);
+      log("lost-permit", e.getClass().getSimpleName(), reason.getClass().getSimpleName(), now());
+      throw reason; // It still needs a cause in the run.
+    }
     log("permit", count, entered, left, now());
   }
 }

@@ -51,9 +51,9 @@ public interface Heap {
   /**
    * Returns the shared semaphore of this name, which has {@code count} permits for all nodes. A
    * permit belongs to the node that acquired it, and comes free when that node's lease ends. Its
-   * release then throws {@link LeaseExpiredException}, and releasing more than the node has
-   * acquired throws {@code IllegalStateException}. A node's first call sets the count for all, and
-   * so does one with another count than its last.
+   * release then throws {@link PartlySavedException}, since work under it may be saved. Releasing
+   * more than the node has acquired throws {@code IllegalStateException}. A node's first call sets
+   * the count for all, and so does one with another count than its last.
    *
    * @throws IllegalArgumentException if the name is empty, or the count is negative
    */

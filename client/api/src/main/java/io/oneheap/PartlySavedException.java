@@ -5,6 +5,9 @@ package io.oneheap;
  * write to something atomic or concurrent, or a delegated call had saved some of its work, or all
  * of it. That stays saved and the rest is dropped, so look before repeating the work. The cause is
  * what a thread that had saved nothing would get.
+ *
+ * <p>Releasing a lost {@linkplain Heap#permits permit} also throws this, since any thread may have
+ * saved work under it.
  */
 public final class PartlySavedException extends OutcomeUnknownException {
   private static final long serialVersionUID = 1;

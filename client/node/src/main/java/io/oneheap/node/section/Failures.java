@@ -111,6 +111,21 @@ public final class Failures {
     return told;
   }
 
+  /**
+   * Any thread may work under a permit, in any number of sections, so no failure rules out a save.
+   */
+  public static HeapException permitsLost(String name) {
+    String lost =
+        "This node's lease ended while it held permits of \""
+            + name
+            + "\", so other nodes may have had them since. They need no further release.";
+    HeapException told =
+        new PartlySavedException(
+            lost + " What was saved under them stays saved, so look before repeating the work.");
+    told.initCause(new LeaseExpiredException(lost));
+    return told;
+  }
+
   public static Supplier<HeapException> refused(Refusal reason) {
     return refusal(
         switch (reason) {

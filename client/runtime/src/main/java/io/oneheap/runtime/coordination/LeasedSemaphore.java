@@ -3,9 +3,9 @@ package io.oneheap.runtime.coordination;
 import static io.oneheap.runtime.coordination.ShareableSemaphore.requireNotNegative;
 import static java.util.Objects.requireNonNullElse;
 
-import io.oneheap.LeaseExpiredException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.host.TimedCalls;
+import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.PermitLedger;
 import io.oneheap.runtime.monitors.Waiters;
@@ -111,12 +111,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
       wereLive = ledger.giveBack(permits);
     }
     if (!wereLive) {
-      throw node.fail(
-          strand,
-          new LeaseExpiredException(
-              "This node's lease ended while it held permits of \""
-                  + name
-                  + "\", so other nodes may have had them since. They need no further release."));
+      throw node.fail(strand, Failures.permitsLost(name));
     }
   }
 

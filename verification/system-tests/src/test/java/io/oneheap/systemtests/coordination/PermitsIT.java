@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
@@ -100,8 +101,35 @@ class PermitsIT {
 
   private static void releaseLostPermit(Heap heap) {
     assertThatThrownBy(() -> heap.permits("frozen", 3).release())
-        .isInstanceOf(LeaseExpiredException.class)
+        .isInstanceOf(PartlySavedException.class)
+        .hasCauseInstanceOf(LeaseExpiredException.class)
         .hasMessageContaining("\"frozen\"");
+  }
+
+  @Test
+  void aLostPermitNeverSaysThatSavedWorkMayBeRepeated() {
+    first.run(heap -> heap.permits("sales", 2).acquire(2));
+    first.run(heap -> heap.root("sold", AtomicInteger::new).incrementAndGet());
+    first.process().freeze();
+    second.run(heap -> heap.permits("sales", 2).acquire(2));
+    second.run(heap -> heap.permits("sales", 2).release(2));
+    first.process().thaw();
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("sales", 2);
+          assertThatThrownBy(permits::release).isInstanceOf(PartlySavedException.class);
+          int[] receipts = heap.root("receipts", () -> new int[1]);
+          Runnable finish =
+              () -> {
+                receipts[0]++;
+                permits.release();
+              };
+          assertThatThrownBy(() -> heap.atomically(List.of(receipts), finish))
+              .isInstanceOf(PartlySavedException.class)
+              .hasCauseInstanceOf(LeaseExpiredException.class);
+          assertThat(receipts[0]).isZero();
+          assertThat(heap.root("sold", AtomicInteger::new).get()).isOne();
+        });
   }
 
   @Test
