@@ -106,6 +106,7 @@ The second column names the part of an entry that later work has replaced.
 | [Backup, switchover and eviction](decisions/operations.md) | Tokens after a restore, by [tokens-fall-after-restore.md](bugs/tokens-fall-after-restore.md) |
 | [A backup that follows](decisions/backup-that-follows.md) | |
 | [Levels, so that releases can roll](decisions/levels.md) | |
+| [Probes, alerts and Kubernetes](decisions/deploy.md) | |
 | [Seeing a heap without slowing it](decisions/monitoring.md) | |
 | [Security and configuration](decisions/security.md) | |
 | [One setting for a server's memory](decisions/server-memory.md) | |

@@ -23,6 +23,9 @@
   </files>
   <fileSets>
     <fileSet>
+      <directory>deploy</directory>
+    </fileSet>
+    <fileSet>
       <directory>../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

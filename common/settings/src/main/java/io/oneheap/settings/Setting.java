@@ -44,6 +44,10 @@ public final class Setting<T> {
   // server opens no port that nobody chose. Set it when something is to watch the server. See
   // journal/decisions/monitoring.md.
   public static final Setting<Address> HTTP = of("http", Address::parse);
+
+  // Serves the probes to callers with no certificate; that gain has no figure. Off by default, like
+  // HTTP. Set it for Kubernetes and the like. See journal/decisions/deploy.md.
+  public static final Setting<Address> PROBES = of("probes", Address::parse);
   public static final Setting<Long> CAPACITY = of("capacity", Units::parseBytes);
   public static final Setting<Duration> LEASE = of("lease.length", Units::parseDuration);
 

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Security {
   public static final Security LOOPBACK = new Security(InetAddress::isLoopbackAddress);
+  public static final Security PLAIN_ANYWHERE = new Security(address -> true);
 
   static final String SPEAKS_TLS =
       "it uses TLS, and this side has no credentials. Give both the cluster's file";
@@ -82,9 +83,7 @@ public final class Security {
 
   /** For a link that has no TLS, whatever credentials there are. */
   public static Security plain(Configuration settings) {
-    return settings.find(Setting.ALLOW_PLAINTEXT).orElse(false)
-        ? new Security(address -> true)
-        : LOOPBACK;
+    return settings.find(Setting.ALLOW_PLAINTEXT).orElse(false) ? PLAIN_ANYWHERE : LOOPBACK;
   }
 
   public static Security tls(Path credentials, Party self) {

@@ -35,13 +35,15 @@ final class Server {
   private static final int HTTP_CALLERS = 256;
 
   private final @Nullable Address http;
+  private final @Nullable Address probes;
   private final Security security;
   private volatile boolean stopping;
 
-  /** {@code http} is where to serve metrics, probes and the console, if anywhere. */
-  Server(@Nullable Address http, Security security) {
+  /** {@code http} has metrics, probes and the console. {@code probes} is open to anyone. */
+  Server(@Nullable Address http, @Nullable Address probes, Security security) {
     this.security = security;
     this.http = http;
+    this.probes = probes;
   }
 
   /**
@@ -73,10 +75,10 @@ final class Server {
       StripeServers stripe =
           new StripeServers(
               listen, server -> server.equals(own) ? listen : route.apply(server), security);
-      try (HttpEndpoint unused =
-          http == null
-              ? null
-              : new HttpEndpoint(http, shareOfDescriptors(8, HTTP_CALLERS), stripe)) {
+      int callers = shareOfDescriptors(8, HTTP_CALLERS);
+      try (HttpEndpoint unused = http == null ? null : new HttpEndpoint(http, callers, stripe);
+          HttpEndpoint unusedProbes =
+              probes == null ? null : HttpEndpoint.ofProbes(probes, callers, stripe)) {
         loop.run(core, () -> stopping);
       }
       core.close();

@@ -91,6 +91,12 @@ public final class ServerMain implements Callable<Integer> {
       description = "Where to serve metrics, probes and the console. By default, nowhere.")
   @Nullable String http;
 
+  @Option(
+      names = "--probes",
+      paramLabel = "HOST:PORT",
+      description = "Where anyone may ask the probes, with no certificate. By default, nowhere.")
+  @Nullable String probes;
+
   // Lets the JVM be sized for the capacity; the gain was not measured. Off, since it starts no
   // server. Only the oneheap script turns it on, before the real start. See
   // journal/decisions/server-memory.md.
@@ -158,7 +164,11 @@ public final class ServerMain implements Callable<Integer> {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
     takeOverProcess();
-    Server server = new Server(given.find(Setting.HTTP).orElse(null), security);
+    Server server =
+        new Server(
+            given.find(Setting.HTTP).orElse(null),
+            given.find(Setting.PROBES).orElse(null),
+            security);
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, stopped), "oneheap-stop"));
     try {
@@ -182,6 +192,7 @@ public final class ServerMain implements Callable<Integer> {
         .with("--capacity", Setting.CAPACITY, capacity)
         .with("--lease", Setting.LEASE, lease)
         .with("--http", Setting.HTTP, http)
+        .with("--probes", Setting.PROBES, probes)
         .settings();
   }
 

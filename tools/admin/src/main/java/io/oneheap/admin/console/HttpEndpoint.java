@@ -91,6 +91,19 @@ public final class HttpEndpoint implements AutoCloseable {
     http.start();
   }
 
+  /** Starts to serve only the probes, to anyone and in plain text. So they give no reasons. */
+  public static HttpEndpoint ofProbes(Address listen, int callers, StripeServers stripe)
+      throws IOException {
+    Map<String, Page> pages = new LinkedHashMap<>();
+    for (Probe probe : Probe.values()) {
+      SharedCheck check = new SharedCheck(() -> probe.check(stripe).ok());
+      pages.put(
+          "/" + probe,
+          () -> check.passes() ? Reply.text(HTTP_OK, "Yes.") : Reply.text(HTTP_UNAVAILABLE, "No."));
+    }
+    return new HttpEndpoint(listen, callers, Security.PLAIN_ANYWHERE, pages);
+  }
+
   private static Map<String, Page> serverPages(StripeServers stripe) {
     Map<String, Page> pages = new LinkedHashMap<>();
 

@@ -61,14 +61,19 @@ public final class Program implements AutoCloseable {
     return start(workingDirectory, TestCluster.jvm().java(), arguments);
   }
 
-  private static Program start(Path workingDirectory, Path program, String... arguments) {
+  /** Starts a program from the {@code PATH}, or by its full name. */
+  public static Program of(Path workingDirectory, List<String> command) {
     try {
-      return new Program(
-          workingDirectory,
-          Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList());
+      return new Program(workingDirectory, command);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static Program start(Path workingDirectory, Path program, String... arguments) {
+    return of(
+        workingDirectory,
+        Stream.concat(Stream.of(program.toString()), Stream.of(arguments)).toList());
   }
 
   public ProcessHandle handle() {
