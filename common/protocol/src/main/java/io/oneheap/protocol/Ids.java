@@ -1,5 +1,7 @@
 package io.oneheap.protocol;
 
+import java.util.function.LongConsumer;
+
 /**
  * The layout of an object id, lowest bits first: a partition, a flag for buckets, then a serial
  * number that is never reused or, for a bucket, a hash. An object's lock has the object's id.
@@ -137,6 +139,13 @@ public final class Ids {
 
   public static int placeInRun(long id) {
     return (int) serial(id) & (RUN_LENGTH - 1);
+  }
+
+  /** Reports the ids of a run whose {@linkplain #placeInRun places} have their bits set. */
+  public static void forEachInRun(long run, long places, LongConsumer action) {
+    for (int left = (int) places; left != 0; left &= left - 1) {
+      action.accept(run + of(Integer.numberOfTrailingZeros(left), 0));
+    }
   }
 
   public static int partition(long id) {

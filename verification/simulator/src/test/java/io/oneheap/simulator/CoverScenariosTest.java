@@ -9,7 +9,6 @@ import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
-import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.model.LockedCell;
 import org.junit.jupiter.api.Test;
 
@@ -186,26 +185,6 @@ class CoverScenariosTest extends StripesStory {
     succeeds(a.thread().increment(two.field(), two.detail()));
 
     sees(reader, two.detail(), 0);
-  }
-
-  private HeapLayout.Group three() {
-    return sim.layout.groups.get(2);
-  }
-
-  private void raiseFloorOf(SimulatedNode node) {
-    SimulatedThread writer = node.thread();
-    for (int i = 0; i < 5; i++) {
-      writer.increment(three().field());
-    }
-    succeeds(writer);
-  }
-
-  /** A node asks for a cover when a read under the lock has to wait. */
-  private void coverOn(SimulatedNode node) {
-    var holder = ran(node.thread().lock(two.lock()));
-    raiseFloorOf(node);
-    succeeds(holder.write(two.field()).unlock(two.lock()).increment(three().field()));
-    aWhile();
   }
 
   /** Node {@code b} sees a later change on stripe 0, and must then wait for stripe 1. */

@@ -55,7 +55,7 @@ class LostLinkScenariosTest extends Story {
   @ValueSource(booleans = {false, true})
   void aFinalFieldIsServedIfItsRefetchMeetsAnOutage(boolean closesTheLink) {
     succeeds(a.thread().read(one.detail()));
-    reconnect(a); // The copy must now be fetched again.
+    outdateTheDetail();
     Handle object = a.handle(one.detail().object);
     Slots cached = requireNonNull(object.shape());
     boolean[] woken = {false};
@@ -79,7 +79,7 @@ class LostLinkScenariosTest extends Story {
   @ValueSource(booleans = {true, false})
   void aFinalFieldThatIsSetDoesNotWaitForSilentServers(boolean isSet) {
     succeeds(a.thread().read(one.detail()));
-    reconnect(a);
+    outdateTheDetail();
     Handle object = a.handle(one.detail().object);
     Slots cached = Slots.values(1, slot -> isSet ? 1L : 0L);
     boolean[] woken = {false};
@@ -116,15 +116,15 @@ class LostLinkScenariosTest extends Story {
   }
 
   @Test
-  void aCheckInLeavesOutMostIdleReadGrants() {
-    List<Handle> locks = new Random(1).longs(6000).map(Ids::named).mapToObj(a::handle).toList();
+  void aCheckInClaimsOnlySoManyIdleReadGrants() {
+    List<Handle> locks = new Random(1).longs(35_000).map(Ids::named).mapToObj(a::handle).toList();
     long last = locks.get(locks.size() - 1).id();
     a.execute(() -> locks.forEach(lock -> a.core.request(lock, Mode.READ)));
     sim.poll("the grants", () -> grants() >= locks.size());
     failOver();
     succeeds(a.thread().increment(one.field()));
 
-    assertThat(grants()).isBetween(4096L, 4100L);
+    assertThat(grants()).isBetween(32_768L, 32_772L);
     var writer = ran(b.thread().lock(last));
     var reader = waits(a.thread().lock(last, Mode.READ).unlock(last));
     succeeds(writer.unlock(last), reader);
@@ -150,6 +150,11 @@ class LostLinkScenariosTest extends Story {
           sim.world.after(nanos, held::heal);
           sim.world.after(MILLISECOND, () -> answerEachCheckInAfter(nanos));
         });
+  }
+
+  private void outdateTheDetail() {
+    succeeds(b.thread().increment(one.detail()));
+    aWhile();
   }
 
   private long grants() {

@@ -152,7 +152,8 @@ class NodeExpectationsTest extends Story {
     assertThat(sim.nodes).allMatch(node -> node.hasLease() && node.dials() <= 3 + 20);
     readers.forEach(reader -> reader.read(one.detail()));
     readers.forEach(this::succeeds);
-    assertThat(since(before, "unchanged")).isEqualTo(count);
+    assertThat(since(before, "kept")).isEqualTo(count);
+    assertThat(since(before, "fetch")).isZero();
     assertThat(since(before, "copy")).isZero();
   }
 

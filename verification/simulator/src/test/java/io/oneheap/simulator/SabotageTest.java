@@ -47,7 +47,7 @@ class SabotageTest {
   void withoutTheWaitForMissingNodesALockIsGrantedTwice() throws Exception {
     assertBreaks(
         Promise.ONE_WRITER,
-        new Sabotage.Cut("stripe.locks.LockTable", "mayGrant", "contains", true));
+        new Sabotage.Cut("stripe.locks.LockTable", "mayGrant", "mayBeUndeclared", false));
   }
 
   @Test

@@ -105,6 +105,26 @@ abstract class StripesStory extends Story {
     until("welcome", node, stripe);
   }
 
+  HeapLayout.Group three() {
+    return sim.layout.groups.get(2);
+  }
+
+  void raiseFloorOf(SimulatedNode node) {
+    SimulatedThread writer = node.thread();
+    for (int i = 0; i < 5; i++) {
+      writer.increment(three().field());
+    }
+    succeeds(writer);
+  }
+
+  /** A node asks for a cover when a read under the lock has to wait. */
+  void coverOn(SimulatedNode node) {
+    var holder = ran(node.thread().lock(two.lock()));
+    raiseFloorOf(node);
+    succeeds(holder.write(two.field()).unlock(two.lock()).increment(three().field()));
+    aWhile();
+  }
+
   /** Kills a node, with all that is held on its connections. */
   void die(SimulatedNode node) {
     sim.faults.kill(node, FakeProcess.Death.POWER_LOSS);

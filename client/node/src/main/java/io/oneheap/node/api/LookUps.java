@@ -18,6 +18,7 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,11 +89,9 @@ public final class LookUps {
 
   private Slots readLocked(Strand strand, LockedRead read) {
     try {
-      while (runner.blockFor(read::advance, strand, PATIENCE_NANOS) == null) {
-        if (runner.call(() -> withdraw(strand, read.lock()))) {
-          catchUpWithStripe(strand, read.lock());
-          return node.read(strand, read.object());
-        }
+      if (!awaitUnlessKept(strand, () -> read.advance() != null, read::lock, PATIENCE_NANOS)) {
+        catchUpWithStripe(strand, read.lock());
+        return node.read(strand, read.object());
       }
     } catch (HeapException e) {
       throw read.isLeaving() ? node.commitListeners.releaseFailed(strand, e) : e;
@@ -168,13 +167,38 @@ public final class LookUps {
 
   /** Takes a lock, unless that takes long while its stripe is serving. It ignores interrupts. */
   public boolean acquireUnlessKept(Strand strand, Handle lock, Mode mode, long patienceNanos) {
-    Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, mode) ? true : null;
-    while (runner.blockFor(attempt, strand, patienceNanos) == null) {
-      if (runner.call(() -> withdraw(strand, lock))) {
+    return awaitUnlessKept(
+        strand, () -> core.acquire(strand, lock, mode), () -> lock, patienceNanos);
+  }
+
+  private boolean awaitUnlessKept(
+      Strand strand, BooleanSupplier call, Supplier<Handle> lock, long patienceNanos) {
+    Supplier<@Nullable Boolean> attempt =
+        () -> {
+          if (call.getAsBoolean()) {
+            return true;
+          }
+          boolean goesRound = isHeldUp(strand, lock.get()) && withdraw(strand, lock.get());
+          return goesRound ? false : null;
+        };
+    Boolean isTaken;
+    while ((isTaken = runner.blockFor(attempt, strand, patienceNanos)) == null) {
+      if (runner.call(() -> withdraw(strand, lock.get()))) {
         return false;
       }
     }
-    return true;
+    return isTaken;
+  }
+
+  /**
+   * Such a reader could wait for the whole lease of a node that was lost with the active. One with
+   * an unshared lock had better have the grant.
+   */
+  private static boolean isHeldUp(Strand strand, Handle handle) {
+    return strand.waiter.queuedFor == Mode.READ
+        && handle.lock != null
+        && handle.lock.isHeldUp
+        && !KeptGrants.isKeptAfterRead(strand, handle);
   }
 
   private boolean withdraw(Strand strand, Handle lock) {

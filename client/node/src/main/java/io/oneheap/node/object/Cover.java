@@ -1,5 +1,7 @@
 package io.oneheap.node.object;
 
+import io.oneheap.protocol.Mode;
+
 /**
  * Says whether a lock vouches for the copies that it covers. It does while the node has its grant,
  * and nothing that the node cannot see is being written under it.
@@ -8,19 +10,28 @@ package io.oneheap.node.object;
  */
 public final class Cover {
   /** For an object that has none, and for which the node does not ask again. */
-  public static final Cover NONE = new Cover();
+  public static final Cover NONE = new Cover(0);
 
   private static final long NEVER = Long.MAX_VALUE;
 
   /** How far the stripe's stream must have come. */
   private volatile long neededStamp = NEVER;
 
+  private final long lock;
   private boolean isGranted;
+  private boolean isWritable;
   private boolean isForgotten;
   private int suspensions;
   private long resumedAtStamp;
 
-  Cover() {}
+  Cover(long lock) {
+    this.lock = lock;
+  }
+
+  /** Returns the id of the lock if the node has its write grant, or else 0. */
+  public long writeLock() {
+    return isWritable ? lock : 0;
+  }
 
   /** Any thread may ask. {@code through} is how far the lock's stripe has come. */
   public boolean holdsAt(long through) {
@@ -36,8 +47,9 @@ public final class Cover {
     isForgotten = true;
   }
 
-  void granted(boolean hasGrant) {
-    isGranted = hasGrant;
+  void granted(Mode mode) {
+    isGranted = mode != Mode.NONE;
+    isWritable = mode == Mode.WRITE;
     update();
   }
 

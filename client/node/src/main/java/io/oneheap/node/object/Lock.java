@@ -77,6 +77,9 @@ public final class Lock extends LockQueue {
   /** Whether the stripe has queued this node for a thread that has yet to ask for the lock. */
   public boolean isExpected;
 
+  /** Whether the request waits only for nodes that have yet to check in. */
+  public boolean isHeldUp;
+
   /** What the stripe lets this node keep; WRITE while there is no recall. */
   private byte keep = code(Mode.WRITE);
 
@@ -107,8 +110,8 @@ public final class Lock extends LockQueue {
 
   public Cover cover() {
     if (cover == null) {
-      cover = new Cover();
-      cover.granted(granted() != Mode.NONE);
+      cover = new Cover(handle.id());
+      cover.granted(granted());
     }
     return cover;
   }
@@ -123,7 +126,7 @@ public final class Lock extends LockQueue {
   private void setGranted(Mode mode) {
     granted = code(mode);
     if (cover != null) {
-      cover.granted(mode != Mode.NONE);
+      cover.granted(mode);
     }
   }
 
@@ -134,6 +137,7 @@ public final class Lock extends LockQueue {
   public void requested(Mode mode) {
     closeLane();
     requested = code(mode);
+    isHeldUp = false;
   }
 
   private Mode keep() {
@@ -419,6 +423,7 @@ public final class Lock extends LockQueue {
     closeLane();
     setGranted(mode);
     token = newToken;
+    isHeldUp = false;
     usedSinceGrant = false;
     if (mode.covers(requested())) {
       requested = code(Mode.NONE);

@@ -51,7 +51,8 @@ public final class SessionMessages {
     void era(long era);
 
     /**
-     * The incarnation is live, and its join is saved. No copy is followed yet.
+     * The incarnation is live, and its join is saved. Only {@linkplain ResumeMessages.ToNode#kept
+     * kept} copies are followed.
      *
      * @param lastBatch every batch up to this one is saved, unless it was just named as refused
      * @param through as in {@link CopyMessages.ToNode#through}

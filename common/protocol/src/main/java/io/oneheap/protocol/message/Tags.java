@@ -14,6 +14,7 @@ final class Tags {
   static final int WATCH = 0x90;
   static final int MOVE = 0xD0;
   static final int COVER = 0xE0;
+  static final int RESUME = 0xF0;
 
   private Tags() {}
 

@@ -15,6 +15,7 @@ public interface ToNode
         LockMessages.ToNode,
         CopyMessages.ToNode,
         CoverMessages.ToNode,
+        ResumeMessages.ToNode,
         WatchMessages.ToNode,
         DelegationMessages.ToNode,
         MomentMessages.ToNode,

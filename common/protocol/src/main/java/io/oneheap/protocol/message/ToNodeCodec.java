@@ -11,6 +11,7 @@ public final class ToNodeCodec extends FrameWriter
         LockCodec.ToNodeWriter,
         CopyCodec.ToNodeWriter,
         CoverCodec.ToNodeWriter,
+        ResumeCodec.ToNodeWriter,
         WatchCodec.ToNodeWriter,
         DelegationCodec.ToNodeWriter,
         MomentCodec.ToNodeWriter,
@@ -29,6 +30,7 @@ public final class ToNodeCodec extends FrameWriter
       case Tags.LOCK -> LockCodec.readToNode(tag, in, to);
       case Tags.COPY -> CopyCodec.readToNode(tag, in, to);
       case Tags.COVER -> CoverCodec.readToNode(tag, in, to);
+      case Tags.RESUME -> ResumeCodec.readToNode(tag, in, to);
       case Tags.WATCH -> WatchCodec.readToNode(tag, in, to);
       case Tags.DELEGATION -> DelegationCodec.readToNode(tag, in, to);
       case Tags.MOMENT -> MomentCodec.readToNode(tag, in, to);

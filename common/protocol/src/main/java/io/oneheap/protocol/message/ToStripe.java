@@ -4,8 +4,8 @@ package io.oneheap.protocol.message;
  * What a node says to a server. On a connection that has not checked in, it may only {@link #ping}.
  *
  * <p>A check-in is {@link #checkIn}, a {@link #claim} for every grant, every unacknowledged {@link
- * #batch} in order, and {@link #checkedIn}. The node sends these, and goes on, without waiting for
- * the welcome. It checks in once at most on a connection.
+ * #batch} in order, the copies to {@link #keep}, and {@link #checkedIn}. The node sends these, and
+ * goes on, without waiting for the welcome. It checks in once at most on a connection.
  */
 public interface ToStripe
     extends SessionMessages.ToStripe,
@@ -13,6 +13,7 @@ public interface ToStripe
         LockMessages.ToStripe,
         CopyMessages.ToStripe,
         CoverMessages.ToStripe,
+        ResumeMessages.ToStripe,
         WatchMessages.ToStripe,
         DelegationMessages.ToStripe,
         MomentMessages.ToStripe,

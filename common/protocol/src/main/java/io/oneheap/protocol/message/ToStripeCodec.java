@@ -11,6 +11,7 @@ public final class ToStripeCodec extends FrameWriter
         LockCodec.ToStripeWriter,
         CopyCodec.ToStripeWriter,
         CoverCodec.ToStripeWriter,
+        ResumeCodec.ToStripeWriter,
         WatchCodec.ToStripeWriter,
         DelegationCodec.ToStripeWriter,
         MomentCodec.ToStripeWriter,
@@ -29,6 +30,7 @@ public final class ToStripeCodec extends FrameWriter
       case Tags.LOCK -> LockCodec.readToStripe(tag, in, to);
       case Tags.COPY -> CopyCodec.readToStripe(tag, in, to);
       case Tags.COVER -> CoverCodec.readToStripe(tag, in, to);
+      case Tags.RESUME -> ResumeCodec.readToStripe(tag, in, to);
       case Tags.WATCH -> WatchCodec.readToStripe(tag, in, to);
       case Tags.DELEGATION -> DelegationCodec.readToStripe(tag, in, to);
       case Tags.MOMENT -> MomentCodec.readToStripe(tag, in, to);

@@ -5,7 +5,6 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.message.Progress;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where each of the latest eras ended. Every view opens an era with a new <i>name</i>, so a stripe
@@ -29,6 +28,8 @@ public final class Eras {
       return lastChange <= lastStamp && highestStamp <= stampBound;
     }
   }
+
+  private static final End NEVER_BEGUN = new End(Long.MIN_VALUE, Long.MIN_VALUE);
 
   private final Long2ObjectLinkedOpenHashMap<End> ended = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -58,12 +59,15 @@ public final class Eras {
     return lastStamp == lastChange.stamp() ? lastChange : new Progress(era, lastStamp);
   }
 
-  @Nullable End endOf(long era) {
-    return ended.get(era);
+  /** The present era, and one that is not on record any longer, go by the present stamps. */
+  End endOf(long era, SavedState now) {
+    return era == 0 || era == now.eraName || isForgotten(era)
+        ? new End(now.lastStamp, now.stampBound())
+        : ended.getOrDefault(era, NEVER_BEGUN);
   }
 
   /** Returns whether an era is older than all on record. */
-  boolean isForgotten(long era) {
+  private boolean isForgotten(long era) {
     return !ended.isEmpty() && numberOf(era) < numberOf(ended.firstLongKey());
   }
 

@@ -40,6 +40,7 @@ public final class SavedState implements Records.Visitor {
   private final Lookahead lookahead = new Lookahead();
   final SeenStripes seen = new SeenStripes();
   private final LockHistory lockHistory;
+  private final LatestChanges latest;
   private final KnownStripes knownStripes = new KnownStripes();
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
@@ -73,6 +74,7 @@ public final class SavedState implements Records.Visitor {
    */
   public SavedState(ObjectStore store, LongPredicate owns, Counters counters, long workingBytes) {
     this.lockHistory = new LockHistory(workingBytes);
+    this.latest = new LatestChanges(workingBytes);
     this.store = store;
     this.counters = counters;
     this.ownedAtFirst = owns;
@@ -112,6 +114,10 @@ public final class SavedState implements Records.Visitor {
     return answers.stampOf(caller, number, lastStamp);
   }
 
+  public LatestChanges latestChanges() {
+    return latest;
+  }
+
   LockHistory lockHistory() {
     return lockHistory;
   }
@@ -146,18 +152,12 @@ public final class SavedState implements Records.Visitor {
 
   /** Returns whether all that a node has seen, by its check-in, is part of this history. */
   public boolean includes(CheckIn node) {
-    return includes(node.era(), node.lastChange(), node.highestStamp());
+    return eras.endOf(node.era(), this).covers(node.lastChange(), node.highestStamp());
   }
 
   /** Returns whether what another stripe has seen of this one is part of this history. */
   public boolean includes(Progress progress) {
-    return includes(progress.era(), progress.stamp(), progress.stamp());
-  }
-
-  private boolean includes(long era, long lastChange, long highestStamp) {
-    boolean byStampsAlone = era == 0 || era == eraName || eras.isForgotten(era);
-    Eras.End end = byStampsAlone ? new Eras.End(lastStamp, stampBound()) : eras.endOf(era);
-    return end != null && end.covers(lastChange, highestStamp);
+    return eras.endOf(progress.era(), this).covers(progress.stamp(), progress.stamp());
   }
 
   public Progress progress() {
@@ -314,6 +314,7 @@ public final class SavedState implements Records.Visitor {
     }
     PreparedPart prepared = new PreparedPart(batch, part, trial.growthBytes());
     parts.prepare(prepared);
+    latest.add(prepared.ids, batch.stamp());
     if (isRun) {
       answers.claim(batch);
       prepared.keepAnswersIn(store.marking());
@@ -392,6 +393,7 @@ public final class SavedState implements Records.Visitor {
       sender.refuseLast(refusal, isRun);
     } else {
       lockHistory.add(batch.stamp(), batch.premises(), batch.changes());
+      latest.add(outcome.changed(), batch.stamp());
     }
     counters.batches++;
   }
@@ -451,6 +453,7 @@ public final class SavedState implements Records.Visitor {
   @Override
   public void recovered(long stripeId, long clockEra, long seenEra) {
     seen.forget(Records.EVERY_STRIPE); // The operator has accepted that any may have lost all.
+    latest.clear();
     grace = new Grace(grace.leftNanos());
     tokenEra(LostNumbers.eraAfter(tokenEra(), clockEra, clockEra, seenEra));
     StripeList list = knownStripes.saved();
@@ -507,6 +510,7 @@ public final class SavedState implements Records.Visitor {
   public void free(long[] ids) {
     LongList freed = store.verdict().free(ids);
     counters.freedObjects += freed.size();
+    latest.freed(freed);
     if (observer != null) {
       observer.freed(freed);
     }
@@ -585,6 +589,7 @@ public final class SavedState implements Records.Visitor {
 
   void startPastAfter(long stamp) {
     lockHistory.startAfter(stamp);
+    latest.clear();
     store.past().startAfter(stamp);
   }
 

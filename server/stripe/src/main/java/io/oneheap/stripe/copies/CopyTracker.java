@@ -44,6 +44,7 @@ public final class CopyTracker {
   public final Watchers watchers;
   public final Covers covers;
   public final Pages pages;
+  public final KeptCopies kept;
 
   private final ObjectStore store;
   private final PartWaits waits;
@@ -83,6 +84,7 @@ public final class CopyTracker {
     this.pages = new Pages(this, store, waits, neighbours);
     this.watchers = new Watchers(store, budgetBytes);
     this.covers = new Covers(store, () -> budgetBytes.getAsLong() / 2);
+    this.kept = new KeptCopies(this, followers, covers);
     this.histories = new PatchHistories(store, budgetBytes.getAsLong());
   }
 
@@ -314,9 +316,13 @@ public final class CopyTracker {
   public void drop(NodeCopies node, long[] ids) {
     followers.warm(LongArrayList.wrap(ids));
     for (long id : ids) {
-      if (followers.remove(id, node.stream.number)) {
-        invalidate(node, id);
-      }
+      invalidateIfFollowed(node, id);
+    }
+  }
+
+  void invalidateIfFollowed(NodeCopies node, long id) {
+    if (followers.remove(id, node.stream.number)) {
+      invalidate(node, id);
     }
   }
 
@@ -433,15 +439,18 @@ public final class CopyTracker {
     if (!followers.add(id, node.stream.number)) {
       return false;
     }
-    node.followed++;
-    followed++;
+    count(node, 1);
     return true;
+  }
+
+  void count(NodeCopies node, int moreFollowed) {
+    node.followed += moreFollowed;
+    followed += moreFollowed;
   }
 
   /** Returns how many more changes the node had asked to have pushed. */
   private int invalidate(NodeCopies node, long id) {
-    node.followed--;
-    followed--;
+    count(node, -1);
     boolean isAwaited = !node.awaited.isEmpty() && node.awaited.remove(id);
     (isAwaited ? node.stream.outbox.now() : node.stream.outbox.soon()).invalidate(id);
     node.stream.tellThroughAfterPass();

@@ -44,6 +44,10 @@ public final class Covers {
 
   private final LongList telling = new LongArrayList();
 
+  /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
+  @SuppressWarnings("unused")
+  private long warmed;
+
   Covers(ObjectStore store, LongSupplier budgetBytes) {
     this.store = store;
     this.budgetBytes = budgetBytes;
@@ -64,7 +68,7 @@ public final class Covers {
     for (long id : ids) {
       if (hasRoom && isFree(id) && isLikelyToLast(id, lock)) {
         forget(id);
-        add(id, lock);
+        add(id, bit(id), lock);
         added.add(id);
       }
     }
@@ -74,6 +78,26 @@ public final class Covers {
     untold.addAll(added);
     answers.add(
         new Answer(lastLogged, added, stream.setAside(() -> tell(stream, LongList.of(ids)))));
+  }
+
+  /** Covers those objects of a run that it can, given a bit for each. Returns their bits. */
+  long adopt(long run, long objects, long lock) {
+    if (Ids.isBucket(run) || lock <= NOT_UNTIL_CHANGED || runs.bytes() >= budgetBytes.getAsLong()) {
+      return 0;
+    }
+    long free = objects;
+    for (int at = runs.seek(run) - 2; at >= 0; at -= 2) {
+      free &= runs.get(at) == lock ? free : ~runs.get(at + 1);
+    }
+    if (free != 0) {
+      add(run, free, lock);
+    }
+    return free;
+  }
+
+  /** Brings these objects' entries into the processor's cache, so that the misses overlap. */
+  void warm(LongList ids) {
+    warmed = runs.warm(ids);
   }
 
   private boolean isFree(long id) {
@@ -137,7 +161,7 @@ public final class Covers {
 
   void end(long id) {
     forget(id);
-    add(id, hasChanged(id) ? NEVER : NOT_UNTIL_CHANGED);
+    add(id, bit(id), hasChanged(id) ? NEVER : NOT_UNTIL_CHANGED);
   }
 
   void forget(long id) {
@@ -150,16 +174,16 @@ public final class Covers {
     }
   }
 
-  private void add(long id, long lock) {
-    int at = runs.seek(id) - 2;
+  private void add(long inRun, long bits, long lock) {
+    int at = runs.seek(inRun) - 2;
     while (at >= 0 && runs.get(at) != lock) {
       at -= 2;
     }
     if (at < 0) {
       runs.add(lock);
-      runs.add(bit(id));
+      runs.add(bits);
     } else {
-      runs.set(at + 1, runs.get(at + 1) | bit(id));
+      runs.set(at + 1, runs.get(at + 1) | bits);
     }
   }
 

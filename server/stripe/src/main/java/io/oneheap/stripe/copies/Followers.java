@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  * each object of the run. Following a whole graph then costs one or two cache misses.
  */
 final class Followers {
-  private static final long NEXT_SERIAL = Ids.of(1, 0);
+
   private static final long EVERY_OBJECT = Integer.toUnsignedLong(-1);
 
   /** Hears a pair of object and follower. It must not use the table. */
@@ -79,6 +79,24 @@ final class Followers {
     return true;
   }
 
+  /**
+   * Adds the objects of a run that have these bits, and returns how many pairs are new.
+   *
+   * @param isFirst whether the number is known to have none there, which saves a search
+   */
+  int addAll(long run, long bits, int number, boolean isFirst) {
+    runs.seek(run);
+    int at = isFirst ? -1 : indexOf(run, number);
+    int added = Long.bitCount(at < 0 ? bits : bits & ~runs.get(at));
+    if (at < 0) {
+      runs.add((long) number << Integer.SIZE | bits);
+    } else {
+      runs.set(at, runs.get(at) | bits);
+    }
+    size += added;
+    return added;
+  }
+
   /** Reports an object's followers. {@code action} must not use the table. */
   void forEach(long id, IntConsumer action) {
     for (int at = runs.seek(id) - 1; at >= 0; at--) {
@@ -125,9 +143,7 @@ final class Followers {
     for (long run : runsOfNextSlice()) {
       for (int at = runs.seek(run) - 1; at >= 0; at--) {
         long entry = runs.get(at);
-        for (int bits = (int) entry; bits != 0; bits &= bits - 1) {
-          removed.accept(run + Integer.numberOfTrailingZeros(bits) * NEXT_SERIAL, number(entry));
-        }
+        Ids.forEachInRun(run, entry, id -> removed.accept(id, number(entry)));
         clear(at, EVERY_OBJECT);
       }
     }

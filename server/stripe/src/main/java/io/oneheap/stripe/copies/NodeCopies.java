@@ -3,6 +3,8 @@ package io.oneheap.stripe.copies;
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** What the active knows of the copies at the far end of one connection. */
 public final class NodeCopies {
@@ -16,6 +18,9 @@ public final class NodeCopies {
 
   /** How many copies are followed for this connection. */
   long followed;
+
+  /** While the node names the copies that it keeps: a bit for the hash of each of their runs. */
+  @Nullable BitSet keptRuns;
 
   NodeCopies(NodeStream stream) {
     this.stream = stream;

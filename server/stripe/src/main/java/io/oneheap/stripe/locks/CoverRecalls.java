@@ -104,6 +104,15 @@ public final class CoverRecalls implements CoverCheck {
     return longest;
   }
 
+  /** Asks a node that had no welcomed connection when a recall began. */
+  public void welcomed(MemberNode node, NodeStream stream) {
+    for (Recall recall : byTicket.values()) {
+      if (recall.limits().containsKey(node)) {
+        stream.outbox.now().recallCovers(recall.ticket());
+      }
+    }
+  }
+
   /** Takes a node's answer. The clock has been shown its stamp. */
   public void returned(MemberNode node, long ticket) {
     Recall recall = byTicket.get(ticket);

@@ -203,6 +203,9 @@ public final class LockTable {
       throw new MalformedException("it awaits more than " + MAX_REQUESTS_PER_NODE + " locks");
     }
     serve(lock);
+    if (mode == Mode.READ && mayBeUndeclared(lock) && !holders.isHeldAgainst(node, lock, mode)) {
+      node.stream().outbox.now().heldUp(lock);
+    }
   }
 
   /** Guesses at the value in a bucket. The request for the bucket's own lock comes next. */
@@ -481,7 +484,11 @@ public final class LockTable {
     return !holders.isHeldAgainst(node, lock, mode)
         && !ridingReturns.containsKey(lock)
         && !parts.holdsUp(lock)
-        && (vouchedFor == null || vouchedFor.contains(lock) || !undeclared.hold(lock));
+        && !mayBeUndeclared(lock);
+  }
+
+  private boolean mayBeUndeclared(long lock) {
+    return vouchedFor != null && !vouchedFor.contains(lock) && undeclared.hold(lock);
   }
 
   private void grant(NodeLocks node, long lock, Mode mode, List<Want> wants) {

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The ordered messages to one welcomed connection.
+ * The ordered messages to one connection that has begun its check-in.
  *
  * <p>A few bytes of request can ask for gigabytes. So an answer is made only when the connection
  * has room for it, from the state at that moment, and until then waits in a backlog. Grants and
@@ -17,6 +17,9 @@ import java.util.List;
  */
 public final class NodeStream {
   public static final int MAX_BACKLOG = 1 << 20;
+
+  /** Above every stamp, so that none is told ahead of the results that come with the welcome. */
+  private static final long NOT_WELCOMED = Long.MAX_VALUE;
 
   private record Early(long stamp, Runnable answer) {}
 
@@ -29,7 +32,7 @@ public final class NodeStream {
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
 
   /** The stamp up to which the node knows that it has had every invalidation and result. */
-  private long through;
+  private long through = NOT_WELCOMED;
 
   /** The highest stamp that the node has asked to be told of. */
   private long wanted;
@@ -45,7 +48,11 @@ public final class NodeStream {
     this.number = number;
     this.outbox = outbox;
     this.all = all;
-    this.through = all.through(); // The welcome has said so.
+  }
+
+  /** Follows the welcome, which has told the node how far the stream is complete. */
+  public void welcomed() {
+    through = all.through();
   }
 
   /** Throws if the node asks for more while it is too far behind in reading. */

@@ -121,7 +121,32 @@ final class Admissions {
     node.silence.heard();
     node.unfinished.clear();
     active.locks.beginCheckIn(node.locks);
+    openStream(session, node);
     return node;
+  }
+
+  private void openStream(NodeSession session, AdmittedNode node) {
+    node.stream = active.streams.open(session.outbox());
+    active.copies.open(node.stream);
+  }
+
+  private void closeStream(AdmittedNode node) {
+    if (node.stream != null) {
+      active.streams.close(node.stream);
+      active.copies.close(node.stream);
+      node.stream = null;
+    }
+  }
+
+  /** Lets a node keep the copies that it has named, if all that it has missed is still known. */
+  void keepSince(NodeSession session, AdmittedNode node, long through) {
+    if (active.copies.kept.catchUp(
+        Objects.requireNonNull(node.stream), saved.latestChanges(), through)) {
+      session.outbox().soon().kept();
+    } else {
+      closeStream(node);
+      openStream(session, node);
+    }
   }
 
   /** A deposed active is behind too, but harmlessly; it never gets the confirmation. */
@@ -186,11 +211,12 @@ final class Admissions {
     incarnation.tellResults(to);
     saved.parts().retell(incarnation.id, to);
     to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through(), active.time.read());
-    NodeStream stream = active.streams.open(session.outbox());
+    NodeStream stream = Objects.requireNonNull(node.stream);
+    stream.welcomed();
     node.member.setStream(stream);
-    active.copies.open(stream);
     session.formerParts.forEach(part -> active.formers.askOutcome(stream, part));
     session.formerParts.clear();
+    active.coverRecalls.welcomed(node.member, stream);
     active.locks.endCheckIn(node.locks);
     stopAwaiting(node);
     session.welcomed();
@@ -248,9 +274,8 @@ final class Admissions {
     NodeStream stream = node.member.stream();
     node.session = null;
     node.member.setStream(null);
+    closeStream(node);
     if (stream != null) {
-      active.streams.close(stream);
-      active.copies.close(stream);
       active.snapshots.closeAll(stream);
       active.formers.forget(stream);
       active.calls.lost(node.member, stream);

@@ -5,6 +5,7 @@ import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.locks.NodeLocks;
 import io.oneheap.stripe.log.SilenceTimer;
 import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.member.NodeStream;
 import org.jspecify.annotations.Nullable;
 
 /** A member's lease and connection, and the state that the features keep about it. */
@@ -30,6 +31,9 @@ final class AdmittedNode {
 
   /** The connection of its latest check-in, while that is open. */
   @Nullable NodeSession session;
+
+  /** That connection's stream. Until the welcome it serves only the copies that the node keeps. */
+  @Nullable NodeStream stream;
 
   AdmittedNode(MemberNode member, BatchWindow batches, NodeLocks locks) {
     this.member = member;

@@ -1,6 +1,7 @@
 package io.oneheap.stripe.session;
 
 import static io.oneheap.stripe.session.NodeSession.expect;
+import static java.util.Objects.requireNonNull;
 
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Ids;
@@ -74,6 +75,25 @@ final class NodeMessages implements ToStripe {
       expect(mode == Mode.WRITE && token == 0, "a claim");
       active().locks.claimNew(claimant, own().check(lock));
     }
+  }
+
+  @Override
+  public void keep(long[] runs) {
+    expect(session.isCheckingIn(), "a list of kept copies");
+    AdmittedNode node = session.checkedInNode();
+    active()
+        .copies
+        .kept
+        .follow(
+            requireNonNull(node.stream),
+            runs,
+            lock -> active().isStriped && node.locks.mode(lock) == Mode.WRITE);
+  }
+
+  @Override
+  public void keepSince(long through) {
+    expect(session.isCheckingIn(), "the end of the kept copies");
+    active().admissions.keepSince(session, session.checkedInNode(), through);
   }
 
   @Override

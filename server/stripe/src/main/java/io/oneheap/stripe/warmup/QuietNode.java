@@ -37,6 +37,9 @@ abstract class QuietNode implements ToNode {
   public void coverLimit(long stamp) {}
 
   @Override
+  public void heldUp(long lock) {}
+
+  @Override
   public void changed(long id, long stamp) {}
 
   @Override

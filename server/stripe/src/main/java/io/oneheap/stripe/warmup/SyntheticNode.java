@@ -7,7 +7,9 @@ import static io.oneheap.stripe.warmup.SampleData.head;
 
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Exposures;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.KeptRuns;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
@@ -61,6 +63,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   private @Nullable ToStripeCodec stripe;
   private boolean checkingIn;
   private boolean welcomed;
+  private boolean areCopiesKept;
   private long welcomes;
   private long through;
   private long lastBatch;
@@ -205,7 +208,9 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
             depends ? List.of(lastBatch) : List.of(),
             based == 0
                 ? List.of()
-                : List.of(new Premises.Base(based, through, Premises.Scope.FIELDS, 0)));
+                : List.of(new Premises.Base(based, through, Premises.Scope.FIELDS, 0)),
+            based == 0 ? List.of() : List.of(based),
+            List.of());
     long number = ++lastBatch;
     long confirmedThen = confirmed;
     Runnable send =
@@ -256,9 +261,26 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
           .checkIn(
               new CheckIn(role.view(), index + 1L, welcomes == 0, welcomes + 1, through, 0, 0, ""));
       tokens.forEach((lock, token) -> stripe().claim(lock, Mode.WRITE, token));
+      keepCopies();
       latestBatches.forEach(Runnable::run);
       stripe().checkedIn();
     }
+  }
+
+  private void keepCopies() {
+    areCopiesKept = false;
+    KeptRuns runs = new KeptRuns(stripe()::keep);
+    for (long id : followed.longStream().sorted().toArray()) {
+      long lock = Ids.isBucket(id) ? KeptRuns.NO_LOCK : head(SampleData.itemOf(id));
+      runs.add(id, sendsParts && tokens.containsKey(lock) ? lock : KeptRuns.NO_LOCK);
+    }
+    runs.flush();
+    stripe().keepSince(through);
+  }
+
+  @Override
+  public void kept() {
+    areCopiesKept = true;
   }
 
   @Override
@@ -266,7 +288,9 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
     welcomed = true;
     confirmed = last;
     through = stamp;
-    followed.clear();
+    if (!areCopiesKept) {
+      followed.clear();
+    }
     requested.clear();
     if (welcomes++ == 0) {
       for (int item = index; item < ITEMS; item += COUNT) {

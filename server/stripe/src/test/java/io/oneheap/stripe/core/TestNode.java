@@ -45,6 +45,7 @@ final class TestNode implements Connection.Listener, ToNode {
   final long incarnation;
   final List<Role> roles = new ArrayList<>();
   final List<Long> renewals = new ArrayList<>();
+  final List<Long> heldUp = new ArrayList<>();
 
   /** What it reports holding, and which of that the stripe last called unreachable. */
   final List<Long> held = new ArrayList<>();
@@ -204,6 +205,16 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void role(Role role) {
     roles.add(role);
+  }
+
+  @Override
+  public void kept() {
+    heard.add("kept");
+  }
+
+  @Override
+  public void heldUp(long lock) {
+    heldUp.add(lock);
   }
 
   @Override

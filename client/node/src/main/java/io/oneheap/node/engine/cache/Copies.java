@@ -267,7 +267,8 @@ public final class Copies {
     forEachOf(owner, Handle::close);
   }
 
-  private void forEachOf(Membership owner, Consumer<Handle> action) {
+  /** Goes through the cached handles of one stripe. */
+  public void forEachOf(Membership owner, Consumer<Handle> action) {
     cache.forEach(
         handle -> {
           if (memberships.of(handle.id()) == owner) {

@@ -4,6 +4,7 @@ import static io.oneheap.protocol.Invariants.check;
 
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Limits;
@@ -42,7 +43,7 @@ public final class Window {
   /** The parts that were undecided when an earlier incarnation expired. */
   private final List<SentPart> formerParts = new ArrayList<>(0);
 
-  /** What is retold ahead of a welcome or an expiry. It waits until no copy is followed. */
+  /** What is retold ahead of a welcome or an expiry. It waits for that. */
   private final Map<Long, Consumer<Sent>> retold = new HashMap<>();
 
   private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
@@ -202,7 +203,17 @@ public final class Window {
     return next;
   }
 
-  /** Settles what lost its answer with a connection. No copy is followed now. */
+  /** Reports the objects of all that {@link #onWelcome} will settle, or leave undecided. */
+  public void forEachUnsettled(long lastBatch, Consumer<Handle> action) {
+    for (Sent sent : open()) {
+      if (sent.number <= lastBatch) {
+        sent.share.created.forEach(action);
+        sent.share.edited.forEach(action);
+      }
+    }
+  }
+
+  /** Settles what lost its answer with a connection. None of its objects is followed now. */
   public void onWelcome(long lastBatch, long through) {
     for (Sent sent : open()) {
       if (sent.number <= lastBatch) {

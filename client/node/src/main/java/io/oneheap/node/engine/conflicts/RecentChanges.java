@@ -233,10 +233,15 @@ public final class RecentChanges {
     entry.gaps = gaps;
   }
 
-  /** Does {@link #outdating} for each of a stripe's copies that an open section may have read. */
-  public void outdatingAll(Membership owner) {
+  /** Follows the loss of a connection, and of what was on its way there. */
+  public void onConnectionReplaced() {
     evicted.passOnAll();
     slowSections.repeat(entries.keySet());
+  }
+
+  /** Does {@link #outdating} for each of a stripe's copies that an open section may have read. */
+  public void outdatingAll(Membership owner) {
+    onConnectionReplaced();
     LongSet read = new LongOpenHashSet();
     boolean listed = addReadsTo(read);
     cache.forEach(

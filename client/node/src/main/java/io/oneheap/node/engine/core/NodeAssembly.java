@@ -283,6 +283,12 @@ final class NodeAssembly {
     return idle;
   }
 
+  void invalidate(long id) {
+    recent.outdating(cache.peek(id));
+    copies.onInvalidate(id);
+    changes.advance();
+  }
+
   void unfollowAll(Membership owner) {
     recent.outdatingAll(owner);
     copies.unfollowAll(owner);

@@ -24,6 +24,7 @@ final class StripeReceiver implements ToNode {
   private final Membership membership;
   private final StripeLink link;
   private final Window window;
+  private final Resumption resumption;
 
   /** What has come just ahead of the role that is being read. */
   private Tenures withRole = Tenures.FIRST;
@@ -36,6 +37,7 @@ final class StripeReceiver implements ToNode {
     this.membership = membership;
     this.link = membership.link;
     this.window = node.windows.open(membership);
+    this.resumption = new Resumption(node, membership, window);
     link.whenActiveIsLost(
         () -> {
           node.copies.hideAll(membership);
@@ -62,6 +64,7 @@ final class StripeReceiver implements ToNode {
         stripe -> {
           node.grants.claimAll(membership, stripe);
           window.resendAll(stripe);
+          resumption.nameCopies(stripe);
         });
     node.grants.requestAgain(membership);
     node.copies.fetchAgain(membership);
@@ -93,13 +96,20 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void kept() {
+    link.expectActive();
+    resumption.onKept();
+  }
+
+  @Override
   public void welcome(long lastBatch, long leaseNanos, long through, ActiveClock clock) {
     link.expectActive();
     membership.onWelcome(leaseNanos, clock);
     node.handovers.goOn(membership);
-    node.unfollowAll(membership);
+    resumption.onWelcome(lastBatch);
     through(through);
     window.onWelcome(lastBatch, through);
+    resumption.showCopies();
     node.watches.onWelcome(membership);
     node.stalls.wakeAll();
   }
@@ -241,6 +251,12 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void heldUp(long lock) {
+    link.expectActive();
+    node.grants.onHeldUp(lock);
+  }
+
+  @Override
   public void lent(long lock) {
     link.expectActive();
     node.grants.onLent(lock);
@@ -273,9 +289,7 @@ final class StripeReceiver implements ToNode {
   @Override
   public void invalidate(long object) {
     link.expectActive();
-    node.recent.outdating(node.cache.peek(object));
-    node.copies.onInvalidate(object);
-    node.changes.advance();
+    node.invalidate(object);
   }
 
   @Override

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * after use until it is recalled or evicted.
  */
 public final class Grants {
-  private static final int MAX_IDLE_READ_CLAIMS = 4096;
+  private static final int MAX_IDLE_READ_CLAIMS = 1 << 15;
 
   /** A lock stays until its handle is evicted, since a grant that was lent soon comes back. */
   private final List<Lock> all = new ArrayList<>();
@@ -160,6 +160,14 @@ public final class Grants {
     }
   }
 
+  public void onHeldUp(long id) {
+    Lock lock = find(id);
+    if (lock != null && lock.requested() == Mode.READ) {
+      lock.isHeldUp = true;
+      lock.waiters().forEach(Waiter::wake);
+    }
+  }
+
   public void onLent(long id) {
     Lock lock = find(id);
     if (lock != null) {
@@ -222,8 +230,7 @@ public final class Grants {
 
   /**
    * Declares the grants that the node keeps, and the stripe takes back the rest. Every node may
-   * have a read grant for each key that it has looked up, so it keeps only a few of those that are
-   * idle.
+   * have a read grant for each key that it has looked up, so it bounds those that are idle.
    */
   public void claimAll(Membership owner, ToStripe stripe) {
     int idleReads = 0;
