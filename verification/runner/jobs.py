@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -14,6 +14,11 @@ ON_THREE_STRIPES = {"atomicity", "atomics", "cache", "calls", "coordination", "d
 # These rest on hooks inside the JDK.
 WHOLE_ON_JAVA_25 = {"atomicity", "coordination", "tasks"}
 
+# A system test's own JVM only gives orders, and would spend up to half of its time optimizing.
+DRIVER_OPTIONS = ["-XX:TieredStopAtLevel=1"]
+# A test runs up to a dozen JVMs, and most fail if one stalls for 3 s. See journal/decisions/one-test-queue.md.
+USUAL_CORES = 4
+
 
 @dataclass(frozen=True)
 class Job:
@@ -22,12 +27,15 @@ class Job:
     directory: Path = ROOT
     alone: bool = False
     """Whether it starves whatever runs beside it."""
+    cores: int = USUAL_CORES
+    has_ports: bool = True
 
 
 def all_jobs() -> Iterator[Job]:
     for class_path in sorted(ROOT.glob("*/*/target/test.classpath")):
         yield from module_jobs(class_path.parents[1])
-    yield Job("model", ["verification/model/check"])
+    yield Job("lint", ["verification/lint"], has_ports=False)
+    yield Job("model", ["verification/model/check"], cores=1, has_ports=False)
     for case in sorted(ROOT.glob("verification/cases/*/*/run")):
         name = f"{case.parts[-3]}/{case.parts[-2]}"
         yield Job(f"cases/{name}", ["verification/cases/judge", name])
@@ -37,7 +45,9 @@ def module_jobs(module: Path) -> Iterator[Job]:
     unit_tests = sorted(module.glob("src/test/java/**/*Test.java"))
     if module == SIMULATOR:
         for test in unit_tests:
-            yield junit(module, test.stem, unit_options(module), select(module, test))
+            # It has one thread, and a clock of its own.
+            job = junit(module, test.stem, unit_options(module), select(module, test))
+            yield replace(job, cores=1, has_ports=False)
     elif unit_tests:
         chosen = [argument for test in unit_tests for argument in select(module, test)]
         yield junit(module, "unit", unit_options(module), chosen)
@@ -87,6 +97,7 @@ def junit(module: Path, name: str, options: list[str], selection: list[str], alo
         f"-Dproject.root={ROOT}",
         f"-Doneheap.agent.jar={ROOT}/client/agent/target/oneheap-agent.jar",
         *(f"-Dboot.jar={jar}" for jar in sorted(module.glob("target/*-boot.jar"))),
+        *(DRIVER_OPTIONS if module == SYSTEM_TESTS else []),
         *options,
         *("-cp", os.pathsep.join(class_path)),
         *("org.junit.platform.console.ConsoleLauncher", "execute"),

@@ -1,4 +1,4 @@
-"""Builds once, with the style checks, and then runs every test and case, longest first."""
+"""Builds once, and then runs the style checks, the tests and the cases, longest first."""
 
 import argparse
 import json
@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from jobs import ROOT, Job, all_jobs
-from workers import Result, log_of, run, share_machine
+from workers import Result, log_of, run
 
 SECONDS = Path(__file__).with_name("seconds.json")
 # A test runs up to a dozen JVMs, and most fail if one stalls for 3 s.
@@ -26,17 +26,16 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="verification/run", description=__doc__)
     parser.add_argument("patterns", nargs="*", metavar="PATTERN", help="run only jobs whose names match")
     parser.add_argument("--no-build", action="store_true", help="use what the last run built")
-    parser.add_argument("--quick", action="store_true", help="build without the style checks")
+    parser.add_argument("--quick", action="store_true", help="leave out the style checks")
     parser.add_argument("--list", action="store_true", help="print the jobs' names, and run none")
     parser.add_argument("--record", action="store_true", help=f"keep the times in {SECONDS.name}")
-    parser.add_argument("--jobs", type=int, help=f"how many at a time (one for each {CORES_PER_JOB} cores)")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
-    if not options.no_build and not build(options.quick):
+    if not options.no_build and not build():
         return 1
     wanted = re.compile("|".join(options.patterns))
-    jobs = [job for job in all_jobs() if wanted.search(job.name)]
+    jobs = [job for job in all_jobs() if wanted.search(job.name) and not (options.quick and job.name == "lint")]
     if not jobs:
         parser.error("no job matches; --list shows their names")
     if options.list:
@@ -46,8 +45,7 @@ def main() -> int:
     seconds: dict[str, int] = json.loads(SECONDS.read_text())
     jobs.sort(key=lambda job: -seconds.get(job.name, math.inf))
     began = time.monotonic()
-    fitting = max(1, len(os.sched_getaffinity(0)) // CORES_PER_JOB)
-    results = run_all(jobs, options.jobs or min(fitting, MOST_JOBS))
+    results = run_all(jobs)
     if options.record:
         kept = seconds if options.patterns else {}
         kept |= {result.job.name: round(result.seconds) for result in results}
@@ -62,12 +60,12 @@ def main() -> int:
     return 1 if failed else 0
 
 
-def build(quick: bool) -> bool:
+def build() -> bool:
     """Goes through all of Maven's phases with no test chosen, and notes each module's class path."""
     began = time.monotonic()
     command = [
         *("mvn", "--batch-mode", "--quiet", "--threads", "0.5C", "--activate-profiles", "peers"),
-        *(["-Dquick"] if quick else []),
+        "-Dquick",  # The style checks are a job, so that no test waits for them.
         *("-Dtest=none", "-Dsurefire.failIfNoSpecifiedTests=false"),
         *("-Dit.test=none", "-Dfailsafe.failIfNoSpecifiedTests=false"),
         *("verify", "dependency:build-classpath", "-Dmdep.outputFile=target/test.classpath"),
@@ -77,11 +75,12 @@ def build(quick: bool) -> bool:
     return built
 
 
-def run_all(jobs: list[Job], at_a_time: int) -> list[Result]:
+def run_all(jobs: list[Job]) -> list[Result]:
     results = []
-    for alone, workers in ((False, at_a_time), (True, 1)):
-        for result in run([job for job in jobs if job.alone == alone], share_machine(workers)):
-            report(result.job.name, result.passed, result.seconds)
+    for alone in (False, True):
+        for result in run([job for job in jobs if job.alone == alone]):
+            load = f"{result.busy_seconds / result.seconds:.1f} of {result.cores} cores"
+            report(f"{result.job.name}  ({load})", result.passed, result.seconds)
             results.append(result)
     return results
 
