@@ -19,6 +19,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node does between losing its link to the active and its next welcome. */
 class LostLinkScenariosTest extends Story {
@@ -94,6 +95,26 @@ class LostLinkScenariosTest extends Story {
     assertThat(a.core.finalReads.read(reader, object, 0, cached)).isSameAs(isSet ? cached : null);
     assertThat(reader.stall.isWaiting()).isEqualTo(!isSet);
     a.core.cancel(reader, object);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "zero-final-field-waits: the node cannot tell that the constructor has ended",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatItsConstructorLeftAtZero() {
+    succeeds(a.thread().read(one.detail()));
+    reconnect(a);
+    Handle object = a.handle(one.detail().object);
+    Slots cached = Slots.values(1, slot -> 0L);
+    Strand reader = a.core.newStrand(() -> {});
+    holdMessagesTo(a);
+    a.core.finalReads.read(reader, object, 0, cached);
+    sim.world.runFor(300 * MILLISECOND);
+
+    Slots read = a.core.finalReads.read(reader, object, 0, cached);
+    a.core.cancel(reader, object);
+
+    assertThat(read).as("what the read gave").isSameAs(cached);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.oneheap.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
@@ -63,6 +64,38 @@ class RollbackIT {
     startFrom("latest");
     old.process().thaw();
     assertThat(Await.within(Duration.ofMinutes(1), () -> old.call(RollbackIT::seesAll))).isTrue();
+  }
+
+  @Test
+  void aNodeLearnsThatItNeedsARestartThoughTheDataIsOfAnEarlierView() throws IOException {
+    LocalCluster servers = cluster.servers();
+    TestNode node = cluster.node();
+    node.run(heap -> Tally.of(heap, "kept").add(1));
+    servers.servers().forEach(LocalServer::freeze);
+    keepAs("early");
+    servers.servers().forEach(LocalServer::thaw);
+    long lateView = view() + 15;
+    for (long view = view(); view < lateView; view = view()) {
+      long before = view;
+      servers.awaitServing();
+      servers.switchOver();
+      assertThat(Await.within(Duration.ofMinutes(1), () -> view() > before)).isTrue();
+    }
+    node.run(heap -> Tally.of(heap, "kept").add(1));
+
+    startFrom("early");
+
+    Await.within(Duration.ofMinutes(1), () -> node.call(RollbackIT::whyRestart) != null);
+    assertThat(node.call(RollbackIT::whyRestart)).contains("must be restarted");
+    assertThat(view()).isLessThan(lateView);
+  }
+
+  private long view() {
+    return cluster.servers().active().awaitStatus().view();
+  }
+
+  private static String whyRestart(Heap heap) {
+    return ((FrameworkHooks) heap).whyRestartIsNeeded();
   }
 
   private static boolean seesAll(Heap heap) {

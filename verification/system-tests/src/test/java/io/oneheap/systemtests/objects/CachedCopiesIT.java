@@ -3,9 +3,13 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.junit.TestNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program cannot tell in what form a node keeps its copies and handles. */
 class CachedCopiesIT extends TwoNodes {
@@ -79,6 +83,39 @@ class CachedCopiesIT extends TwoNodes {
     root.locked(
         bob,
         boxes -> assertThat(Stream.of(boxes).filter(box -> box.<byte[]>get()[0] == 1)).hasSize(24));
+  }
+
+  @Test
+  void aListThatFitsTheCacheIsFetchedOnce() {
+    assertNotFetchedAgain(2_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "huge-collection-thrashes: a plain list is one object, and is cached whole or not",
+      withExceptions = AssertionError.class)
+  void soIsOneThatExceedsIt() {
+    assertNotFetchedAgain(20_000);
+  }
+
+  private static void assertNotFetchedAgain(int texts) {
+    TestNode small = CLUSTER.node("-Doneheap.cache.size=1m");
+    int textBytes = 100;
+    Root<List<String>> root =
+        share(
+            () ->
+                new ArrayList<>(
+                    IntStream.range(0, texts).mapToObj(i -> i + "x".repeat(textBytes)).toList()));
+    root.on(small, list -> assertThat(list.get(0)).startsWith("0x"));
+    long before = small.call(heap -> heap.statistics().bytesReceived());
+
+    for (int use = 0; use < 20; use++) {
+      root.on(small, list -> assertThat(list.get(0)).startsWith("0x"));
+      share(() -> new Box(1)).on(small, Box::get);
+    }
+
+    long after = small.call(heap -> heap.statistics().bytesReceived());
+    assertThat(after - before).as("bytes fetched").isLessThan((long) texts * textBytes);
   }
 
   private static Box[] boxes(int count, int bytes) {
