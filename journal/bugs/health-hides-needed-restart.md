@@ -6,5 +6,5 @@
   The starter asks each second, since a probe of liveness calls no other indicator, and then publishes `LivenessState.BROKEN`.
 - **Only an active counts.** One server that was started on the wrong directory would otherwise restart every node at the next failover.
 - **Not after a long outage,** which was the simpler rule. That restarts every node at once, and mends nothing.
-- **Left:** servers whose data was put back to an earlier view look like a deposed active, until they reach the node's view. The node is down meanwhile, and live.
-- **Test:** `OutageIT`.
+- **An earlier view** looks like a deposed active's. So a node that has had no active for a while forgets its view, checks in, and is refused.
+- **Test:** `OutageIT`, and `RollbackIT` for an earlier view.

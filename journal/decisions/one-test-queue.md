@@ -34,3 +34,21 @@ On a quiet machine at 770b725a, all of `.ci/run` took 929 s: 107 to build, and 8
 - `tasks`, `coordination` and `atomicity` run whole on Java 25.
 - `ChaosIT` also runs `oneheap chaos --optimized`, with both compilers and G1. Plain `chaos` keeps the quick flags, since its dozen JVMs should run on a laptop.
 - An open case may pass or fail, since some are races. One that breaks fails the build.
+
+## At 415 jobs
+
+CI had grown to 161 s of build and 1,234 to 1,330 s of jobs. About three quarters of that is system tests. The eleven that were sampled kept 1.0 to 2.5 of
+their four cores busy, so even perfect packing would leave about 11 minutes. A server's start costs about 3 s of processor time, with no peak:
+a fifth is the compiler, and a sixth class loading. These figures are from four cores of a busy machine, where runs differ by 20%.
+
+| Change | By itself | Kept |
+|---|---|---|
+| The style checks are a job, on a copy | Tests start after 55 s of build instead of 200, on four cores. The job takes one of eight places for 200 s | Yes |
+| One core for a simulated test or the model | `RandomRunTest` takes 214 s on one core, and took 194 on four. The model takes 95 s instead of 41 | Yes |
+| No optimizing compiler in a system test's own JVM | 2.3 s of processor time instead of 5.0, and 6.6 instead of 8.5 | Yes |
+| Three cores for a test of one stripe with no fault | Four classes, twice each, took 14% longer, which saves 15% of their cores' time and about 4% of CI's. That is too little for less slack, and for a list of calm tests | No |
+| Class-data sharing for servers and the test's JVM | 43 s of processor time on three stripes, against 41 to 55 without. The archive costs a training run and 8 s | No |
+| Huge pages for all JVMs or for none; compiling later | No gain | No |
+
+That will not reach 15 minutes. What is left needs tests to share cores, or classes to share clusters, and either lets one test disturb another.
+Each job's line now says how many of its cores it kept busy.
