@@ -254,6 +254,7 @@ final class ProtocolSamples {
     to.answered(29, 57, new Input(encode("result")));
     to.serveShipped(ID, -51, 52, shipment(), new Input(encode("input")));
     to.queued(53);
+    to.rest(54, 4_000_000_000L);
     to.answersForgotten();
     to.claimed(68);
     to.answerForgotten(69);

@@ -6,12 +6,16 @@ import java.util.concurrent.TimeUnit;
  * How this node's speculations on one lock have fared. It decides only speed, so any thread may ask
  * it with no mutex.
  *
+ * <p>The stripe judges the share of refusals, for all nodes. A node rests by itself only from long
+ * rows of them, which a quiet lock may have, or runs that never leave.
+ *
  * <p>Runs that overlap often share their fate. So of those that began in one <i>turn</i>, only the
  * first to end counts.
  */
 public final class SpeculationRecord {
-  // Trouble grows if over one run in five is refused. Shipping then costs less, above all on
-  // servers.
+  /** This many refusals in a row are no trouble: the first runs may only bring fresh copies. */
+  private static final int FREE_REFUSALS = 3;
+
   private static final int REFUSAL = 4;
   private static final int SUCCESS = -1;
   private static final int MAX_TROUBLE = 48;
@@ -25,6 +29,7 @@ public final class SpeculationRecord {
 
   private int turn;
   private int trouble;
+  private int refusalsInARow;
   private int successes;
   private long restNanos;
   private long restEndNanos;
@@ -34,12 +39,19 @@ public final class SpeculationRecord {
   }
 
   public boolean isResting(long wallNanos) {
-    return wallNanos < restEndNanos && restEndNanos - wallNanos <= restNanos;
+    return wallNanos < restEndNanos && restEndNanos - wallNanos <= MAX_REST_NANOS;
+  }
+
+  public void restFor(long nanos, long wallNanos) {
+    restEndNanos = wallNanos + Math.min(nanos, MAX_REST_NANOS);
+    trouble = 0;
+    refusalsInARow = 0;
   }
 
   public void succeeded(int begunIn) {
     if (begunIn == turn) {
       turn++;
+      refusalsInARow = 0;
       trouble = Math.max(0, trouble + SUCCESS);
       restNanos = ++successes == FORGIVEN_AFTER ? 0 : restNanos;
     }
@@ -54,7 +66,7 @@ public final class SpeculationRecord {
       return;
     }
     turn++;
-    trouble += REFUSAL;
+    trouble += ++refusalsInARow > FREE_REFUSALS ? REFUSAL : 0;
     if (trouble > MAX_TROUBLE) {
       trouble = 0;
       successes = 0;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Speculating {
   /** A section that takes the lock has all others refused meanwhile, so that must be very rare. */
-  private static final int MAX_RUNS = 8;
+  private static final int MAX_RUNS = 16;
 
   /** Whether a class is a record of primitives and strings. */
   private static final ClassValue<Boolean> IS_FLAT =

@@ -23,6 +23,7 @@ public final class DelegationCodec {
   private static final int CLAIMED = Tags.DELEGATION + 11;
   private static final int ASK_ANSWER = Tags.DELEGATION + 12;
   private static final int ANSWER_FORGOTTEN = Tags.DELEGATION + 13;
+  private static final int REST = Tags.DELEGATION + 14;
 
   private DelegationCodec() {}
 
@@ -98,6 +99,11 @@ public final class DelegationCodec {
     }
 
     @Override
+    default void rest(long lock, long nanos) {
+      begin(REST).writeVar(lock).writeVar(nanos);
+    }
+
+    @Override
     default void answered(long number, long stamp, Input parcel) {
       begin(ANSWERED).writeVar(number).writeVar(stamp).writeSized(parcel);
     }
@@ -126,6 +132,7 @@ public final class DelegationCodec {
           to.serveShipped(
               Ids.read(in), in.readFixed(), in.readVar(), Shipment.read(in), in.readSized());
       case QUEUED -> to.queued(in.readVar());
+      case REST -> to.rest(Ids.read(in), in.readVar());
       case ANSWERED -> to.answered(in.readVar(), in.readVar(), in.readSized());
       case ANSWERS_FORGOTTEN -> to.answersForgotten();
       case CLAIMED -> to.claimed(in.readVar());

@@ -61,6 +61,11 @@ public final class DelegationMessages {
     void queued(long number);
 
     /**
+     * Answers a speculation that will be refused: the lock's sections are shipped for this long.
+     */
+    void rest(long lock, long nanos);
+
+    /**
      * Gives a call's only answer, after the invalidations that it caused. It may come more than
      * once. An expiry follows all the answers, and the calls that are then left never take effect,
      * unless they are {@link #claimed}.

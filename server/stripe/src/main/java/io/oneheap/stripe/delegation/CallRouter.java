@@ -41,6 +41,10 @@ public final class CallRouter {
   private static final long SWEEP_NANOS = 100_000_000;
   private static final Input DECLINED = new Input(new byte[0]);
 
+  // With this many calls at once, or a second, each save serves many. Speculation would do worse.
+  private static final int CROWDED_CALLS = 100;
+  private static final int CROWDED_OFFERS = 5000;
+
   /**
    * A call that awaits its answer.
    *
@@ -48,11 +52,8 @@ public final class CallRouter {
    * @param needs what it may change, which its caller will read next
    * @param isTold whether the caller has had its answer, ahead of the saved one
    */
-  private record Forward(@Nullable NodeStream to, long atNanos, List<Want> needs, boolean isTold) {
-    Forward(@Nullable NodeStream to, long atNanos, List<Want> needs) {
-      this(to, atNanos, needs, false);
-    }
-  }
+  private record Forward(
+      long lock, @Nullable NodeStream to, long atNanos, List<Want> needs, boolean isTold) {}
 
   /** A shipped call whose new objects are not yet saved. */
   private record Waiting(long lock, long number, Shipment shipment, Input parcel) {}
@@ -65,6 +66,7 @@ public final class CallRouter {
   private final LockTable locks;
   private final CopyTracker copies;
   private final LockHeat heat = new LockHeat();
+  public final SpeculationRests rests = new SpeculationRests(this::isCrowded);
   private final HolderLoads loads = new HolderLoads();
   private final SlowHolders slowHolders;
   private final Long2ObjectMap<MemberNode> members;
@@ -100,7 +102,7 @@ public final class CallRouter {
     this.locks = locks;
     this.copies = copies;
     this.members = members;
-    this.slowHolders = new SlowHolders(members::size);
+    this.slowHolders = new SlowHolders(members::size, saved.stripes().isStriped());
     this.keep = saved.store().marking()::keep;
     this.keptNanos = keptNanos;
     for (long caller : answers.expiredCallers()) {
@@ -112,17 +114,17 @@ public final class CallRouter {
     Answers.checkParcel(parcel, keep); // The holder may have made its report already.
     keep.accept(lock);
     NodeStream holder = holderFor(caller, lock);
-    if (forward(caller, number, holder, List.of())) {
+    if (forward(caller, lock, number, holder, List.of())) {
       requireNonNull(holder).afterThrough().serve(lock, caller.incarnation, number, origin, parcel);
     }
   }
 
   /** Counts an offer, and returns whether it should go to the lock's holder. */
   public boolean isHot(MemberNode caller, long lock) {
-    NodeStream holder = locks.lastWriter(lock);
+    NodeStream holder = locks.nextWriter(lock);
     NodeStream own = requireNonNull(caller.stream());
     if (holder != null && holder != own) {
-      heat.offered(lock, nowNanos);
+      heat.offered(lock, locks.isAwaited(lock), nowNanos);
     }
     if (holder == null || !heat.isHot(lock)) {
       return false;
@@ -133,6 +135,16 @@ public final class CallRouter {
             && loads.staysWith(holder.number, own.number, heat.offersPerSecond(lock)));
   }
 
+  private boolean isCrowded(long lock) {
+    return heat.offersPerSecond(lock) >= CROWDED_OFFERS
+        || (heat.offersPerSecond(lock) >= CROWDED_CALLS
+            && forwards.values().stream()
+                    .flatMap(open -> open.values().stream())
+                    .filter(call -> call.lock == lock)
+                    .count()
+                >= CROWDED_CALLS);
+  }
+
   /** Passes on an offer, at once or, if it {@code waits}, when its creations are saved. */
   public void ship(
       MemberNode caller, long lock, long number, Shipment shipment, Input parcel, boolean waits) {
@@ -140,7 +152,7 @@ public final class CallRouter {
     shipment.checkDrafts(keep);
     keep.accept(lock);
     if (waits) {
-      open(caller, number, new Forward(null, nowNanos, List.of()));
+      open(caller, number, new Forward(lock, null, nowNanos, List.of(), false));
       waiting
           .computeIfAbsent(caller.incarnation, first -> new ArrayDeque<>(2))
           .add(new Waiting(lock, number, shipment, parcel));
@@ -150,8 +162,8 @@ public final class CallRouter {
       answered(caller.incarnation, number, 0, DECLINED); // Its new objects do not exist.
       return;
     }
-    NodeStream holder = locks.lastWriter(lock);
-    if (forward(caller, number, holder, shipment.needs())) {
+    NodeStream holder = locks.nextWriter(lock);
+    if (forward(caller, lock, number, holder, shipment.needs())) {
       requireNonNull(holder)
           .afterThrough()
           .serveShipped(lock, caller.incarnation, number, shipment, parcel);
@@ -180,13 +192,13 @@ public final class CallRouter {
 
   /** Opens a call at its holder. If there is none with room, it declines the call instead. */
   private boolean forward(
-      MemberNode caller, long number, @Nullable NodeStream holder, List<Want> needs) {
+      MemberNode caller, long lock, long number, @Nullable NodeStream holder, List<Want> needs) {
     if (holder == null || !holder.outbox.hasRoom()) {
       // No node has seen it, so this needs no record.
       answered(caller.incarnation, number, 0, DECLINED);
       return false;
     }
-    open(caller, number, new Forward(holder, nowNanos, needs));
+    open(caller, number, new Forward(lock, holder, nowNanos, needs, false));
     return true;
   }
 
@@ -220,7 +232,7 @@ public final class CallRouter {
 
   /** Only the first caller fetches a free lock. If all did, it would visit every one of them. */
   private @Nullable NodeStream holderFor(MemberNode caller, long lock) {
-    NodeStream writer = locks.lastWriter(lock);
+    NodeStream writer = locks.nextWriter(lock);
     if (writer != null) {
       return writer;
     }
@@ -268,7 +280,7 @@ public final class CallRouter {
           if (forward != null && !forward.isTold && stream != null) {
             forwards
                 .get(caller)
-                .put(number, new Forward(forward.to, nowNanos, forward.needs, true));
+                .put(number, new Forward(forward.lock, forward.to, nowNanos, forward.needs, true));
             stream.afterThrough().answered(number, stamp, parcel);
           }
         });
@@ -339,6 +351,7 @@ public final class CallRouter {
       fetchers.clear();
       heat.tick(nowNanos);
       loads.tick(nowNanos);
+      rests.tick(nowNanos);
       declineAll(forward -> nowNanos - forward.atNanos() >= ServerSettings.LEASE_NANOS);
     }
     while (!departures.isEmpty() && nowNanos - departures.getFirst().atNanos() >= keptNanos) {

@@ -8,7 +8,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
  * on another node, and stays so while such offers keep coming.
  *
  * <p>Shipping a section saves a round trip, but costs the nodes more work than moving a lock for
- * which nobody queues. So when many locks are offered, only the busiest are hot.
+ * which nobody queues. So when many locks are offered, only the busiest are hot, and those that
+ * have a queue. On a slow network a few offers a second make one.
  */
 final class LockHeat {
   private static final long WARM_NANOS = 1_000_000_000;
@@ -41,10 +42,11 @@ final class LockHeat {
   }
 
   /** Notes an offer that has found the lock on another node. */
-  void offered(long lock, long nowNanos) {
+  void offered(long lock, boolean hasQueue, long nowNanos) {
     boolean again = hot.containsKey(lock) || warm.containsKey(lock);
     offers.addTo(lock, 1);
-    (again && offersPerSecond(lock) >= offersNeeded ? hot : warm).putAndMoveToLast(lock, nowNanos);
+    boolean isHot = again && (hasQueue || offersPerSecond(lock) >= offersNeeded);
+    (isHot ? hot : warm).putAndMoveToLast(lock, nowNanos);
   }
 
   void tick(long nowNanos) {

@@ -15,6 +15,9 @@ final class SlowHolders {
 
   private static final long STALL_NANOS = 50_000_000;
 
+  /** On several stripes a healthy holder answers only once in a few round trips and a save. */
+  private static final long STRIPED_STALL_NANOS = 5 * STALL_NANOS;
+
   /** A node is slow after this many stalls, each within the period of the last. */
   private static final int STALLS = 3;
 
@@ -36,9 +39,11 @@ final class SlowHolders {
   private final Int2ObjectOpenHashMap<Stalls> nodes = new Int2ObjectOpenHashMap<>();
 
   private final IntSupplier nodeCount;
+  private final long stallNanos;
   private long nextMoveNanos;
 
-  SlowHolders(IntSupplier nodeCount) {
+  SlowHolders(IntSupplier nodeCount, boolean isStriped) {
+    this.stallNanos = isStriped ? STRIPED_STALL_NANOS : STALL_NANOS;
     this.nodeCount = nodeCount;
   }
 
@@ -52,13 +57,13 @@ final class SlowHolders {
    */
   boolean answered(NodeStream holder, long calledNanos, long nowNanos) {
     Stalls stalls = nodes.computeIfAbsent(holder.number, first -> new Stalls());
-    if (nowNanos - Math.max(calledNanos, stalls.lastAnswerNanos) >= STALL_NANOS) {
+    if (nowNanos - Math.max(calledNanos, stalls.lastAnswerNanos) >= stallNanos) {
       stalls.count = nowNanos - stalls.lastEndNanos > PERIOD_NANOS ? 0 : stalls.count;
       stalls.callsInLast = 0;
       stalls.lastEndNanos = nowNanos;
     }
     stalls.lastAnswerNanos = nowNanos;
-    if (stalls.lastEndNanos - calledNanos < STALL_NANOS) {
+    if (stalls.lastEndNanos - calledNanos < stallNanos) {
       return false;
     }
     stalls.count += ++stalls.callsInLast == STALL_CALLS ? 1 : 0;

@@ -23,7 +23,6 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -144,12 +143,17 @@ public final class LockTable {
     }
   }
 
-  /** Returns the connection of the node that will have the write lock last, as things stand. */
-  public @Nullable NodeStream lastWriter(long lock) {
+  /** Returns whether some node's thread waits for a lock. */
+  public boolean isAwaited(long lock) {
+    ArrayDeque<LockRequest> queue = queues.get(lock);
+    return queue != null && queue.getFirst().kind == Kind.WANTED;
+  }
+
+  /** Returns the connection of the first node that awaits the write lock, or else of its holder. */
+  public @Nullable NodeStream nextWriter(long lock) {
     ArrayDeque<LockRequest> queue = queues.get(lock);
     if (queue != null) {
-      for (Iterator<LockRequest> back = queue.descendingIterator(); back.hasNext(); ) {
-        LockRequest request = back.next();
+      for (LockRequest request : queue) {
         if (request.mode == Mode.WRITE && request.kind == Kind.WANTED) {
           return request.node.member.stream();
         }
@@ -304,14 +308,17 @@ public final class LockTable {
    * Returns that still ride are no obstacle, since their batches are earlier in the log.
    */
   public boolean lendToBatch(NodeLocks node, long lock, long batch) {
+    warmed += speculators.warm(lock);
+    int sole = holders.sole(lock);
+    if (sole != IdIndex.NONE) {
+      dropUnwanted(lock); // A lender would wait for as long as the holder serves calls.
+    }
     if (queues.containsKey(lock)
         || vouchedFor != null
         || clock.awaitsCeiling()
         || parts.holdsUp(lock)) {
       return false;
     }
-    warmed += speculators.warm(lock);
-    int sole = holders.sole(lock);
     if (sole == IdIndex.NONE) {
       node.ridingReturns.add(new RidingReturn(lock, batch, Exposures.NONE));
       ridingReturns.addTo(lock, 1);

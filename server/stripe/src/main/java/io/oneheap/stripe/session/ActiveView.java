@@ -329,6 +329,7 @@ public final class ActiveView implements StateObserver {
     AdmittedNode writer = admissions.get(batch.incarnation());
     NodeStream stream = writer.member.stream();
     Refusal refusal = outcome.refusal();
+    calls.rests.count(reads.lock(), batch.premises().locks().size() > 1, refusal != null);
     if (stream != null && refusal == null) {
       copies.outdateWritten(stream, reads);
     }

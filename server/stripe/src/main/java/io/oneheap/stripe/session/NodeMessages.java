@@ -110,6 +110,10 @@ final class NodeMessages implements ToStripe {
 
   private void speculate(BatchLogger.Sent sent, ReadSet reads, @Nullable Part part) {
     AdmittedNode node = session.checkedInNode();
+    long restNanos = active().calls.rests.nanosLeft(reads.lock());
+    if (restNanos > 0) {
+      session.outbox().soon().rest(reads.lock(), restNanos);
+    }
     active()
         .batches
         .speculation(
@@ -118,7 +122,9 @@ final class NodeMessages implements ToStripe {
 
   /** A node that is checking in may have yet to claim the lock. */
   private boolean takeLock(AdmittedNode node, long lock, long batch) {
-    return session.isWelcomed() && active().locks.lendToBatch(node.locks, lock, batch);
+    return session.isWelcomed()
+        && active().calls.rests.nanosLeft(lock) == 0
+        && active().locks.lendToBatch(node.locks, lock, batch);
   }
 
   @Override

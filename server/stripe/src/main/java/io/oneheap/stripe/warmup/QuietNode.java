@@ -52,6 +52,9 @@ abstract class QuietNode implements ToNode {
   public void queued(long number) {}
 
   @Override
+  public void rest(long lock, long nanos) {}
+
+  @Override
   public void answersForgotten() {}
 
   @Override

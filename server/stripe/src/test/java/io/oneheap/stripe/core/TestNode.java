@@ -443,6 +443,9 @@ final class TestNode implements Connection.Listener, ToNode {
   public void inspect(long ticket, boolean threads) {}
 
   @Override
+  public void rest(long lock, long nanos) {}
+
+  @Override
   public void answersForgotten() {
     heard.add("answers forgotten");
   }

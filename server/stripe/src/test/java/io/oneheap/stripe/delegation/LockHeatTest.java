@@ -36,6 +36,15 @@ class LockHeatTest {
   }
 
   @Test
+  void aQuietLockIsHotOnceItHasAQueue() {
+    run(lock -> (int) lock);
+
+    heat.offered(2, true, nowNanos);
+
+    assertThat(hotLocks()).startsWith(2L, 35L);
+  }
+
+  @Test
   void theSecondOfferIsEnoughAgainOnceTheCrowdHasGone() {
     run(lock -> (int) lock);
     run(lock -> lock == 1 ? 2 : 0);
@@ -47,7 +56,7 @@ class LockHeatTest {
     for (int second = 0; second < 5; second++) {
       for (long lock = 1; lock <= LOCKS; lock++) {
         for (int offer = 0; offer < offersPerSecond.applyAsInt(lock); offer++) {
-          heat.offered(lock, nowNanos);
+          heat.offered(lock, false, nowNanos);
         }
       }
       nowNanos += SECOND_NANOS;

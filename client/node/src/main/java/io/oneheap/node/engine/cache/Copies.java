@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +135,7 @@ public final class Copies {
 
   /** Asks for those of {@code handles} that have no good copy and are not yet asked for. */
   public void fetch(List<Handle> handles) {
-    fetch(handles, handle -> !handle.hasGoodCopy());
+    fetch(handles, handle -> !handle.hasGoodCopy(), Wants::of);
   }
 
   public boolean isFetching(Handle handle) {
@@ -146,19 +147,23 @@ public final class Copies {
     return fetches.getOrDefault(handle, List.of()).contains(strand);
   }
 
-  /** Also asks for followed copies, which the caller expects to be invalidated. */
+  /**
+   * Also asks for followed copies, which the caller expects to be invalidated, and for no
+   * neighbours.
+   */
   public void recheck(List<Handle> handles) {
-    fetch(handles, handle -> handle.creation == Creation.SAVED);
+    fetch(handles, handle -> handle.creation == Creation.SAVED, Wants::alone);
   }
 
-  private void fetch(List<Handle> handles, Predicate<Handle> isWanted) {
+  private void fetch(
+      List<Handle> handles, Predicate<Handle> isWanted, Function<Handle, Want> wantOf) {
     List<Want> wants = new ArrayList<>();
     long stripes = 0;
     for (Handle handle : handles) {
       if (isWanted.test(handle) && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
         cache.admit(handle);
         handle.pins++;
-        wants.add(Wants.of(handle));
+        wants.add(wantOf.apply(handle));
         stripes |= memberships.of(handle.id()).bit();
       }
     }

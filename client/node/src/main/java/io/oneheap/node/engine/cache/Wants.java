@@ -46,6 +46,11 @@ public final class Wants {
     return new Want(handle.id(), handle.hasCopy() ? handle.stamp : Want.NO_COPY);
   }
 
+  /** Does {@link #of(Handle)}, but the stripe guesses no neighbours. */
+  static Want alone(Handle handle) {
+    return new Want(handle.id(), handle.hasCopy() ? handle.stamp : 0);
+  }
+
   /** Returns {@code start} and then the nearest objects that have copies, good or not. */
   static List<Handle> around(Handle start) {
     List<Handle> found = new ArrayList<>();

@@ -407,6 +407,12 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void rest(long lock, long nanos) {
+    link.expectActive();
+    node.speculations.onRest(lock, nanos);
+  }
+
+  @Override
   public void answered(long number, long stamp, Input parcel) {
     link.expectActive();
     node.calls.onAnswered(number, stamp, parcel);

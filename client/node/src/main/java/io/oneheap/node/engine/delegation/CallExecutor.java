@@ -81,6 +81,9 @@ final class CallExecutor {
     target.isServed = true;
     boolean isFirst = queue.isEmpty();
     queue.add(call);
+    if (target.lock == null || !target.lock.isRecalled()) {
+      queue.extendTurn(executors.nowNanos());
+    }
     if (isFirst) {
       advance();
     } else if (queue.hasUnready()) {
@@ -188,8 +191,9 @@ final class CallExecutor {
   }
 
   private void serveIfReady() {
+    queue.raiseFloor(runs.floorOf(strand));
     if (queue.hasUnready()) {
-      queue.review(runs.floorOf(strand), executors.nowNanos());
+      queue.review(executors.nowNanos());
       servedSinceEntry |= queue.isStuck(executors.nowNanos());
       executors.atNextTick(this);
       Batch last = strand.dependencies.newestUnsettled();

@@ -8,6 +8,8 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Want;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,11 @@ public final class CallNeeds {
   private final Memberships memberships;
   private final Cache cache;
   private final Copies copies;
+
+  /** How far a stripe's stream was last seen to have come, and since when. */
+  private record Progress(long through, long sinceNanos) {}
+
+  private final Int2ObjectMap<Progress> progress = new Int2ObjectOpenHashMap<>();
 
   public CallNeeds(Memberships memberships, Cache cache, Copies copies) {
     this.memberships = memberships;
@@ -73,6 +80,27 @@ public final class CallNeeds {
     }
     call.lacking.forEach(handle -> copies.fetchFor(scout, handle));
     return call.lacking.isEmpty() && memberships.areServing(call.stripes);
+  }
+
+  /**
+   * Returns whether a call has stripes that are short of a floor, and all of those are advancing.
+   */
+  boolean isCatchingUp(ServedCall call, long floor, long nowNanos) {
+    boolean any = false;
+    for (long left = call.stripes; left != 0; left &= left - 1) {
+      int stripe = Long.numberOfTrailingZeros(left);
+      long through = memberships.get(stripe).timeline.through();
+      if (through < floor) {
+        Progress last = progress.get(stripe);
+        if (last == null || last.through != through) {
+          progress.put(stripe, new Progress(through, nowNanos));
+        } else if (nowNanos - last.sinceNanos > CallQueue.PATIENCE_NANOS) {
+          return false;
+        }
+        any = true;
+      }
+    }
+    return any;
   }
 
   /** Asks for the new versions of the cached objects that a call has written, for its caller. */

@@ -12,13 +12,14 @@ import java.util.List;
  * caller, so a call is <i>ready</i> only once its {@link CallNeeds} are met.
  *
  * <p>Calls get ready in the order that they came. Each raises the executor's floor, so one that was
- * passed would have to wait again. Only a call whose stripe is slow or away is passed.
+ * passed would have to wait again. Only a call whose stripe is silent, or withholds a copy, is
+ * passed.
  */
 final class CallQueue {
   /** By now the stripe may have declined a call, and would then refuse its whole run. */
   static final long STALE_NANOS = 1_000_000_000;
 
-  private static final long PATIENCE_NANOS = 2 * Ticks.NANOS;
+  static final long PATIENCE_NANOS = 2 * Ticks.NANOS;
 
   private static final long DRAIN_NANOS = 200_000_000;
 
@@ -33,6 +34,11 @@ final class CallQueue {
   /** When the executor last took its lock. */
   private long enteredNanos;
 
+  // The calls so far, and those that run before a recalled lock leaves, as of some time.
+  private long added;
+  private long turnEnd;
+  private long turnEndNanos;
+
   /** {@code scout} is woken when a call may have got ready. */
   CallQueue(CallNeeds needs, Strand scout) {
     this.needs = needs;
@@ -40,6 +46,7 @@ final class CallQueue {
   }
 
   void add(ServedCall call) {
+    call.place = ++added;
     (needs.spanStripes() ? unready : ready).add(call);
   }
 
@@ -72,14 +79,35 @@ final class CallQueue {
 
   void entered(long nowNanos) {
     enteredNanos = nowNanos;
+    extendTurn(nowNanos);
+  }
+
+  /** Has all the calls so far run before the lock leaves. */
+  void extendTurn(long nowNanos) {
+    turnEnd = added;
+    turnEndNanos = nowNanos;
   }
 
   /**
-   * Returns whether calls are left that should run before the lock goes to another node. They get
-   * ready a few at a time, and a node that queued again for the rest would never leave the queue.
+   * Returns whether calls are left that should run before the lock goes to another node. A node
+   * that queued again for them would never leave the queue.
    */
   boolean isDraining(long nowNanos) {
-    return needs.spanStripes() && !isEmpty() && nowNanos - enteredNanos < DRAIN_NANOS;
+    return (beginsInTurn(ready) || beginsInTurn(unready)) && nowNanos - turnEndNanos < DRAIN_NANOS;
+  }
+
+  private boolean beginsInTurn(ArrayDeque<ServedCall> calls) {
+    return !calls.isEmpty() && calls.element().place <= turnEnd;
+  }
+
+  /**
+   * Once a run has raised the floor, the calls that were ready must wait for their stripes again.
+   */
+  void raiseFloor(long executorsFloor) {
+    while (executorsFloor > floor && needs.spanStripes() && !ready.isEmpty()) {
+      unready.addFirst(ready.removeLast());
+    }
+    floor = Math.max(floor, executorsFloor);
   }
 
   /** Returns whether the only calls are those that have waited long for a stripe. */
@@ -88,18 +116,20 @@ final class CallQueue {
   }
 
   /** Finds the calls that have got ready, and asks for what the others lack. */
-  void review(long executorsFloor, long nowNanos) {
+  void review(long nowNanos) {
     declineStale(unready, nowNanos);
-    floor = Math.max(floor, executorsFloor);
     long needed = floor;
     boolean isTurn = true;
     for (Iterator<ServedCall> calls = unready.iterator(); calls.hasNext(); ) {
       ServedCall call = calls.next();
       needed = Math.max(needed, call.floor());
-      if (needs.areMet(call, needed, scout) && isTurn) {
+      boolean areMet = needs.areMet(call, needed, scout);
+      if (areMet && isTurn) {
         calls.remove();
         ready.add(call);
         floor = needed;
+      } else if (areMet || needs.isCatchingUp(call, needed, nowNanos)) {
+        isTurn = false;
       } else if (call.shipment != null && isHopeless(call, nowNanos)) {
         calls.remove(); // If it were declined, its caller would offer it here again.
         Replies.sendBack(call, "needs a stripe that the lock's holder cannot reach");

@@ -38,6 +38,9 @@ final class ServedCall {
   /** What it is likely to read on other stripes, and has yet to get. */
   List<Handle> lacking = List.of();
 
+  /** Its number in its executor's queue. */
+  long place;
+
   int timesSetAside;
 
   /** The strand that got what the call last lacked, and may be holding it. */

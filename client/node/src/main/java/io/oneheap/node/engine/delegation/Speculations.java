@@ -100,6 +100,14 @@ public final class Speculations {
     return promises && !lock.isIdleHere() && strand.maySpeculate();
   }
 
+  /** Hears that a lock's sections are to be shipped for a time. */
+  public void onRest(long lock, long nanos) {
+    Handle handle = cache.peek(lock);
+    if (handle != null) {
+      handle.speculationRecord().restFor(nanos, memberships.wallNanos());
+    }
+  }
+
   /**
    * Gives an object its version, or returns false. One that the thread has used before is taken
    * whole, since its writes must be drafts: those are checked against the thread's earlier reads.

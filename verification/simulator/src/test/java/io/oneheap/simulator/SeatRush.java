@@ -1,0 +1,274 @@
+package io.oneheap.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.HeapException;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.engine.delegation.Run;
+import io.oneheap.node.engine.delegation.Speculations.Verdict;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Speculation;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.workload.TillWorker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Many nodes' threads take and free the seats of one map, each inside its session's lock. They
+ * choose between speculating, shipping and locking as woven code does. There must be no more
+ * threads than seats.
+ */
+final class SeatRush {
+  private static final int SEATS = 600;
+  private static final int FREE = 0;
+  private static final int MAX_RUNS = 16;
+
+  int stepsDone;
+
+  boolean speculates = true;
+
+  /** One section in this many must run in place, or with 0 none. */
+  int inPlaceOneIn;
+
+  long thinkNanos;
+
+  /** What a section takes on the lock's holder. */
+  long bodyNanos;
+
+  private final Simulation sim;
+  private final List<Buyer> buyers = new ArrayList<>();
+  private long lastSerial = 1000;
+  private final long map = Ids.of(++lastSerial, 0);
+  private final long seats = Ids.of(++lastSerial, 0);
+  private boolean isOver;
+
+  SeatRush(Simulation sim, int nodeCount, int threads) {
+    this.sim = sim;
+    List<SimulatedNode> nodes =
+        IntStream.range(0, nodeCount).mapToObj(i -> sim.node("n" + i)).toList();
+    sim.await("the nodes", () -> nodes.stream().allMatch(SimulatedNode::hasLease));
+    for (SimulatedNode node : nodes) {
+      new Buyer(node).serve(null);
+      for (int i = 0; i < threads; i++) {
+        buyers.add(new Buyer(node));
+      }
+    }
+    buyers.get(0).create(map, seats, Slots.values(SEATS, seat -> FREE));
+    buyers.forEach(buyer -> buyer.create(buyer.session, buyer.cart, Slots.of(-1)));
+    awaitBuyers();
+  }
+
+  void start() {
+    buyers.forEach(Buyer::goOn);
+  }
+
+  /** Ends the rush, and returns whether the seats and the carts agree. */
+  boolean end() {
+    isOver = true;
+    awaitBuyers();
+    int[] unmatched = new int[SEATS];
+    Buyer auditor = buyers.get(0);
+    auditor.lock(auditor.strand, map);
+    for (Buyer buyer : buyers) {
+      buyer.get(
+          buyer.strand,
+          buyer.cart,
+          0,
+          seat -> unmatched[Math.max(seat, 0)] += seat < 0 ? 0 : buyer.number);
+    }
+    IntStream.range(0, SEATS)
+        .forEach(
+            seat -> auditor.get(auditor.strand, seats, seat, holder -> unmatched[seat] -= holder));
+    auditor.unlock(auditor.strand, map);
+    awaitBuyers();
+    return IntStream.of(unmatched).allMatch(difference -> difference == 0);
+  }
+
+  private void awaitBuyers() {
+    sim.poll("the buyers", () -> buyers.stream().allMatch(buyer -> buyer.steps.isEmpty()));
+  }
+
+  /** What a section is given. With a {@code seat} in its cart, the buyer frees that. */
+  private record Order(int buyer, long cart, int seat) {}
+
+  private final class Buyer extends TillWorker {
+    final int number = buyers.size() + 1;
+    final long session = Ids.of(++lastSerial, number % Ids.PARTITIONS);
+    final long cart = Ids.of(++lastSerial, number % Ids.PARTITIONS);
+    private final SimulatedNode home;
+    private final List<Object> kept = new ArrayList<>();
+
+    Buyer(SimulatedNode node) {
+      super(sim, node, sim.tills);
+      home = node;
+      node.collector.addRoot(kept);
+    }
+
+    void create(long id, long partId, Slots part) {
+      Handle made = core.create(id, 3, Slots.of(0, core.create(partId, 2, part)));
+      kept.add(made);
+      steps.add(() -> calls.acquire(strand, made, Mode.WRITE));
+      steps.add(() -> core.set(strand, made, 0, 0));
+      steps.add(() -> calls.release(strand, made));
+    }
+
+    void goOn() {
+      world.after(world.between(1, 2 * thinkNanos + 1), this::step);
+    }
+
+    private void step() {
+      if (isOver) {
+        return;
+      }
+      lock(strand, session); // An earlier request, which raises the node's floor.
+      set(strand, session, 0, 0);
+      unlock(strand, session);
+      run(this::seatStep);
+    }
+
+    private void seatStep() {
+
+      lock(strand, session);
+      get(strand, cart, 0, unused -> {});
+      get(strand, session, 0, revision -> set(strand, session, 0, revision + 1));
+      Order order = new Order(number, cart, (int) world.between(0, SEATS - 1));
+      if (inPlaceOneIn > 0 && world.oneIn(inPlaceOneIn)) {
+        locked(strand, order);
+      } else {
+        run(() -> attempt(order, speculates ? MAX_RUNS : 0));
+      }
+      unlock(strand, session);
+      run(() -> stepsDone++);
+      run(this::goOn);
+    }
+
+    private void attempt(Order order, int runsLeft) {
+      Handle lock = home.handle(map);
+      if (runsLeft == 0 || !core.speculations.arePromising(strand, lock)) {
+        Object[] parcel = {"step", order.buyer, home.handle(order.cart), order.seat};
+        offer(map, parcel, answer -> {}, () -> locked(strand, order));
+        return;
+      }
+      Speculation run =
+          new Speculation(
+              strand, lock, (same, object) -> core.speculations.load(strand, same, object));
+      section(strand, order);
+      run(run::end);
+      await(
+          () -> core.speculations.finish(strand, run, "step"),
+          verdict -> {
+            if (verdict != Verdict.SAVED) {
+              attempt(order, verdict == Verdict.AGAIN ? runsLeft - 1 : 0);
+            }
+          });
+    }
+
+    private void locked(Strand runner, Order order) {
+      lock(runner, map);
+      section(runner, order);
+      unlock(runner, map);
+    }
+
+    private void section(Strand runner, Order order) {
+      get(runner, map, 0, revision -> set(runner, map, 0, revision + 1));
+      get(
+          runner,
+          order.cart,
+          0,
+          held -> {
+            if (held < 0) {
+              takeFirstFree(runner, order, order.seat);
+            } else {
+              set(runner, seats, held, FREE);
+              set(runner, order.cart, 0, -1);
+            }
+          });
+    }
+
+    private void takeFirstFree(Strand runner, Order order, int seat) {
+      get(
+          runner,
+          seats,
+          seat,
+          holder -> {
+            if (holder == FREE) {
+              set(runner, seats, seat, order.buyer);
+              set(runner, order.cart, 0, seat);
+            } else {
+              takeFirstFree(runner, order, (seat + 1) % SEATS);
+            }
+          });
+    }
+
+    void get(Strand reader, long id, int slot, IntConsumer then) {
+      run(
+          () -> {
+            Speculation run = reader.speculation;
+            if (run == null) {
+              read(reader, id, version -> then.accept((Integer) requireNonNull(version.get(slot))));
+            } else {
+              unlessStopped(
+                  () -> then.accept((Integer) requireNonNull(run.get(home.handle(id), slot))));
+            }
+          });
+    }
+
+    private void set(Strand writer, long id, int slot, int value) {
+      Speculation run = writer.speculation;
+      if (run == null) {
+        steps.add(() -> calls.set(writer, home.handle(id), slot, value));
+      } else {
+        run.isAdding = id == map;
+        unlessStopped(() -> run.set(home.handle(id), slot, value));
+      }
+    }
+
+    private void unlessStopped(Runnable step) {
+      try {
+        step.run();
+      } catch (UnshareableException e) {
+        sim.trace.note(home, "speculation stops");
+      }
+    }
+
+    void lock(Strand runner, long id) {
+      steps.add(() -> calls.acquire(runner, home.handle(id), Mode.WRITE));
+    }
+
+    void unlock(Strand runner, long id) {
+      steps.add(() -> calls.release(runner, home.handle(id)));
+    }
+
+    void serve(@Nullable Run ended) {
+      await(() -> core.nextRun(strand, ended), this::serveAll);
+    }
+
+    private void serveAll(Run run) {
+      Object[] parcel = run.next();
+      if (parcel == null) {
+        serve(run);
+        return;
+      }
+      long dueNanos = world.nowNanos() + bodyNanos;
+      world.after(bodyNanos, steps::wake);
+      steps.add(() -> world.nowNanos() >= dueNanos);
+      locked(
+          run.strand(),
+          new Order((Integer) parcel[1], ((Handle) parcel[2]).id(), (Integer) parcel[3]));
+      run(() -> run.answer(0));
+      run(() -> serveAll(run));
+    }
+
+    @Override
+    public void failed(HeapException failure, long sinceNanos) {
+      throw failure;
+    }
+  }
+}
