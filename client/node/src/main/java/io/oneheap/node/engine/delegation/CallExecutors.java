@@ -249,6 +249,9 @@ public final class CallExecutors {
         longestWait = Math.max(longestWait, flow.executor.longestWait(nowNanos));
       }
     }
+    if (longestWait == 0) {
+      needs.onIdle();
+    }
     setAside.tick();
     brought.dropBefore(nowNanos - longestWait);
     while (!flows.isEmpty() && nowNanos - flows.get(flows.firstLongKey()).lastNanos > WARM_NANOS) {

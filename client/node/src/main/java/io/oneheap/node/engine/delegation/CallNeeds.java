@@ -103,6 +103,11 @@ public final class CallNeeds {
     return any;
   }
 
+  /** Hears that no call is waiting. */
+  void onIdle() {
+    progress.clear();
+  }
+
   /** Asks for the new versions of the cached objects that a call has written, for its caller. */
   void onSaved(Membership from, LongSet written) {
     List<Handle> changed = new ArrayList<>();
