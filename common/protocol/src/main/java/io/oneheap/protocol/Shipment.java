@@ -12,6 +12,8 @@ import java.util.function.LongConsumer;
  *     goes on once that is saved. It is on the stripe of the call's lock.
  * @param locks those that the caller holds. They stay on its node until the call has its answer.
  * @param needs the objects that the body is likely to use, each with the caller's version
+ * @param hasLearnt whether those are known from an earlier call. If not, their neighbours may be
+ *     needed too.
  * @param bases what the drafts were based on
  * @param unseen what the stripe must check of the drafts
  * @param drafts the caller's unpublished writes, as {@link Changes} that create nothing
@@ -21,6 +23,7 @@ public record Shipment(
     long afterBatch,
     List<HeldLock> locks,
     List<Want> needs,
+    boolean hasLearnt,
     List<Premises.Base> bases,
     List<Premises.Unseen> unseen,
     Input drafts) {
@@ -33,7 +36,7 @@ public record Shipment(
   /** A lock that the caller holds, so many times over. */
   public record HeldLock(long id, Mode mode, int depth) {}
 
-  /** Makes one whose drafts have missed no change. */
+  /** Makes a first one, whose drafts have missed no change. */
   public Shipment(
       Origin origin,
       long afterBatch,
@@ -41,7 +44,7 @@ public record Shipment(
       List<Want> needs,
       List<Premises.Base> bases,
       Input drafts) {
-    this(origin, afterBatch, locks, needs, bases, List.of(), drafts);
+    this(origin, afterBatch, locks, needs, false, bases, List.of(), drafts);
   }
 
   public List<Long> writeLocks() {
@@ -60,7 +63,7 @@ public record Shipment(
       out.writeVar(lock.id).writeChoice(lock.mode).writeVar(lock.depth);
     }
     Want.writeAll(out, needs);
-    out.writeSized(drafts.duplicate());
+    out.writeBoolean(hasLearnt).writeSized(drafts.duplicate());
     if (drafts.hasRemaining()) {
       new Premises(List.of(), bases).withUnseen(unseen).write(out);
     }
@@ -74,13 +77,14 @@ public record Shipment(
       locks.add(new HeldLock(Ids.read(in), Mode.read(in), in.readInt(Integer.MAX_VALUE)));
     }
     List<Want> needs = Want.readAll(in);
+    boolean hasLearnt = in.readBoolean();
     Input drafts = in.readSized();
     if (needs.size() > MAX_IDS || drafts.remaining() > Answers.PARCEL_BYTES) {
       throw new MalformedException("a shipped section carries too much");
     }
     Premises premises = drafts.hasRemaining() ? Premises.read(in) : Premises.NONE;
     return new Shipment(
-        origin, afterBatch, locks, needs, premises.bases(), premises.unseen(), drafts);
+        origin, afterBatch, locks, needs, hasLearnt, premises.bases(), premises.unseen(), drafts);
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.oneheap.stripe.delegation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a lock's sections had better be shipped than speculated. All its nodes must agree:
@@ -10,6 +12,8 @@ import java.util.function.LongPredicate;
  * node sees too few runs for that. This decides only speed.
  */
 public final class SpeculationRests {
+  private static final Logger LOG = LoggerFactory.getLogger(SpeculationRests.class);
+
   /** Runs are judged over this long, which lets the shipped calls of an earlier rest drain. */
   private static final long TRIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -77,6 +81,7 @@ public final class SpeculationRests {
     boolean hasRested = standing.isResting;
     standing.isResting = hasRested ? isCrowded.test(lock) : standing.trouble > MAX_TROUBLE;
     if (standing.isResting) {
+      LOG.debug("A lock rests from speculation");
       standing.restNanos =
           Math.min(MAX_REST_NANOS, Math.max(MIN_REST_NANOS, REST_GROWTH * standing.restNanos));
     }

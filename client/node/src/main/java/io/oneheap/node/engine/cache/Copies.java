@@ -147,12 +147,9 @@ public final class Copies {
     return fetches.getOrDefault(handle, List.of()).contains(strand);
   }
 
-  /**
-   * Also asks for followed copies, which the caller expects to be invalidated, and for no
-   * neighbours.
-   */
-  public void recheck(List<Handle> handles) {
-    fetch(handles, handle -> handle.creation == Creation.SAVED, Wants::alone);
+  /** Also asks for followed copies, which the caller expects to be invalidated. */
+  public void recheck(List<Handle> handles, Function<Handle, Want> wantOf) {
+    fetch(handles, handle -> handle.creation == Creation.SAVED, wantOf);
   }
 
   private void fetch(

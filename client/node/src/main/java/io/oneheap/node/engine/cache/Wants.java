@@ -42,12 +42,12 @@ public final class Wants {
     return wants;
   }
 
-  static Want of(Handle handle) {
+  public static Want of(Handle handle) {
     return new Want(handle.id(), handle.hasCopy() ? handle.stamp : Want.NO_COPY);
   }
 
   /** Does {@link #of(Handle)}, but the stripe guesses no neighbours. */
-  static Want alone(Handle handle) {
+  public static Want alone(Handle handle) {
     return new Want(handle.id(), handle.hasCopy() ? handle.stamp : 0);
   }
 

@@ -2,6 +2,7 @@ package io.oneheap.node.engine.delegation;
 
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.cache.Copies;
+import io.oneheap.node.engine.cache.Wants;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Handle;
@@ -10,6 +11,7 @@ import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Want;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +61,8 @@ public final class CallNeeds {
         }
       }
     }
-    copies.recheck(outdated);
+    copies.recheck(
+        outdated, call.shipment != null && call.shipment.hasLearnt() ? Wants::alone : Wants::of);
     memberships.stamps.raise(call.floor());
     askForStamps(call.stripes);
   }
@@ -108,6 +111,14 @@ public final class CallNeeds {
     progress.clear();
   }
 
+  /** Notes the type of an object that a call has used, if its holder had to fetch that. */
+  void addTypeIfAway(Membership ofLock, long id, IntSet types) {
+    Handle handle = memberships.of(id) == ofLock ? null : cache.peek(id);
+    if (handle != null) {
+      types.add(handle.type());
+    }
+  }
+
   /** Asks for the new versions of the cached objects that a call has written, for its caller. */
   void onSaved(Membership from, LongSet written) {
     List<Handle> changed = new ArrayList<>();
@@ -120,7 +131,7 @@ public final class CallNeeds {
         stripes |= owner.bit();
       }
     }
-    copies.recheck(changed);
+    copies.recheck(changed, Wants::of);
     askForStamps(stripes);
   }
 

@@ -25,8 +25,13 @@ final class Footprints {
   /** By the value that names a section. */
   private final Map<@Nullable Object, IntSet> types = new HashMap<>();
 
-  void learn(@Nullable Object section, int type) {
-    types.computeIfAbsent(section, first -> new IntOpenHashSet(4)).add(type);
+  /** Returns the types that a section is known to use, for a receipt to add to. */
+  IntSet typesOf(@Nullable Object section) {
+    return types.computeIfAbsent(section, first -> new IntOpenHashSet(4));
+  }
+
+  boolean knows(@Nullable Object section) {
+    return types.containsKey(section);
   }
 
   /** {@code known} are the section's inputs and its caller's drafted objects. */
@@ -39,7 +44,7 @@ final class Footprints {
     }
     IntSet learnt = found.isEmpty() ? null : types.get(section);
     int most = found.size() + MAX_GUESSES;
-    for (int i = 0; learnt != null && i < found.size(); i++) {
+    for (int i = 0; learnt != null && !learnt.isEmpty() && i < found.size(); i++) {
       Slots slots = found.get(i).shape();
       for (Handle near : slots == null ? List.<Handle>of() : slots.references()) {
         if (found.size() < most && learnt.contains(near.type()) && isNew(near, lock, found)) {

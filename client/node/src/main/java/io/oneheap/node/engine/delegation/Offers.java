@@ -24,6 +24,7 @@ import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Want;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -176,6 +177,7 @@ public final class Offers {
             creations == null ? 0 : creations.number,
             strand.holds.forShipment(),
             footprints.needs(parcel[0], lock, known),
+            footprints.knows(parcel[0]),
             bases,
             unseen,
             drafts.toInput());
@@ -226,7 +228,9 @@ public final class Offers {
   private void takeIn(Strand strand, Calls.Call call, Receipt receipt) {
     shipped++;
     Object section = call.arguments[0];
-    receipt.forEachFetchedType(type -> footprints.learn(section, type));
+    IntSet types = footprints.typesOf(section);
+    receipt.forEachFetchedType(types::add);
+    receipt.forEachRead((id, stamp, overtaken) -> needs.addTypeIfAway(call.owner, id, types));
     LongSet written = calls.takeIn(strand, call, receipt);
     if (receipt.isSaved()) {
       drafting.dropDrafts(strand);
