@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.BlockBuilder;
@@ -41,6 +42,7 @@ class PeerTest {
   private static final List<Message> SAMPLES =
       List.of(
           new Hello(3, 0, 2, ReplicaFixture.HEAP, 7),
+          new Message.Whereabouts(1, ReplicaFixture.HEAP, new Address("s1", 2)),
           new Message.Replaced(List.of(8L, 9L)),
           state(3, true),
           new VoteRequest(3, START),

@@ -3,6 +3,7 @@ package io.oneheap.replication;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.base.StateMachine;
@@ -35,15 +36,27 @@ final class ReplicaFixture implements Disk, StateMachine, AutoCloseable {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long nowNanos;
 
-  /** Starts the last of {@code count} servers, which dials nobody. */
+  private static final class Unanswered implements Connection {
+    @Override
+    public void send(byte[] frame) {
+      throw new AssertionError("sent on a connection that never opened");
+    }
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  /** Starts the last of {@code count} servers, which waits to be dialled. */
   ReplicaFixture(Path path, int count, ReplicaSettings settings) throws IOException {
     directory = FileDirectory.open(path);
     List<Address> servers =
         IntStream.range(0, count).mapToObj(i -> new Address("s" + i, 1)).toList();
-    Network none =
-        (address, listener) -> {
-          throw new AssertionError("dialed " + address);
-        };
+    Network none = (address, listener) -> new Unanswered();
     try {
       replica =
           new Replica(

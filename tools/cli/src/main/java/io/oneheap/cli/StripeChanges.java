@@ -182,35 +182,11 @@ final class StripeChanges {
     if (there != null && !isAt(there, to, wanted, before)) {
       throw new ClusterException("Nothing was changed: another server runs at " + to + ".");
     }
-    StripeList after =
-        edit(
-            list ->
-                list.edition() > before.edition() && list.topology().all().contains(to)
-                    ? list
-                    : list.moving(from, to));
-    // A server dials the address in its own list, so one that lags would never find the new one.
-    return await(STEP_LIMIT, () -> Optional.of(after).filter(list -> peersHave(list, to)));
-  }
-
-  /** Tells whether the running servers that share a stripe with {@code moved} have the list. */
-  private boolean peersHave(StripeList list, Address moved) {
-    for (int stripe = 0; stripe < list.count(); stripe++) {
-      List<Address> servers = list.topology().servers(stripe);
-      for (Address peer : servers) {
-        if (servers.contains(moved) && !peer.equals(moved) && lags(peer, list)) {
-          awaited =
-              "The address is saved, but "
-                  + peer
-                  + " has yet to learn it. Its stripe needs an active.";
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  private boolean lags(Address server, StripeList list) {
-    return statusOf(server).filter(its -> its.stripes().edition() < list.edition()).isPresent();
+    return edit(
+        list ->
+            list.edition() > before.edition() && list.topology().all().contains(to)
+                ? list
+                : list.moving(from, to));
   }
 
   private static boolean isAt(

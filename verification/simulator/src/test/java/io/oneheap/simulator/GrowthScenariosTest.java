@@ -106,6 +106,28 @@ class GrowthScenariosTest extends Story {
     resizeTo(1);
   }
 
+  /** The moved server has the longest log, so only it can be elected, and it needs every vote. */
+  @Test
+  void aServerThatWasDownFindsOneThatHasMovedMeanwhile() {
+    SimulatedServer stale = sim.servers.get(0);
+    SimulatedServer moved = sim.servers.get(2);
+    SimulatedOperator.switchOver(sim, moved.index);
+    sim.poll("the switchover", () -> moved.status().isActive());
+    sim.awaitAllInStep();
+    var writer = ran(a.thread().lock(one.lock()).write(one.field()));
+    stale.keepPresentFile();
+    sim.faults.kill(stale);
+    new Resizer(sim, sim.faults).move(moved);
+    sim.await("the new list", () -> sim.list().edition() > 0);
+    sim.faults.kill(sim.servers.get(1));
+    writer.unlock(one.lock());
+    sim.poll("the restart", () -> moved.address.port() == 7801);
+
+    sim.faults.healAll();
+
+    succeeds(writer);
+  }
+
   private void resizeTo(int count) {
     Resizer resizer = new Resizer(sim, sim.faults);
     if (count > sim.list().count()) {

@@ -13,6 +13,7 @@ import io.oneheap.replication.link.Message.Ping;
 import io.oneheap.replication.link.Message.Pong;
 import io.oneheap.replication.link.Message.Replaced;
 import io.oneheap.replication.link.Message.State;
+import io.oneheap.replication.link.Message.Whereabouts;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +59,9 @@ public final class Link implements Connection.Listener {
     this.heardNanos = context.timing().nowNanos();
   }
 
-  void dial(int peer) {
+  void dial(int peer, Address at) {
     this.peer = peer;
-    connection = context.network().dial(address(), this);
+    connection = context.network().dial(at, this);
   }
 
   void accept(Connection connection) {
@@ -214,6 +215,11 @@ public final class Link implements Connection.Listener {
       greet(hello);
       return;
     }
+    if (peer == UNKNOWN && message instanceof Whereabouts whereabouts) {
+      peers.locate(whereabouts);
+      close();
+      return;
+    }
     if (greeted && message instanceof Replaced replaced) {
       peers.learn(replaced.processes());
       return;
@@ -223,7 +229,7 @@ public final class Link implements Connection.Listener {
       meet();
       state = news;
     }
-    if (!isUp() || message instanceof Hello) {
+    if (!isUp() || message instanceof Hello || message instanceof Whereabouts) {
       throw new MalformedException("a message came out of turn");
     }
     if (message instanceof Ping ping) {

@@ -1,19 +1,23 @@
 package io.oneheap.replication.link;
 
+import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.link.Message.Replaced;
+import io.oneheap.replication.link.Message.Whereabouts;
 import io.oneheap.replication.storage.IdentityWriter;
 import io.oneheap.replication.storage.PeerProcesses;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * At most one link to each other server; the lower index dials.
+ * At most one link to each other server; the lower index dials, and the higher one {@link Knock
+ * knocks}.
  *
  * <p>Once a peer's new process has been heard, nothing from an earlier one is. A dialer has one
  * connection at a time. The other side closes its old link when it answers a greeting, and believes
@@ -23,6 +27,7 @@ import java.util.stream.IntStream;
  */
 public final class LinkTable {
   private static final int MAX_LINKS = 16;
+  private static final long KNOCK_NANOS = 1_000_000_000;
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   /** To hear nobody for this many beats is to have been paused or cut off. */
@@ -37,6 +42,11 @@ public final class LinkTable {
   /** By peer, the link that was closed for its silence, until that peer is met again. */
   private final Map<Integer, Link> silent = new HashMap<>();
 
+  /** By peer, where it has said it is since it was last dialled. */
+  private final Map<Integer, Address> claimed = new HashMap<>();
+
+  private final List<Connection> knocks = new ArrayList<>();
+  private long knockedNanos;
   private long heardClockNanos;
   private long isolatedUntilNanos = LONG_AGO;
   private boolean hasMet;
@@ -48,6 +58,7 @@ public final class LinkTable {
     this.identity = identity;
     this.process = context.random().nextLong(1, Long.MAX_VALUE);
     this.handler = handler;
+    this.knockedNanos = context.timing().nowNanos();
   }
 
   long heap() {
@@ -169,18 +180,48 @@ public final class LinkTable {
     } else if (timing.nowNanos() >= nextDialNanos) {
       nextDialNanos = timing.nowNanos() + timing.beatNanos() / 2;
       IntStream.range(context.self() + 1, context.servers().size()).forEach(this::dialIfMissing);
+      if (timing.since(knockedNanos) >= KNOCK_NANOS) {
+        knockedNanos = timing.nowNanos();
+        endKnocks();
+        IntStream.range(0, context.self()).forEach(this::knockIfMissing);
+      }
     }
   }
 
   public void close() {
     links.forEach(Link::close);
+    endKnocks();
+  }
+
+  private void endKnocks() {
+    knocks.forEach(Connection::close);
+    knocks.clear();
+  }
+
+  private void knockIfMissing(int peer) {
+    if (heap() != 0 && isMissing(peer)) {
+      Knock knock = new Knock(new Whereabouts(context.self(), heap(), context.address()));
+      knocks.add(context.network().dial(context.servers().get(peer), knock));
+    }
+  }
+
+  /** Has the next dial go where a peer says it is. The greeting there is checked like any other. */
+  void locate(Whereabouts peer) {
+    if (heap() != 0 && peer.heap() == heap()) {
+      claimed.put(peer.from(), peer.address());
+    }
+  }
+
+  private boolean isMissing(int peer) {
+    return links.stream().noneMatch(link -> link.peer() == peer);
   }
 
   private void dialIfMissing(int peer) {
-    if (links.stream().noneMatch(link -> link.peer() == peer)) {
+    if (isMissing(peer)) {
       Link link = new Link(context, this, handler);
       links.add(link);
-      link.dial(peer);
+      link.dial(
+          peer, Objects.requireNonNullElse(claimed.remove(peer), context.servers().get(peer)));
     }
   }
 }

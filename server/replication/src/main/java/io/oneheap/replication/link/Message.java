@@ -1,5 +1,6 @@
 package io.oneheap.replication.link;
 
+import io.oneheap.protocol.net.Address;
 import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.base.Uptime;
 import io.oneheap.replication.block.Point;
@@ -17,6 +18,9 @@ public sealed interface Message {
    * @param process the random id that the sender drew at its start
    */
   record Hello(int servers, int from, int to, long heap, long process) implements Message {}
+
+  /** The only message of a {@link Knock}. It asks the receiver to dial the sender there. */
+  record Whereabouts(int from, long heap, Address address) implements Message {}
 
   /** Other processes have taken the places of these, which may include the receiver. */
   record Replaced(List<Long> processes) implements Message {}

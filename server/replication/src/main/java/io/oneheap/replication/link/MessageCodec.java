@@ -3,6 +3,7 @@ package io.oneheap.replication.link;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.net.Address;
 import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.base.Uptime;
 import io.oneheap.replication.block.Point;
@@ -21,6 +22,7 @@ import io.oneheap.replication.link.Message.Start;
 import io.oneheap.replication.link.Message.State;
 import io.oneheap.replication.link.Message.Vote;
 import io.oneheap.replication.link.Message.VoteRequest;
+import io.oneheap.replication.link.Message.Whereabouts;
 import io.oneheap.replication.storage.DiskTrust;
 import io.oneheap.replication.storage.PeerProcesses;
 import java.util.ArrayList;
@@ -44,6 +46,7 @@ public final class MessageCodec {
   private static final int ASK_DATES = 28;
   private static final int DATES = 29;
   private static final int INVITE = 60;
+  private static final int WHEREABOUTS = 63;
 
   private static final int MAX_SERVERS = 3;
 
@@ -62,6 +65,9 @@ public final class MessageCodec {
     } else if (message instanceof Hello m) {
       out.writeByte(HELLO).writeVar(m.servers()).writeVar(m.from()).writeVar(m.to());
       out.writeFixed(m.heap()).writeFixed(m.process());
+    } else if (message instanceof Whereabouts m) {
+      out.writeByte(WHEREABOUTS).writeVar(m.from()).writeFixed(m.heap());
+      out.writeText(m.address().toString());
     } else if (message instanceof Replaced m) {
       out.writeByte(REPLACED).writeVar(m.processes().size());
       m.processes().forEach(out::writeFixed);
@@ -101,6 +107,7 @@ public final class MessageCodec {
     Message message =
         switch (in.readByte()) {
           case HELLO -> new Hello(small(in), small(in), small(in), in.readFixed(), in.readFixed());
+          case WHEREABOUTS -> new Whereabouts(small(in), in.readFixed(), address(in));
           case REPLACED -> new Replaced(processes(in));
           case STATE -> new State(report(in), point(in), number(in), number(in));
           case VOTE_REQUEST -> new VoteRequest(number(in), point(in));
@@ -121,6 +128,14 @@ public final class MessageCodec {
       throw new MalformedException("bytes follow a message");
     }
     return message;
+  }
+
+  private static Address address(Input in) {
+    try {
+      return Address.parse(in.readText());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("its address is malformed");
+    }
   }
 
   private static void write(Output out, SelfReport report) {

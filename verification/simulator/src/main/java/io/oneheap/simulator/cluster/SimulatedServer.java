@@ -3,6 +3,7 @@ package io.oneheap.simulator.cluster;
 import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.storage.DataDirectory;
@@ -40,6 +41,7 @@ public final class SimulatedServer {
   /** The date at the start of the run. While this is null, the calendar stands still in 1970. */
   public @Nullable Instant firstDate;
 
+  private @Nullable Topology keptFile;
   private @Nullable FakeProcess process;
   private @Nullable ServerCore core;
   private @Nullable ObjectStore store;
@@ -99,7 +101,7 @@ public final class SimulatedServer {
     process = next;
     ServerSettings settings =
         new ServerSettings(
-            stripe.file,
+            keptFile != null ? keptFile : stripe.file,
             stripe.index,
             index,
             stripe.capacityBytes,
@@ -136,6 +138,11 @@ public final class SimulatedServer {
       next.die(FakeProcess.Death.KILL);
       world.after(World.SECOND, () -> retryAfter(next));
     }
+  }
+
+  /** Has its later processes start with a file that nobody has updated. */
+  public void keepPresentFile() {
+    keptFile = stripe.file;
   }
 
   /** Has its next process listen elsewhere on the same machine. */

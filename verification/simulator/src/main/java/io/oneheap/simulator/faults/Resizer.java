@@ -61,17 +61,10 @@ public final class Resizer {
     restartOnceListed(server, to);
   }
 
-  /** As {@code oneheap stripes readdress} does, waits for the stripe's other running servers. */
-  private static boolean peersList(SimulatedServer server, Address to) {
-    return server.stripe.servers.stream()
-        .filter(peer -> peer.index != server.index && peer.isAlive())
-        .allMatch(peer -> peer.status().stripes().topology().all().contains(to));
-  }
-
   private void restartOnceListed(SimulatedServer server, Address to) {
     StripeList list = cluster.list(); // The stripe may have been removed since.
     boolean isSaved = list.topology().all().contains(to) || list.former().contains(to);
-    if (isSaved && peersList(server, to)) {
+    if (isSaved) {
       server.moveTo(to);
       faults.kill(server).heal();
     } else {
