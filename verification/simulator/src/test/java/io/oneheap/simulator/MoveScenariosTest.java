@@ -175,6 +175,14 @@ class MoveScenariosTest extends StripesStory {
     awaitMove();
   }
 
+  @Test
+  void itGetsThroughThoughANodeTakesHalfASecondToAnswer() {
+    sim.network.impair(a.host(), SECOND / 2, 0);
+    move();
+
+    succeeds(a.thread().increment(one.field()));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "0,carry",

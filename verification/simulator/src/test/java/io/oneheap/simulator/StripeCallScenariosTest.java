@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.protocol.Partitions;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.workload.Cashier;
 import io.oneheap.simulator.workload.Payer;
 import io.oneheap.simulator.workload.Transfers;
@@ -54,6 +56,28 @@ class StripeCallScenariosTest extends StripesStory {
     late.heal();
     isShipped();
     assertThat(isWalletCovered()).isTrue();
+  }
+
+  @Test
+  void aMoveWaitsForASlowNodesCalls_andMeanwhileOtherCallersTakeTheirLocks() {
+    heatTheLock();
+    for (SimulatedNode node : List.of(a, a, b)) {
+      pay(sim.transfers.payer(node), 0, OTHER_ACCOUNT);
+    }
+    SimulatedOperator.move(sim, stripe(0), Partitions.parse("2"), 1, Integer.MAX_VALUE);
+    until("holdCalls", a, 0);
+    Faults.Fault slow = holdMessagesFrom(b, 0);
+    sim.world.runFor(10 * MILLISECOND);
+    boolean[] isCalledOff = {false};
+    sim.cues.atNext("goOn", a, 0, () -> isCalledOff[0] = true);
+    long startNanos = sim.world.nowNanos();
+    pay(sim.transfers.payer(a), 0, OTHER_ACCOUNT);
+    assertThat(sim.world.nowNanos() - startNanos).isBetween(SECOND / 10, 3 * SECOND / 10);
+    sim.world.runFor(SECOND);
+
+    assertThat(isCalledOff[0]).isFalse();
+    slow.heal();
+    sim.poll("the move", () -> stripe(1).active().holdings().owned().contains(2));
   }
 
   private boolean isWalletCovered() {

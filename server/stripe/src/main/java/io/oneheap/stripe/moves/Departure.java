@@ -20,8 +20,12 @@ import org.slf4j.LoggerFactory;
  * gives the partitions away, any failure just ends it.
  */
 final class Departure {
-  /** Nodes are held for no longer than this in one try. */
-  private static final long LULL_NANOS = 250_000_000;
+  /**
+   * Batches are held for this long at first, and for twice as long after each try that runs out.
+   */
+  private static final long FIRST_HOLD_NANOS = 250_000_000;
+
+  private static final long LONGEST_HOLD_NANOS = 4_000_000_000L;
 
   /** After a failed try they have this long undisturbed, for each try so far. */
   private static final long REST_NANOS = 250_000_000;
@@ -63,6 +67,7 @@ final class Departure {
   private long heardAtNanos;
   private long proposeAtNanos;
   private long patienceNanos = PATIENCE_NANOS;
+  private long holdNanos = FIRST_HOLD_NANOS;
 
   /** When the present try ends, or else when the next may begin. */
   private long turnAtNanos;
@@ -131,8 +136,26 @@ final class Departure {
     } else if (lull == null) {
       beginLullIfDue(stream);
       losePatience(elapsedNanos);
-    } else if (nowNanos >= turnAtNanos || lull.isDisturbed()) {
-      endLull(lull);
+    } else {
+      watch(lull, elapsedNanos);
+    }
+  }
+
+  /**
+   * Calls may take their time, since new callers soon take their locks themselves. But no wait
+   * helps while a stripe is away that a call or a batch may need.
+   */
+  private void watch(Lull present, long elapsedNanos) {
+    boolean waitingHelps = active.others().allOthers(active.others()::reaches);
+    if (present.isDisturbed()) {
+      endLull(present);
+    } else if (waitingHelps && !present.holdsBatches()) {
+      turnAtNanos = nowNanos + holdNanos;
+      step = "waiting for " + present.awaited();
+      losePatience(elapsedNanos);
+    } else if (nowNanos >= turnAtNanos) {
+      holdNanos = waitingHelps ? Math.min(2 * holdNanos, LONGEST_HOLD_NANOS) : FIRST_HOLD_NANOS;
+      endLull(present);
     }
   }
 
@@ -155,7 +178,7 @@ final class Departure {
     } else if (nowNanos >= turnAtNanos) {
       step = "handing over";
       lull = new Lull(active, order.target());
-      turnAtNanos = nowNanos + LULL_NANOS;
+      turnAtNanos = nowNanos + holdNanos;
     }
   }
 

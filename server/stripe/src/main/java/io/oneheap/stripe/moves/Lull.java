@@ -55,6 +55,10 @@ final class Lull {
     }
   }
 
+  boolean holdsBatches() {
+    return holdsBatches;
+  }
+
   void batchesEnded(NodeStream node) {
     if (holdsBatches) {
       awaited.remove(node);
@@ -82,6 +86,10 @@ final class Lull {
   /** Lets the nodes go on, and says what the try was waiting for. */
   String callOff() {
     tell(ToNode::goOn);
+    return awaited();
+  }
+
+  String awaited() {
     if (isDisturbed()) {
       return "nodes to stop coming and going";
     }

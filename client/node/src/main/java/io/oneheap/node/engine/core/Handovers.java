@@ -19,6 +19,9 @@ final class Handovers {
   /** Calls that last longer than this may be waiting for threads whose own calls are held. */
   private static final long CALLS_NANOS = 2 * Ticks.NANOS;
 
+  /** After this long any caller takes its lock itself, though that sends a hot one round. */
+  private static final long LONG_CALLS_NANOS = 200_000_000;
+
   /** One try of a source's. It lasts until the node knows what has become of it. */
   private static final class Lull {
     final long tenure;
@@ -28,6 +31,7 @@ final class Handovers {
     @Nullable Membership target;
 
     boolean isSlow;
+    boolean isLong;
     boolean isAnswered;
     boolean isConnected = true;
 
@@ -110,8 +114,10 @@ final class Handovers {
   }
 
   private void noticeIfSlow(Lull lull) {
-    if (!lull.isSlow && memberships.nowNanos() - lull.sinceNanos > CALLS_NANOS) {
+    long age = memberships.nowNanos() - lull.sinceNanos;
+    if (!lull.isLong && age > (lull.isSlow ? LONG_CALLS_NANOS : CALLS_NANOS)) {
       lull.isSlow = true;
+      lull.isLong = age > LONG_CALLS_NANOS;
       update();
     }
   }
@@ -183,11 +189,13 @@ final class Handovers {
     memberships.resting = owing;
     memberships.holdsCalls = false;
     memberships.hurriesHolders = false;
+    memberships.hurriesCallers = false;
     lulls.forEach(
         (source, lull) -> {
           memberships.resting |= lull.target == null ? 0 : source.bit();
           memberships.holdsCalls |= lull.isConnected;
           memberships.hurriesHolders |= lull.isConnected && lull.isSlow && lull.target == null;
+          memberships.hurriesCallers |= lull.isConnected && lull.isLong && lull.target == null;
         });
     node.stalls.wakeAll();
   }

@@ -251,6 +251,7 @@ public final class Calls {
         !strand.section.awaitingResult
             && (!strand.mayCallElsewhere()
                 || executors.runsHere(lock)
+                || memberships.hurriesCallers
                 || (memberships.hurriesHolders && strand.holds.count() > 0));
     if (stays) {
       stalls.done(strand);

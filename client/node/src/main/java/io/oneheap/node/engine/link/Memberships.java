@@ -52,6 +52,9 @@ public final class Memberships {
   /** Whether a thread with a lock must not wait for that, since an open call may need its lock. */
   public boolean hurriesHolders;
 
+  /** Whether no thread need wait for that, since the open calls are taking long. */
+  public boolean hurriesCallers;
+
   public final Stamps stamps;
 
   private final Factory factory;
