@@ -140,6 +140,8 @@ final class ProtocolSamples {
     to.coversReturned(60);
     to.keep(new long[] {Ids.run(ID), 1L << 31, ID, 0, 6, 0});
     to.keepSince(62);
+    to.waitedFor(ID);
+    to.willChange(ID);
     to.subscribe(ID, Limits.PUSHES);
     to.giveBack(ID, 10, Mode.NONE, 11, 56, Exposures.NONE.plus(0, 4).plus(7, Exposures.UNSAVED));
     to.seen(57);
@@ -240,6 +242,8 @@ final class ProtocolSamples {
     to.coverLimit(61);
     to.kept();
     to.heldUp(ID);
+    to.calm(ID);
+    to.calmEnds(ID);
     to.pageBegins(11);
     to.page(11, 12, new long[] {13, 14}, true);
     to.probe(ID, 15);

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class RandomWorkload {
   private static final int MAX_NEW_OBJECTS = 40;
   private static final int MAX_PROGRAMS = 1500;
+
+  /** Cells change too often to become calm by themselves, so one program in this many asks. */
+  private static final int CALMING_PROGRAMS = 16;
+
   private static final List<Integer> LAGS_MILLIS = List.of(0, 0, 0, 0, 4, 15);
 
   private final Simulation simulation;
@@ -213,6 +217,9 @@ final class RandomWorkload {
             node.core.prefetch(List.of(node.handle(lock)));
             fetchAllAhead(node);
           });
+    }
+    if (simulation.stripes.size() > 1 && programs % CALMING_PROGRAMS == 0) {
+      thread.then(() -> layout.cells.forEach(node::askForCalm));
     }
     for (long reads = world.between(1, 4); reads > 0; reads--) {
       thread.read(drawCell(world.oneIn(4) ? drawLock(thread) : lock), !world.oneIn(4));

@@ -75,6 +75,35 @@ class CoverSabotageTest {
         .hasMessageContaining("the old copy is covered");
   }
 
+  @Test
+  void unlessAChangeIsStampedPastItsCalmAReaderSeesNewThenOld() {
+    assertBreaksCalm(
+        new Cut("stripe.copies.CalmObjects", "beforeChange", "seen", NOTHING),
+        "aSilentReaderHoldsUpNoWriterAndSeesNoOldVersionAfterANewOne");
+    assertBreaksCalm(
+        new Cut("stripe.copies.CalmObjects", "tick", "seen", NOTHING),
+        "anAnnouncementThatIsForgottenStillPutsTheChangeLater");
+  }
+
+  @Test
+  void soDoesOneThatIgnoresTheAnnouncement() {
+    assertBreaksCalm(
+        new Cut("node.engine.core.StripeReceiver", "calmEnds", "onCalm", NOTHING),
+        "norDoesOneThatHasHeardOnlyTheAnnouncement");
+  }
+
+  @Test
+  void calmThatIsToldEarlyHidesABatch() {
+    assertBreaksCalm(
+        new Cut("stripe.copies.CalmObjects", "begin", "lastGiven", 0L),
+        "calmIsToldOnlyBehindTheBatchesThatWereAlreadyLogged");
+  }
+
+  private static void assertBreaksCalm(Cut cut, String story) {
+    assertThatThrownBy(() -> new Sabotage(cut).play(CalmScenariosTest.class, story))
+        .hasMessageContaining(Promise.NEVER_NEW_THEN_OLD.name());
+  }
+
   private static void assertBreaks(Promise promise, Cut cut, String story) {
     assertThatThrownBy(() -> new Sabotage(cut).play(CoverScenariosTest.class, story))
         .hasMessageContaining(promise.name());

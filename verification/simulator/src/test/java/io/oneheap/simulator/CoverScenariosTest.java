@@ -56,6 +56,18 @@ class CoverScenariosTest extends StripesStory {
   }
 
   @Test
+  void aNewObjectGetsItsCoverBeforeAnyReadHasWaited() {
+    LockedCell made = b.newObject(null, 1);
+    succeeds(b.thread().lock(two.lock()).link(two.link(), made).unlock(two.lock()).increment(made));
+    aWhile();
+    raiseFloorOf(b);
+    long before = b.core.statistics().catchUps();
+
+    succeeds(b.thread().increment(made));
+    assertThat(b.core.statistics().catchUps()).isEqualTo(before);
+  }
+
+  @Test
   void aCoverEndsWithItsGrant() {
     coverOn(b);
     var writer = ran(a.thread().lock(two.lock()));

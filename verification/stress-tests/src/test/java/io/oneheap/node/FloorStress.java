@@ -1,5 +1,6 @@
 package io.oneheap.node;
 
+import io.oneheap.protocol.message.CoverMessages;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -120,6 +121,35 @@ public final class FloorStress {
     public void core() {
       node.change(2);
       lock.grant(Mode.READ, 1, 0);
+    }
+
+    @Actor
+    public void reader(J_Result result) {
+      result.r1 = node.read();
+    }
+  }
+
+  /** Calm ends before the stream goes on, and the floor lies beyond all that it vouched for. */
+  @JCStressTest
+  @Outcome(id = "-1", expect = ACCEPTABLE)
+  @Outcome(expect = FORBIDDEN, desc = "Calm counted from a stamp that came after its end.")
+  @State
+  public static class AsCalmEnds {
+    private static final long FLOOR = CoverMessages.CALM_STAMPS + 2;
+
+    private final Cached node = new Cached(FLOOR);
+
+    public AsCalmEnds() {
+      node.handle.creation = Creation.SAVED;
+      node.handle.isCalm = true;
+      node.stamps.raise(FLOOR);
+      node.member.limitCovers(FLOOR);
+    }
+
+    @Actor
+    public void core() {
+      node.handle.isCalm = false;
+      node.member.timeline.advance(2);
     }
 
     @Actor

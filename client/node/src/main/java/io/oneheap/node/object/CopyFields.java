@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class CopyFields extends LockFreeFields {
   public Creation creation;
 
+  /** Whether this node has saved the creation. */
+  public boolean isMadeHere;
+
   /** The last batch that carried the creation, until that batch's result is known. */
   public @Nullable Batch carrier;
 

@@ -49,6 +49,9 @@ public abstract class LockFreeFields extends Ref {
   /** That of the lock under which alone the followed copy can change, if the node has asked. */
   public volatile @Nullable Cover cover;
 
+  /** Whether the stripe will announce the followed copy's next change. Ask before loading that. */
+  public volatile boolean isCalm;
+
   /** The object's stripe. It is set before the copy opens. */
   public byte stripe;
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How one strand's work stands, from taking its first lock to releasing its last. */
 public final class Section {
+  /** Whether its drafts wait for calm objects. They do so once, however many more become calm. */
+  public boolean hasAnnounced;
+
   /**
    * What may refuse an atomic body as it ends. The check takes the lock, which then stays until the
    * body has published. So checks run in the order of their locks.

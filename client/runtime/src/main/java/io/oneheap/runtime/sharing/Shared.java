@@ -253,7 +253,9 @@ public final class Shared {
   }
 
   private static Object newShell(Handle handle) {
-    Slots version = read(handle);
+    Slots cached = handle.clean(); // A read might wait for its stripe to catch up.
+    boolean anyWillDo = cached != null && Kinds.kindOf(handle.type()).hasBlankShells();
+    Slots version = cached != null && anyWillDo ? cached : read(handle);
     Kind kind = Kinds.kindOf(handle.type());
     Object shell = NodeWideState.derive(() -> readingParts(() -> kind.newShell(version)));
     KeptInstances.restore(shell, handle);

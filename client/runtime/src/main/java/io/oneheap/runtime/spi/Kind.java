@@ -65,6 +65,11 @@ public interface Kind {
     return 0;
   }
 
+  /** Returns whether every version of an object gives the same shell and identity hash. */
+  default boolean hasBlankShells() {
+    return false;
+  }
+
   /** Returns an empty instance for an object from elsewhere. The caller gives it its handle. */
   Object newShell(Slots version);
 }

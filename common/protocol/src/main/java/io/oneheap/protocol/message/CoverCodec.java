@@ -11,6 +11,10 @@ public final class CoverCodec {
   private static final int UNCOVERED = Tags.COVER + 4;
   private static final int RECALL_COVERS = Tags.COVER + 5;
   private static final int COVER_LIMIT = Tags.COVER + 6;
+  private static final int WAITED_FOR = Tags.COVER + 7;
+  private static final int WILL_CHANGE = Tags.COVER + 8;
+  private static final int CALM = Tags.COVER + 9;
+  private static final int CALM_ENDS = Tags.COVER + 10;
 
   private CoverCodec() {}
 
@@ -25,12 +29,24 @@ public final class CoverCodec {
     default void coversReturned(long ticket) {
       begin(COVERS_RETURNED).writeVar(ticket);
     }
+
+    @Override
+    default void waitedFor(long id) {
+      begin(WAITED_FOR).writeVar(id);
+    }
+
+    @Override
+    default void willChange(long id) {
+      begin(WILL_CHANGE).writeVar(id);
+    }
   }
 
   static void readToStripe(int tag, Input in, CoverMessages.ToStripe to) {
     switch (tag) {
       case COVER -> to.cover(Ids.read(in), Ids.readAll(in));
       case COVERS_RETURNED -> to.coversReturned(in.readVar());
+      case WAITED_FOR -> to.waitedFor(Ids.read(in));
+      case WILL_CHANGE -> to.willChange(Ids.read(in));
       default -> throw Tags.unknown(tag);
     }
   }
@@ -56,6 +72,16 @@ public final class CoverCodec {
     default void coverLimit(long stamp) {
       begin(COVER_LIMIT).writeVar(stamp);
     }
+
+    @Override
+    default void calm(long id) {
+      begin(CALM).writeVar(id);
+    }
+
+    @Override
+    default void calmEnds(long id) {
+      begin(CALM_ENDS).writeVar(id);
+    }
   }
 
   static void readToNode(int tag, Input in, CoverMessages.ToNode to) {
@@ -64,6 +90,8 @@ public final class CoverCodec {
       case UNCOVERED -> to.uncovered(Ids.read(in));
       case RECALL_COVERS -> to.recallCovers(in.readVar());
       case COVER_LIMIT -> to.coverLimit(in.readVar());
+      case CALM -> to.calm(Ids.read(in));
+      case CALM_ENDS -> to.calmEnds(Ids.read(in));
       default -> throw Tags.unknown(tag);
     }
   }

@@ -1,13 +1,23 @@
 package io.oneheap.protocol.message;
 
+import io.oneheap.protocol.net.Topology;
 /**
  * The messages about covers, which only a heap of several stripes uses. A lock <i>covers</i> an
  * object if the active logs no change to it that is not made under that lock. So a node that has
  * the lock's grant knows that its copy is the latest, without hearing from the stripe.
+ *
+ * <p>An object is <i>calm</i> if the active announces its next change {@link #CALM_STAMPS} ahead.
+ * So any node's copy is good for that long after what the node has heard from the stripe.
  */
 public final class CoverMessages {
   /** The most objects that one message may name. */
   public static final int MAX_OBJECTS = 256;
+
+  /** How long a change to a calm object waits. A busy node hears from each stripe more often. */
+  public static final long CALM_NANOS = 20_000_000;
+
+  /** How far the date takes stamps in that time. */
+  public static final long CALM_STAMPS = CALM_NANOS / 1000 * Topology.MAX_STRIPES;
 
   private CoverMessages() {}
 
@@ -18,6 +28,12 @@ public final class CoverMessages {
 
     /** Answers a recall. Like any message, it follows the node's highest stamp. */
     void coversReturned(long ticket);
+
+    /** Says that a read of an old, followed copy has had to wait for the stripe to catch up. */
+    void waitedFor(long id);
+
+    /** Announces a change to a calm object, so that its batch need not wait at the stripe. */
+    void willChange(long id);
   }
 
   /** What the active sends. */
@@ -36,5 +52,11 @@ public final class CoverMessages {
      * does every later one.
      */
     void coverLimit(long stamp);
+
+    /** An object is calm, for as long as the node's copy stays followed, and up to the limit. */
+    void calm(long id);
+
+    /** It is calm no longer. Its next change is stamped above all that it has vouched for. */
+    void calmEnds(long id);
   }
 }

@@ -1,5 +1,7 @@
 package io.oneheap.stripe.copies;
 
+import java.util.function.Consumer;
+import io.oneheap.stripe.commit.Clock;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.ReadSet;
@@ -43,6 +45,7 @@ public final class CopyTracker {
 
   public final Watchers watchers;
   public final Covers covers;
+  public final CalmObjects calm;
   public final Pages pages;
   public final KeptCopies kept;
 
@@ -74,6 +77,8 @@ public final class CopyTracker {
       PartWaits waits,
       Absences absences,
       Outboxes outboxes,
+      Clock clock,
+      LongSupplier nanos,
       LongSupplier budgetBytes) {
     this.outboxes = outboxes;
     this.budgetBytes = budgetBytes;
@@ -85,6 +90,7 @@ public final class CopyTracker {
     this.watchers = new Watchers(store, budgetBytes);
     this.covers = new Covers(store, () -> budgetBytes.getAsLong() / 2);
     this.kept = new KeptCopies(this, followers, covers);
+    this.calm = new CalmObjects(this, store, clock, nanos, () -> budgetBytes.getAsLong() / 8);
     this.histories = new PatchHistories(store, budgetBytes.getAsLong());
   }
 
@@ -105,6 +111,7 @@ public final class CopyTracker {
   }
 
   public void tick() {
+    calm.tick(!nodes.isEmpty());
     long budget = budgetBytes.getAsLong();
     if (4 * (followers.size() - followed) > followed) {
       followers.sweepNextSlice(number -> !nodes.containsKey(number));
@@ -271,6 +278,7 @@ public final class CopyTracker {
       send(node, id, store.read(id));
     }
     brought.add(id);
+    calm.tell(node, brought);
   }
 
   /** Sends just what a version lacks, if that is known. */
@@ -329,14 +337,22 @@ public final class CopyTracker {
   /** Ends an object's cover. Its followers hear of that before any later grant. */
   public void uncover(long id) {
     covers.end(id);
+    forEachFollower(id, node -> node.stream.outbox.soon().uncovered(id));
+  }
+
+  void forEachFollower(long id, Consumer<NodeCopies> action) {
     followers.forEach(
         id,
         number -> {
           NodeCopies node = nodes.get(number);
           if (node != null) {
-            node.stream.outbox.soon().uncovered(id);
+            action.accept(node);
           }
         });
+  }
+
+  boolean follows(NodeCopies node, long id) {
+    return followers.contains(id, node.stream.number);
   }
 
   /** Prepares for changes to these objects. */
@@ -387,6 +403,7 @@ public final class CopyTracker {
   public void freed(LongList ids) {
     ids.forEach(id -> outdate(id, 0, 0));
     ids.forEach(covers::forget);
+    ids.forEach(calm::forget);
     due.clear();
   }
 

@@ -116,6 +116,11 @@ public final class Outboxes {
       return codec;
     }
 
+    /** Takes a message that needs no frame of its own. The next renewal's will do. */
+    public ToNode withNext() {
+      return codec;
+    }
+
     public void send() {
       codec.flush();
       counters.nodeBytesSent += codec.bytesSent() - bytesSent;

@@ -133,7 +133,7 @@ public final class ActiveView implements StateObserver {
     PartWaits waits = new PartWaits(saved);
     this.absences = new Absences(saved.store(), clock);
     LongSupplier trackingBytes = () -> Capacity.trackingBytes(settings, saved.store());
-    this.copies = new CopyTracker(saved.store(), waits, absences, outboxes, trackingBytes);
+    this.copies = new CopyTracker(saved.store(), waits, absences, outboxes, clock, meters::nowNanos, trackingBytes);
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.coverRecalls = new CoverRecalls(copies, locks.holders, clock, batches::logAllDue);
     this.grantBudget = new GrantBudget(locks.holders, trackingBytes);
@@ -245,6 +245,7 @@ public final class ActiveView implements StateObserver {
     absences.resume();
     copies.sendRefreshes();
     copies.covers.appliedThrough(saved.lastStamp());
+    copies.calm.appliedThrough(saved.lastStamp());
     copies.watchers.answer();
     streams.endPass();
     moves.afterPass();
@@ -277,7 +278,7 @@ public final class ActiveView implements StateObserver {
   }
 
   private long recallCovers(LongList ids, List<Long> heldLocks) {
-    return coverRecalls.recall(ids, heldLocks);
+    return Math.max(coverRecalls.recall(ids, heldLocks), copies.calm.beforeChange(ids));
   }
 
   private void beforeLogging(Input changes) {

@@ -341,6 +341,20 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void waitedFor(long id) {
+    NodeCopies node = copies();
+    if (active().isStriped) {
+      active().copies.calm.waitedFor(node, id);
+    }
+  }
+
+  @Override
+  public void willChange(long id) {
+    session.welcomedNode();
+    active().copies.calm.announce(id);
+  }
+
+  @Override
   public void watch(long id, long stamp) {
     NodeStream stream = session.stream();
     active().copies.watchers.watch(stream, id, stamp);

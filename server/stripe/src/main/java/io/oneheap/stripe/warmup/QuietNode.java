@@ -40,6 +40,12 @@ abstract class QuietNode implements ToNode {
   public void heldUp(long lock) {}
 
   @Override
+  public void calm(long id) {}
+
+  @Override
+  public void calmEnds(long id) {}
+
+  @Override
   public void changed(long id, long stamp) {}
 
   @Override

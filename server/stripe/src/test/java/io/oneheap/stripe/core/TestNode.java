@@ -354,6 +354,12 @@ final class TestNode implements Connection.Listener, ToNode {
   public void coverLimit(long stamp) {}
 
   @Override
+  public void calm(long id) {}
+
+  @Override
+  public void calmEnds(long id) {}
+
+  @Override
   public void changed(long id, long stamp) {
     heard.add("changed " + name(id));
   }

@@ -1,5 +1,6 @@
 package io.oneheap.simulator.cluster;
 
+import io.oneheap.stripe.copies.CalmObjects;
 import io.oneheap.node.engine.core.Environment;
 import io.oneheap.node.engine.core.NodeCore;
 import io.oneheap.node.engine.core.NodeSettings;
@@ -140,6 +141,13 @@ public final class SimulatedNode {
         Slots.of(cluster.history.origin.marker, child == null ? null : handle(child.object)));
     newObjects.add(cell);
     return cell;
+  }
+
+  /** Reports enough waits to make a cell's object calm, if the node follows it. */
+  public void askForCalm(LockedCell cell) {
+    for (int wait = 0; wait < CalmObjects.WAITS && handles.containsKey(cell.object); wait++) {
+      core.memberships().linkOf(cell.object).send(stripe -> stripe.waitedFor(cell.object));
+    }
   }
 
   public void leave() {

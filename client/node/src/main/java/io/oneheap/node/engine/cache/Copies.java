@@ -252,8 +252,19 @@ public final class Copies {
   /** The stripe tells only its followers that an object has lost its cover. A bucket never does. */
   private static void stopFollowing(Handle handle) {
     handle.followed = false;
+    if (handle.isCalm) {
+      handle.isCalm = false;
+    }
     if (handle.cover != null && !Ids.isBucket(handle.id())) {
       handle.cover = null;
+    }
+  }
+
+  /** Hears that an object has become calm, or is so no longer. */
+  public void onCalm(long id, boolean isCalm) {
+    Handle handle = cache.peek(id);
+    if (handle != null && handle.followed) {
+      handle.isCalm = isCalm;
     }
   }
 
@@ -296,6 +307,7 @@ public final class Copies {
       }
       handle.creation = Creation.SAVED;
       handle.savedIn = cache.report;
+      handle.isMadeHere = true;
       handle.followed = followed;
       replace(handle, followed ? handle.copy() : null, stamp);
     }

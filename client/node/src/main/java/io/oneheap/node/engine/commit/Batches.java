@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Batches {
   public final TurnedAwayBatches turnedAway;
+  public final CalmWrites calmWrites;
 
   private final Memberships memberships;
   private final Cache cache;
@@ -70,6 +71,7 @@ public final class Batches {
     this.spanning = spanning;
     this.windows = spanning.windows;
     this.turnedAway = new TurnedAwayBatches(copies);
+    this.calmWrites = new CalmWrites(memberships);
   }
 
   public long published() {

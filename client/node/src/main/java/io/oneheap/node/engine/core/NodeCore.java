@@ -559,6 +559,7 @@ public final class NodeCore {
     node.handovers.advance();
     node.executors.advanceDue();
     node.grants.guesses.endOverdueWaits();
+    node.batches.calmWrites.endDueWaits();
     node.cache.trim(node::letGo);
     node.copies.sendDrops();
   }

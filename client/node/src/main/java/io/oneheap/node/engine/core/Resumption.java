@@ -45,6 +45,9 @@ final class Resumption {
       if (handle.awaited) { // Any store would dirty an old handle for the processor's cache.
         handle.awaited = false;
       }
+      if (handle.isCalm) { // Its end may have been lost with the connection.
+        handle.isCalm = false;
+      }
       runs.add(handle.id(), keepCover(handle));
     }
   }

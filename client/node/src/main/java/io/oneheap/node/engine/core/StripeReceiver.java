@@ -305,6 +305,18 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void calm(long object) {
+    link.expectActive();
+    node.copies.onCalm(object, true);
+  }
+
+  @Override
+  public void calmEnds(long object) {
+    link.expectActive();
+    node.copies.onCalm(object, false);
+  }
+
+  @Override
   public void recallCovers(long ticket) {
     link.expectActive();
     link.send(stripe -> stripe.coversReturned(ticket));

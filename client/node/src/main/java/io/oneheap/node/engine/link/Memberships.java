@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.link;
 
+import io.oneheap.protocol.message.CoverMessages;
 import static java.util.stream.Collectors.joining;
 
 import io.oneheap.node.object.Creation;
@@ -270,7 +271,12 @@ public final class Memberships {
       return isStriped() ? Math.max(through, highest) : through;
     }
     long covered = Math.min(highest, owner.coverLimit());
-    return covered > through && handle.isCoveredAt(through) ? covered : through;
+    if (covered <= through) {
+      return through;
+    } else if (handle.isCoveredAt(through)) {
+      return covered;
+    }
+    return handle.isCalm ? Math.min(covered, through + CoverMessages.CALM_STAMPS) : through;
   }
 
   /** Returns a stamp that every stripe's stream has reached. */

@@ -17,18 +17,33 @@ import org.jspecify.annotations.Nullable;
  * stripe. An object goes to the partition of the first that refers to it. So the guess is what a
  * thread reaches under the lock, within that lock's partition.
  */
-final class CoverRequests {
+public final class CoverRequests {
+  /** A version must have lasted for a second, so that calm costs no writer much of its time. */
+  private static final long OLD_STAMPS = 50 * CoverMessages.CALM_STAMPS;
+
   private CoverRequests() {}
 
-  /** Follows a read that has to wait, though the object's copy is good. */
-  static void ask(Strand strand, Handle read, StripeLink link) {
+  /** Follows a read that has to wait for a stamp, though the object's copy is good. */
+  static void ask(Strand strand, Handle read, long needed, StripeLink link) {
     Lock lock = mayAskFor(read) ? likelyLock(strand, read) : null;
-    if (lock == null) {
-      return;
-    } else if (Ids.isBucket(read.id())) {
+    if (lock != null && Ids.isBucket(read.id())) {
       read.cover = lock.cover(); // Its grant is from before the heap grew.
-      return;
+    } else if (lock != null) {
+      propose(lock, read, link);
+    } else if (!read.isCalm && !Ids.isBucket(read.id()) && needed - read.since > OLD_STAMPS) {
+      link.sendWithNext(stripe -> stripe.waitedFor(read.id()));
     }
+  }
+
+  /** Follows the taking of an object's own lock. Its maker asks at once, since an object that is seldom used would otherwise wait in a large share of its uses. */
+  public static void entered(Handle locked, StripeLink link) {
+    Lock lock = locked.lock;
+    if (lock != null && locked.isMadeHere && mayAskFor(locked) && !Ids.isBucket(locked.id())) {
+      propose(lock, locked, link);
+    }
+  }
+
+  private static void propose(Lock lock, Handle read, StripeLink link) {
     List<Handle> found = new ArrayList<>();
     add(read, found);
     for (int i = 0; i < found.size() && !Ids.isGuard(lock.handle.id()); i++) {

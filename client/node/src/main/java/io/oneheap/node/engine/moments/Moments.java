@@ -160,7 +160,7 @@ public final class Moments {
         stripes |= view.shown.stripes();
       }
       if (memberships.isStriped() && needed > owner.timeline.through() && !view.servesCalls()) {
-        CoverRequests.ask(strand, handle, owner.link);
+        CoverRequests.ask(strand, handle, needed, owner.link);
       }
       memberships.haveReached(stripes, needed, strand.waiter);
     } else {

@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.sections;
 
+import io.oneheap.node.engine.moments.CoverRequests;
 import io.oneheap.HeapException;
 import io.oneheap.node.engine.cache.Cache;
 import io.oneheap.node.engine.commit.Batches;
@@ -75,6 +76,9 @@ public final class Sections {
     boolean entered = locks.enter(strand, handle, mode);
     if (entered) {
       view.seal.noteLock();
+      if (memberships.isStriped()) {
+        CoverRequests.entered(handle, memberships.linkOf(handle.id()));
+      }
       if (keepsMoment) {
         fitMomentTo(strand.holds.require(handle), strand);
       }
@@ -258,7 +262,8 @@ public final class Sections {
     if ((writes || leaving == null) && !taskOrder.mayPublish(strand)) {
       return false;
     }
-    EncodedBatch batch = writes ? batches.encode(strand, null, prepared) : null;
+    boolean isDue = writes && batches.calmWrites.mayLeave(strand);
+    EncodedBatch batch = isDue ? batches.encode(strand, null, prepared) : null;
     if (writes && batch == null) {
       return false;
     }

@@ -1,0 +1,175 @@
+package io.oneheap.stripe.copies;
+
+import static io.oneheap.protocol.message.CoverMessages.CALM_NANOS;
+import static io.oneheap.protocol.message.CoverMessages.CALM_STAMPS;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.commit.Clock;
+import io.oneheap.stripe.commit.CoverCheck;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.LongSupplier;
+
+/**
+ * The objects whose next change the active announces ahead, during one view. Their readers need not
+ * wait for the stripe to catch up. Their next writer waits instead, for a fixed time and for no
+ * node. So an object becomes calm only once its readers have waited about as long in all.
+ */
+public final class CalmObjects {
+  /** This many waits for one version make its object calm. */
+  public static final int WAITS = 16;
+
+  private static final int ENTRY_BYTES = 48;
+
+  /** Up to this size, an object's followers get its next version unasked. */
+  private static final int PUSHED_BYTES = 512;
+
+  /** An announced change has this long to come, before its object may be calm again. */
+  private static final long REST_NANOS = 1_000_000_000;
+
+  /** A batch that waits is looked at again within this time. */
+  private static final long RECHECK_NANOS = 100_000_000;
+
+  /** Nodes may read the present version as of any stamp up to this one. */
+  private record Announcement(long atNanos, long stamp) {}
+
+  private final CopyTracker copies;
+  private final ObjectStore store;
+  private final Clock clock;
+  private final LongSupplier nanos;
+  private final LongSupplier budgetBytes;
+  private final ReadWaits waits = new ReadWaits();
+
+  /** Oldest first. */
+  private final LongLinkedOpenHashSet calm = new LongLinkedOpenHashSet();
+
+  /** No node may hear of these until the log is applied up to a stamp: it may change them. */
+  private final Long2LongLinkedOpenHashMap untold = new Long2LongLinkedOpenHashMap();
+
+  private final Long2ObjectLinkedOpenHashMap<Announcement> announced =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  /** No object becomes calm before this, or a batch of many objects might wait for ever. */
+  private long opensAtNanos;
+
+  CalmObjects(
+      CopyTracker copies,
+      ObjectStore store,
+      Clock clock,
+      LongSupplier nanos,
+      LongSupplier budgetBytes) {
+    this.copies = copies;
+    this.store = store;
+    this.clock = clock;
+    this.nanos = nanos;
+    this.budgetBytes = budgetBytes;
+    this.opensAtNanos = nanos.getAsLong();
+  }
+
+  /** Hears that a node's read of its copy has waited. */
+  public void waitedFor(NodeCopies node, long id) {
+    if (Ids.isBucket(id) || !copies.follows(node, id) || announced.containsKey(id)) {
+      return;
+    } else if (calm.contains(id)) {
+      tell(node, LongList.of(id));
+      return;
+    }
+    long stamp = store.stamp(id);
+    if (stamp != 0 && waits.add(id, stamp) >= WAITS && nanos.getAsLong() - opensAtNanos >= 0) {
+      begin(id);
+    }
+  }
+
+  private void begin(long id) {
+    long most = budgetBytes.getAsLong() / ENTRY_BYTES / 2;
+    if (announced.size() < most) {
+      calm.add(id);
+      untold.put(id, clock.lastGiven());
+      if (calm.size() > most) {
+        end(calm.firstLong(), false);
+      }
+    }
+  }
+
+  /** Tells the followers of the objects that have waited for the log to be applied this far. */
+  public void appliedThrough(long stamp) {
+    while (!untold.isEmpty() && untold.get(untold.firstLongKey()) <= stamp) {
+      long id = untold.firstLongKey();
+      untold.remove(id);
+      copies.forEachFollower(id, node -> node.stream.outbox.withNext().calm(id));
+    }
+  }
+
+  /** Tells a node which of these objects, which it follows, are calm. */
+  void tell(NodeCopies node, LongList ids) {
+    for (int i = 0; i < ids.size() && !calm.isEmpty(); i++) {
+      long id = ids.getLong(i);
+      if (calm.contains(id) && !untold.containsKey(id)) {
+        node.stream.outbox.withNext().calm(id);
+      }
+    }
+  }
+
+  /** Announces a change to an object, if it is calm. */
+  public void announce(long id) {
+    if (calm.contains(id)) {
+      end(id, store.bodyBytes(id) <= PUSHED_BYTES);
+    }
+  }
+
+  /** A follower hears of this before it hears of any later stamp, so there is no hurry. */
+  private void end(long id, boolean pushes) {
+    forget(id);
+    long told = Math.max(clock.through(), clock.highestKnown());
+    announced.put(id, new Announcement(nanos.getAsLong(), told + CALM_STAMPS));
+    copies.forEachFollower(
+        id,
+        node -> {
+          node.stream.outbox.withNext().calmEnds(id);
+          if (pushes) {
+            node.pushes.putIfAbsent(id, 1);
+          }
+        });
+  }
+
+  /**
+   * Does {@link CoverCheck#recall} for a change to these objects. Only the clock's jump makes that
+   * safe. The wait lets the date get there first, so that stamps stay in the order of time.
+   */
+  public long beforeChange(LongList ids) {
+    long longest = CoverCheck.CLEAR;
+    for (int i = 0; i < ids.size() && !(calm.isEmpty() && announced.isEmpty()); i++) {
+      announce(ids.getLong(i));
+      Announcement made = announced.get(ids.getLong(i));
+      if (made != null) {
+        long now = nanos.getAsLong();
+        if (now - made.atNanos() >= CALM_NANOS) {
+          clock.seen(made.stamp());
+        } else {
+          longest = Math.max(longest, Math.max(0, now - made.atNanos()));
+          opensAtNanos = now + RECHECK_NANOS;
+        }
+      }
+    }
+    return longest;
+  }
+
+  void forget(long id) {
+    calm.remove(id);
+    untold.remove(id);
+  }
+
+  /** With no node connected, calm would only delay writers. */
+  void tick(boolean hasNodes) {
+    while (!hasNodes && !calm.isEmpty()) {
+      end(calm.firstLong(), false);
+    }
+    while (!announced.isEmpty()
+        && nanos.getAsLong() - announced.get(announced.firstLongKey()).atNanos() >= REST_NANOS) {
+      clock.seen(announced.removeFirst().stamp());
+    }
+  }
+}
