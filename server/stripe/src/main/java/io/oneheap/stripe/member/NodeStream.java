@@ -37,6 +37,9 @@ public final class NodeStream {
   /** The highest stamp that the node has asked to be told of. */
   private long wanted;
 
+  /** The stamp that is next worth a frame: the first that was asked for, and then the highest. */
+  private long wantedFirst;
+
   /** The answers that cannot be made before the stream has reached a stamp. */
   private final List<Early> early = new ArrayList<>();
 
@@ -124,15 +127,21 @@ public final class NodeStream {
     }
   }
 
-  /** Tells the node of each advance at once, until the stream has reached a stamp. */
+  /** Tells the node at once when the stream has reached a stamp. */
   public void reach(long stamp) {
+    wantedFirst = wantedFirst == 0 ? stamp : Math.min(wantedFirst, stamp);
     wanted = Math.max(wanted, stamp);
     all.awaitAdvance(this);
   }
 
   /** Passes on any advance that the node has asked for. Returns whether it has had all of it. */
   boolean advance() {
-    afterThrough();
+    tellThrough();
+    if (through < wantedFirst) {
+      return false;
+    }
+    outbox.makeDueNow();
+    wantedFirst = wanted <= through ? 0 : wanted;
     if (!early.isEmpty()) {
       List<Early> due = early.stream().filter(each -> each.stamp() <= through).toList();
       early.removeIf(each -> each.stamp() <= through);

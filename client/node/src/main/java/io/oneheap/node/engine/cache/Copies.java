@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.cache;
 
+import io.oneheap.node.engine.link.StripeLink;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.link.Timeline;
@@ -364,7 +365,7 @@ public final class Copies {
 
   public void sendDrops() {
     if (!dropped.isEmpty()) {
-      memberships.sendIds(dropped.toLongArray(), ToStripe::drop);
+      memberships.sendIds(dropped.toLongArray(), ToStripe::drop, StripeLink::sendWithNext);
       dropped.clear();
     }
   }

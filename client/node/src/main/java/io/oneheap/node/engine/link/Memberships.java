@@ -186,6 +186,10 @@ public final class Memberships {
 
   /** Sends each stripe the ids that it owns, in as many messages as they need. */
   public void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message) {
+    sendIds(ids, message, StripeLink::send);
+  }
+
+  public void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message, StripeLink.Sending how) {
     long stripes = 0;
     for (long id : ids) {
       stripes |= of(id).bit();
@@ -194,7 +198,7 @@ public final class Memberships {
       Membership owner = get(Long.numberOfTrailingZeros(left));
       long[] owned =
           stripes == owner.bit() ? ids : Arrays.stream(ids).filter(id -> of(id) == owner).toArray();
-      owner.link.sendIds(owned, message);
+      owner.link.sendIds(owned, message, how);
     }
   }
 

@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  * new view. What is sent while there is no active is dropped: a check-in says it all again.
  */
 public final class StripeLink {
+  /** One of the ways to send, which differ in how soon a message leaves. */
+  public interface Sending {
+    void send(StripeLink link, Consumer<ToStripe> message);
+  }
+
   private final Stamps stamps;
   private final Network network;
   private final LongSupplier clock;
@@ -130,12 +135,24 @@ public final class StripeLink {
     }
   }
 
+  /** Has whatever waits for the next frame leave now. */
+  public void hurry() {
+    if (active != null && active.hasUnsent()) {
+      unflushed = true;
+      expectsMore = false;
+    }
+  }
+
   /** Sends as many messages as the ids need. */
   public void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message) {
+    sendIds(ids, message, StripeLink::send);
+  }
+
+  void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message, Sending how) {
     for (int from = 0; from < ids.length; from += Limits.IDS_PER_MESSAGE) {
       long[] part =
           Arrays.copyOfRange(ids, from, Math.min(ids.length, from + Limits.IDS_PER_MESSAGE));
-      send(stripe -> message.accept(stripe, part));
+      how.send(this, stripe -> message.accept(stripe, part));
     }
   }
 

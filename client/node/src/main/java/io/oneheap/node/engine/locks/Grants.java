@@ -138,6 +138,7 @@ public final class Grants {
 
   private void recall(long id, Mode keep) {
     Lock lock = find(id);
+    hurryReturn(id, lock);
     if (lock != null) { // Otherwise the recall crossed a return.
       lock.recall(keep, clock.getAsLong());
       kept.review(lock);
@@ -151,6 +152,7 @@ public final class Grants {
    */
   public void onRecallIfIdle(long id) {
     Lock lock = find(id);
+    hurryReturn(id, lock);
     if (lock != null && lock.granted() != Mode.NONE && !servesCalls.test(id)) {
       if (!lock.isInUse()) {
         onRecall(id, Mode.NONE);
@@ -165,6 +167,13 @@ public final class Grants {
     if (lock != null && lock.requested() == Mode.READ) {
       lock.isHeldUp = true;
       lock.waiters().forEach(Waiter::wake);
+    }
+  }
+
+  /** The return of an evicted lock waits for the next frame, until somebody wants it. */
+  private void hurryReturn(long id, @Nullable Lock lock) {
+    if (lock == null) {
+      memberships.linkOf(id).hurry();
     }
   }
 
@@ -204,7 +213,7 @@ public final class Grants {
     Lock lock = handle.lock;
     if (lock != null && !lock.isInUse() && !ordersUnsaved(lock) && mayLeave(lock)) {
       if (lock.granted() != Mode.NONE) {
-        giveBack(lock, Mode.NONE);
+        giveBack(lock, Mode.NONE, StripeLink::sendWithNext);
       }
       lock.dependencies(Dependencies.NONE);
       handle.disturb();
@@ -439,13 +448,16 @@ public final class Grants {
 
   /** The return is sent behind the lock's unacknowledged batches, which saves a round trip. */
   private void giveBack(Lock lock, Mode keep) {
+    giveBack(lock, keep, StripeLink::send);
+  }
+
+  private void giveBack(Lock lock, Mode keep, StripeLink.Sending how) {
     Batch newest = lock.dependencies().newestUnsettled();
     long afterBatch = newest == null ? 0 : newest.number;
     long stamp = Math.max(lock.stampFor(Mode.WRITE), lock.dependencies().stamp());
     Exposures exposed =
         lock.ownExposures().withTimes(memberships.get(lock.stripe).time::earliestAt);
-    linkOf(lock)
-        .send(
+    how.send(linkOf(lock),
             stripe ->
                 stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch, stamp, exposed));
     lock.reduce(keep);
