@@ -1,6 +1,5 @@
 package io.oneheap.node;
 
-import io.oneheap.protocol.message.CoverMessages;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -18,6 +17,7 @@ import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.message.CoverMessages;
 import io.oneheap.protocol.net.Network;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,6 +1,7 @@
 package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.net.Topology;
+
 /**
  * The messages about covers, which only a heap of several stripes uses. A lock <i>covers</i> an
  * object if the active logs no change to it that is not made under that lock. So a node that has

@@ -1,7 +1,5 @@
 package io.oneheap.stripe.copies;
 
-import java.util.function.Consumer;
-import io.oneheap.stripe.commit.Clock;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.ReadSet;
@@ -9,6 +7,7 @@ import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.member.Outboxes;
@@ -20,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

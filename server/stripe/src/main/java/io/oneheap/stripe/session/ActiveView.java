@@ -133,7 +133,9 @@ public final class ActiveView implements StateObserver {
     PartWaits waits = new PartWaits(saved);
     this.absences = new Absences(saved.store(), clock);
     LongSupplier trackingBytes = () -> Capacity.trackingBytes(settings, saved.store());
-    this.copies = new CopyTracker(saved.store(), waits, absences, outboxes, clock, meters::nowNanos, trackingBytes);
+    this.copies =
+        new CopyTracker(
+            saved.store(), waits, absences, outboxes, clock, meters::nowNanos, trackingBytes);
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.coverRecalls = new CoverRecalls(copies, locks.holders, clock, batches::logAllDue);
     this.grantBudget = new GrantBudget(locks.holders, trackingBytes);

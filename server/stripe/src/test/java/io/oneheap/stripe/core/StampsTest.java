@@ -41,6 +41,8 @@ class StampsTest {
     b.say(s -> s.reach(200));
     b.say(s -> s.fetchAt(7, 200, new long[] {id(1)}));
     a.publish(edits().set(id(1), "later"));
+    assertThat(b.through).as("an advance that falls short gets no frame").isZero();
+    b.say(s -> s.reach(1));
     assertThat(b.through).isEqualTo(100);
     b.hearsNothing();
 

@@ -1,6 +1,5 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.stripe.copies.CalmObjects;
 import io.oneheap.node.engine.core.Environment;
 import io.oneheap.node.engine.core.NodeCore;
 import io.oneheap.node.engine.core.NodeSettings;
@@ -17,6 +16,7 @@ import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
+import io.oneheap.stripe.copies.CalmObjects;
 import io.oneheap.transport.Security;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.oneheap.node.engine.cache;
 
-import io.oneheap.node.engine.link.StripeLink;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.engine.link.StripeLink;
 import io.oneheap.node.engine.link.Timeline;
 import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Creation;

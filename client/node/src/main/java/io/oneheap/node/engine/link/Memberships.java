@@ -1,6 +1,5 @@
 package io.oneheap.node.engine.link;
 
-import io.oneheap.protocol.message.CoverMessages;
 import static java.util.stream.Collectors.joining;
 
 import io.oneheap.node.object.Creation;
@@ -9,6 +8,7 @@ import io.oneheap.node.object.Waiter;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Tenures;
+import io.oneheap.protocol.message.CoverMessages;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;

@@ -457,9 +457,9 @@ public final class Grants {
     long stamp = Math.max(lock.stampFor(Mode.WRITE), lock.dependencies().stamp());
     Exposures exposed =
         lock.ownExposures().withTimes(memberships.get(lock.stripe).time::earliestAt);
-    how.send(linkOf(lock),
-            stripe ->
-                stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch, stamp, exposed));
+    how.send(
+        linkOf(lock),
+        stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch, stamp, exposed));
     lock.reduce(keep);
   }
 }

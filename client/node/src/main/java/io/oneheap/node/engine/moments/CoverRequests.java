@@ -35,7 +35,10 @@ public final class CoverRequests {
     }
   }
 
-  /** Follows the taking of an object's own lock. Its maker asks at once, since an object that is seldom used would otherwise wait in a large share of its uses. */
+  /**
+   * Follows the taking of an object's own lock. Its maker asks at once, since an object that is
+   * seldom used would otherwise wait in a large share of its uses.
+   */
   public static void entered(Handle locked, StripeLink link) {
     Lock lock = locked.lock;
     if (lock != null && locked.isMadeHere && mayAskFor(locked) && !Ids.isBucket(locked.id())) {
