@@ -108,6 +108,8 @@ The second column names the part of an entry that later work has replaced.
 | [Levels, so that releases can roll](decisions/levels.md) | |
 | [Probes, alerts and Kubernetes](decisions/deploy.md) | |
 | [Seeing a heap without slowing it](decisions/monitoring.md) | |
+| [Counting the heap by root and by class](decisions/usage.md) | |
+| [A node's timers and its slow log](decisions/slow-log.md) | |
 | [Security and configuration](decisions/security.md) | |
 | [One setting for a server's memory](decisions/server-memory.md) | |
 

@@ -23,6 +23,9 @@ import java.util.Map;
  * @param sectionsShipped sections of this node's threads that their lock's holder ran
  * @param sectionsSpeculated sections of this node's threads that were saved without taking their
  *     lock
+ * @param lockWaits waits for a lock, or for its holder to run and save a section or a call
+ * @param fetchWaits waits to read an object, or a page of a map
+ * @param saveWaits waits for a batch to be saved
  * @param hotLocks the plain locks that would gain from {@link Delegated}, by class and call site.
  *     Each counts the times that it was found moving between nodes, at most four a second
  */
@@ -42,4 +45,11 @@ public record NodeStatistics(
     long callsServed,
     long sectionsShipped,
     long sectionsSpeculated,
-    Map<String, Long> hotLocks) {}
+    Waits lockWaits,
+    Waits fetchWaits,
+    Waits saveWaits,
+    Map<String, Long> hotLocks) {
+
+  /** How many waits of the program's threads have ended, and how long they took in all. */
+  public record Waits(long count, double seconds) {}
+}

@@ -177,6 +177,8 @@ final class ProtocolSamples {
     to.reply(-54, 55, 56, new Input(encode("cause")));
     to.decline(-29, 30);
     to.confirmCalls(33, new long[] {31, 32});
+    to.whoHolds(51);
+    to.holdDescribed(51, -52, "a thread");
     to.inspected(50, new Input(body()));
   }
 
@@ -264,6 +266,8 @@ final class ProtocolSamples {
     to.answerForgotten(69);
     to.counted(4, 12);
     to.decidedLate(-70, 71, ToNode.FORGOTTEN);
+    to.describeHold(51, -52);
+    to.heldBy(51, "a node", "a thread");
     to.inspect(50, true);
   }
 

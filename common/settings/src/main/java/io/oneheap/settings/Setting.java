@@ -54,6 +54,7 @@ public final class Setting<T> {
   public static final Setting<String> NODE_NAME = of("node.name", text -> text);
   public static final Setting<Long> CACHE_SIZE = of("cache.size", Units::parseBytes);
   public static final Setting<Boolean> SHIPPING = of("shipping", Setting::truth);
+  public static final Setting<Duration> SLOW_WAIT = of("slow.wait", Units::parseDuration);
   public static final Setting<Duration> TIMEOUT = of("timeout", Units::parseDuration);
   public static final Setting<Duration> CONNECT_TIMEOUT =
       of("connect.timeout", Units::parseDuration);

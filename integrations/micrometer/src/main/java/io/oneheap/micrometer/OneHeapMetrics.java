@@ -1,6 +1,7 @@
 package io.oneheap.micrometer;
 
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.BaseUnits;
@@ -8,6 +9,8 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Shows {@link Heap#statistics} as meters. They cost nothing until a registry reads them. */
@@ -55,10 +58,25 @@ public final class OneHeapMetrics implements MeterBinder {
   public void bindTo(MeterRegistry registry) {
     EVENTS.forEach(count -> counter(count).register(registry));
     TRAFFIC.forEach(count -> counter(count).baseUnit(BaseUnits.BYTES).register(registry));
+    timer("lock", NodeStatistics::lockWaits).register(registry);
+    timer("fetch", NodeStatistics::fetchWaits).register(registry);
+    timer("save", NodeStatistics::saveWaits).register(registry);
     Gauge.builder(PREFIX + "cache.size", heap, node -> node.statistics().cachedBytes())
         .description("The estimated size of the cached copies")
         .baseUnit(BaseUnits.BYTES)
         .register(registry);
+  }
+
+  private FunctionTimer.Builder<Heap> timer(
+      String cause, Function<NodeStatistics, NodeStatistics.Waits> waits) {
+    return FunctionTimer.builder(
+            PREFIX + "waits",
+            heap,
+            node -> waits.apply(node.statistics()).count(),
+            node -> waits.apply(node.statistics()).seconds(),
+            TimeUnit.SECONDS)
+        .description("Waits of the program's threads")
+        .tag("for", cause);
   }
 
   private FunctionCounter.Builder<Heap> counter(Count count) {

@@ -101,7 +101,10 @@ class Probes {
 
   @GetMapping("/meter")
   long meter(String named) {
-    return (long) meters.get(named).meter().measure().iterator().next().getValue();
+    return (long)
+        meters.get(named).meters().stream()
+            .mapToDouble(each -> each.measure().iterator().next().getValue())
+            .sum();
   }
 
   @GetMapping("/events")

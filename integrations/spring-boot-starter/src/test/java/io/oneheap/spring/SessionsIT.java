@@ -509,6 +509,7 @@ class SessionsIT {
     long before = Long.parseLong(a.get(batches));
     user.get(a, "/increment");
     assertThat(Long.parseLong(a.get(batches))).isGreaterThan(before);
+    assertThat(Long.parseLong(a.get("/meter?named=oneheap.node.waits"))).isPositive();
     assertThat(Long.parseLong(a.get("/meter?named=oneheap.node.cache.size"))).isPositive();
   }
 

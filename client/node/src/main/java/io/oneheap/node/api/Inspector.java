@@ -4,6 +4,8 @@ import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.engine.core.NodeCore;
 import io.oneheap.node.engine.locks.HotLocks;
+import io.oneheap.node.engine.locks.Occupants.ForHold;
+import io.oneheap.node.engine.locks.Occupants.ForReport;
 import io.oneheap.node.engine.locks.Occupants.Question;
 import io.oneheap.node.engine.locks.Occupants.Sighting;
 import io.oneheap.node.host.CoreRunner;
@@ -16,22 +18,24 @@ import io.oneheap.protocol.NodeReport.Advice;
 import io.oneheap.protocol.NodeReport.Occupant;
 import io.oneheap.protocol.NodeReport.Use;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.message.ToStripe;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The thread that answers operators. Taking stacks is slow, so it happens here, outside the mutex,
- * where it cannot delay a lease's renewal.
+ * The thread that answers operators, and other nodes' slow logs. Taking stacks is slow, so it
+ * happens here, outside the mutex, where it cannot delay a lease's renewal.
  */
 final class Inspector {
   private static final int MAX_STACKS = 200;
   private static final int MAX_FRAMES = 32;
-  private static final int MAX_NAME_CHARS = 200;
+  static final int MAX_NAME_CHARS = 200;
 
   /** A link must carry a report well within a lease. */
   private static final int REPORT_BYTES = 1 << 20;
@@ -66,12 +70,23 @@ final class Inspector {
     try {
       while (true) {
         Question question = runner.block(() -> core.occupants().nextQuestion(own));
-        Input report = report(question.threads()).toInput();
-        runner.run(() -> core.inspected(question, report));
+        Consumer<ToStripe> answer = answer(question);
+        runner.run(() -> core.answer(question, answer));
       }
     } catch (HeapException brokenDown) {
       // The node has said why, and no more questions will come.
     }
+  }
+
+  private Consumer<ToStripe> answer(Question question) {
+    if (question instanceof ForHold asked) {
+      String hold = SlowLog.describeHold(runner, asked.lock());
+      String description = hold.isEmpty() ? ", but none of its threads is inside" : hold;
+      return stripe -> stripe.holdDescribed(asked.lock(), asked.asker(), description);
+    }
+    ForReport asked = (ForReport) question;
+    Input report = report(asked.threads()).toInput();
+    return stripe -> stripe.inspected(asked.ticket(), report);
   }
 
   private NodeReport report(boolean withThreads) {

@@ -103,6 +103,7 @@ public final class Node implements AutoCloseable {
     }
     node.runner.await(NodeCore::isReady, FAILOVER_LIMIT);
     Inspector.start(node.runner);
+    SlowLog.start(node.runner, settings.slowWait());
     LeftLocks.start(node.runner, node.skippedReleases);
     return node;
   }

@@ -106,6 +106,14 @@ public final class SectionChecks {
     }
   }
 
+  /** Does {@link #finish(Strand, boolean)}, and says what any wait is for. */
+  public boolean finish(Strand strand, Stall.Cause cause, boolean done) {
+    if (!done) {
+      strand.stall.cause = cause;
+    }
+    return finish(strand, done);
+  }
+
   /** Ends a call that is done, or lets it wait within the time limit. */
   public boolean finish(Strand strand, boolean done) {
     if (done) {

@@ -4,6 +4,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether one strand's call is waiting, and since when. */
 public final class Stall {
+  /** What a call waits for. */
+  public enum Cause {
+    LOCK,
+    FETCH,
+    SAVE,
+    OTHER
+  }
+
+  /** Set once the wait has begun. The whole wait counts under the last cause. */
+  public Cause cause = Cause.OTHER;
+
   /** Set during a timed or interruptible call. */
   public @Nullable Patience patience;
 
@@ -11,6 +22,7 @@ public final class Stall {
   public boolean endsWithService;
 
   boolean waiting;
+  boolean isPrograms;
   long sinceNanos;
 
   /** Its place in the list of {@link Stalls}, while it waits. */
@@ -18,6 +30,11 @@ public final class Stall {
 
   public boolean isWaiting() {
     return waiting;
+  }
+
+  /** Returns false for OneHeap's own threads, some of which wait for a lock by design. */
+  public boolean isPrograms() {
+    return isPrograms;
   }
 
   public long sinceNanos() {

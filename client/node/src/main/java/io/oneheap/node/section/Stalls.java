@@ -3,6 +3,7 @@ package io.oneheap.node.section;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
+import io.oneheap.NodeStatistics;
 import io.oneheap.node.engine.link.Lease;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Waiter;
@@ -27,6 +28,10 @@ public final class Stalls {
   private final long limitNanos;
   private long outageTicks;
 
+  // The program's waits that have ended, by cause.
+  private final long[] ended = new long[Stall.Cause.values().length];
+  private final double[] endedNanos = new double[ended.length];
+
   public Stalls(Memberships memberships, LongSupplier clock, long limitNanos) {
     this.memberships = memberships;
     this.clock = clock;
@@ -35,8 +40,13 @@ public final class Stalls {
 
   /** Notes that a call must wait, and returns whether it may go on waiting. */
   public boolean mayWait(Strand strand) {
+    if (strand.waiter.awaitsLock()) {
+      strand.stall.cause = Stall.Cause.LOCK;
+    }
     if (!strand.stall.waiting) {
       strand.stall.waiting = true;
+      strand.stall.isPrograms =
+          strand.thread != null && !strand.thread.getName().startsWith("oneheap-");
       strand.stall.sinceNanos = clock.getAsLong();
       strand.waiter.holderSeenNanos = strand.stall.sinceNanos;
       strand.stall.place = stalled.size();
@@ -46,8 +56,14 @@ public final class Stalls {
     return !isOverdue(strand);
   }
 
+  @SuppressWarnings("EnumOrdinal")
   public void done(Strand strand) {
     if (strand.stall.waiting) {
+      if (strand.stall.isPrograms) {
+        ended[strand.stall.cause.ordinal()]++;
+        endedNanos[strand.stall.cause.ordinal()] += clock.getAsLong() - strand.stall.sinceNanos;
+      }
+      strand.stall.cause = Stall.Cause.OTHER;
       strand.stall.waiting = false;
       strand.stall.endsWithService = false;
       Strand last = stalled.remove(stalled.size() - 1);
@@ -56,6 +72,15 @@ public final class Stalls {
         stalled.set(last.stall.place, last);
       }
     }
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  public NodeStatistics.Waits ended(Stall.Cause cause) {
+    return new NodeStatistics.Waits(ended[cause.ordinal()], endedNanos[cause.ordinal()] / 1e9);
+  }
+
+  public Iterable<Strand> strands() {
+    return stalled;
   }
 
   public void wakeAll() {

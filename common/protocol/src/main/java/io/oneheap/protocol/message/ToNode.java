@@ -13,6 +13,7 @@ public interface ToNode
     extends SessionMessages.ToNode,
         CommitMessages.ToNode,
         LockMessages.ToNode,
+        HolderMessages.ToNode,
         CopyMessages.ToNode,
         CoverMessages.ToNode,
         ResumeMessages.ToNode,

@@ -9,6 +9,7 @@ public final class ToNodeCodec extends FrameWriter
         SessionCodec.ToNodeWriter,
         CommitCodec.ToNodeWriter,
         LockCodec.ToNodeWriter,
+        HolderCodec.ToNodeWriter,
         CopyCodec.ToNodeWriter,
         CoverCodec.ToNodeWriter,
         ResumeCodec.ToNodeWriter,
@@ -28,6 +29,7 @@ public final class ToNodeCodec extends FrameWriter
       case Tags.SESSION -> SessionCodec.readToNode(tag, in, to);
       case Tags.COMMIT -> CommitCodec.readToNode(tag, in, to);
       case Tags.LOCK -> LockCodec.readToNode(tag, in, to);
+      case Tags.HOLDER -> HolderCodec.readToNode(tag, in, to);
       case Tags.COPY -> CopyCodec.readToNode(tag, in, to);
       case Tags.COVER -> CoverCodec.readToNode(tag, in, to);
       case Tags.RESUME -> ResumeCodec.readToNode(tag, in, to);

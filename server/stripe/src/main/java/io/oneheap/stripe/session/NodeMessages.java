@@ -463,6 +463,18 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void whoHolds(long lock) {
+    MemberNode asker = session.welcomedNode().member;
+    active().survey.askHolders(asker, lock);
+  }
+
+  @Override
+  public void holdDescribed(long lock, long asker, String description) {
+    MemberNode holder = session.welcomedNode().member;
+    active().survey.tell(asker, lock, holder, description);
+  }
+
+  @Override
   public void leave() {
     AdmittedNode leaver = session.welcomedNode();
     leaver.member.coverLimit = 0; // It has shown its highest stamp, and reads no more.

@@ -1,21 +1,26 @@
 package io.oneheap.stripe.session;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.operator.Reply;
 import io.oneheap.stripe.locks.LockTable;
+import io.oneheap.stripe.locks.NodeLocks;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts an operator's question to every node, and passes on each answer as it comes. Only the
- * operator waits, so a node that never answers costs the active nothing.
+ * operator waits, so a node that never answers costs the active nothing. A node's question to a
+ * lock's holders goes the same way.
  */
 final class NodeSurvey {
   private static final int OPEN_AT_ONCE = 64;
+  private static final int HOLDERS_ASKED = 8;
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   private final Collection<AdmittedNode> nodes;
@@ -34,10 +39,7 @@ final class NodeSurvey {
   List<Reply.Node> begin(Connection operator, boolean threads) {
     operators[place(++lastTicket)] = operator;
     for (AdmittedNode node : nodes) {
-      NodeStream stream = streamTo(node);
-      if (stream != null && stream.outbox.hasRoom()) {
-        stream.outbox.now().inspect(lastTicket, threads);
-      }
+      sendIfRoom(node.member, to -> to.inspect(lastTicket, threads));
     }
     return members();
   }
@@ -50,14 +52,41 @@ final class NodeSurvey {
                     node.member.incarnation,
                     node.member.name,
                     node.release,
-                    streamTo(node) != null,
+                    streamTo(node.member) != null,
                     node.locks.grantCount(),
                     node.locks.requestCount()))
         .toList();
   }
 
-  private static @Nullable NodeStream streamTo(AdmittedNode node) {
-    return node.member.isLive() ? node.member.stream() : null;
+  private static @Nullable NodeStream streamTo(MemberNode node) {
+    return node.isLive() ? node.stream() : null;
+  }
+
+  private static void sendIfRoom(MemberNode node, Consumer<ToNode> message) {
+    NodeStream stream = streamTo(node);
+    if (stream != null && stream.outbox.hasRoom()) {
+      message.accept(stream.outbox.now());
+    }
+  }
+
+  void askHolders(MemberNode asker, long lock) {
+    locks.holders.grantees(lock).stream()
+        .map(NodeLocks::member)
+        .filter(holder -> holder.incarnation != asker.incarnation)
+        .limit(HOLDERS_ASKED)
+        .forEach(
+            holder -> {
+              sendIfRoom(asker, to -> to.heldBy(lock, holder.name, ""));
+              sendIfRoom(holder, to -> to.describeHold(lock, asker.incarnation));
+            });
+  }
+
+  void tell(long asker, long lock, MemberNode holder, String description) {
+    for (AdmittedNode node : nodes) {
+      if (node.member.incarnation == asker) {
+        sendIfRoom(node.member, to -> to.heldBy(lock, holder.name, description));
+      }
+    }
   }
 
   void answered(MemberNode member, long ticket, Input report) {

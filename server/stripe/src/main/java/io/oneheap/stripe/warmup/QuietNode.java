@@ -19,6 +19,12 @@ abstract class QuietNode implements ToNode {
   public void inspect(long ticket, boolean threads) {}
 
   @Override
+  public void describeHold(long lock, long asker) {}
+
+  @Override
+  public void heldBy(long lock, String node, String description) {}
+
+  @Override
   public void probe(long lock, long ticket) {}
 
   @Override

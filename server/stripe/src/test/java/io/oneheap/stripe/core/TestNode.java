@@ -452,6 +452,12 @@ final class TestNode implements Connection.Listener, ToNode {
   public void rest(long lock, long nanos) {}
 
   @Override
+  public void describeHold(long lock, long asker) {}
+
+  @Override
+  public void heldBy(long lock, String node, String description) {}
+
+  @Override
   public void answersForgotten() {
     heard.add("answers forgotten");
   }

@@ -3,9 +3,11 @@ package io.oneheap.systemtests.monitoring;
 import static io.oneheap.systemtests.monitoring.Operator.list;
 import static io.oneheap.systemtests.monitoring.Operator.text;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
+import io.oneheap.NodeStatistics;
 import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.Browser.Entry;
@@ -14,6 +16,7 @@ import io.oneheap.admin.inspect.Browser.Value;
 import io.oneheap.admin.inspect.LockSurvey;
 import io.oneheap.admin.inspect.Nodes;
 import io.oneheap.admin.inspect.Usage;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.protocol.net.Address;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -143,6 +147,63 @@ class LookingIT {
         .contains("alpha live")
         .noneMatch(node -> node.startsWith("doomed"));
     doomed.process().kill();
+  }
+
+  @Test
+  void aLongWaitIsLoggedOnceWithItsHolderOnAnyNode_andIsTimed() {
+    double secondsBefore = b.call(heap -> heap.statistics().lockWaits().seconds());
+    Pending<Void> holding = a.start(heap -> Depot.named(heap, "halt").keep(Depot.HOSTILE));
+    operator.await(seen -> seen.out().contains("held"), "locks", "halt");
+    Pending<Void> near = a.start(heap -> Depot.named(heap, "halt").visit("near"));
+    Pending<Void> far = b.start(heap -> Depot.named(heap, "halt").visit("far"));
+
+    String id = text(operator.json("object", "halt"), "id");
+    String entry =
+        "\"%s\" has waited [0-9.]+ s for the lock of \\S+Depot .*%s\\R.*Depot.visit.*\\R(?: +at .*\\R)*"
+            + "  %s has the lock, where \"\\?\\[2J\\?{3}\".* has held it for [0-9.]+ s\\R"
+            + "(?: +at .*\\R)*.*Depot.keep";
+    awaitLog(a, entry.formatted("near", id, "This node"));
+    awaitLog(b, entry.formatted("far", id, "The node alpha"));
+
+    a.run(heap -> Depot.GO_ON.release());
+    List.of(holding, near, far).forEach(Pending::get);
+    assertThat(logOf(b)).containsOnlyOnce("\"far\" has waited");
+    double seconds = b.call(heap -> heap.statistics().lockWaits().seconds());
+    assertThat(seconds - secondsBefore).isGreaterThanOrEqualTo(1);
+  }
+
+  @Test
+  void onlyCallsThatWaitAreTimed_eachUnderItsCause() {
+    a.run(heap -> heap.root("timed", () -> new long[][] {new long[100_000]}));
+    b.run(
+        heap -> {
+          long[][] shared = heap.root("timed", () -> new long[0][]);
+          NodeStatistics cold = heap.statistics();
+          assertThat(shared[0][0]).isZero();
+          assertThat(heap.statistics().fetchWaits().count())
+              .isGreaterThan(cold.fetchWaits().count());
+          assertThat(heap.statistics().saveWaits()).isEqualTo(cold.saveWaits());
+
+          List<Lock> locks = List.of(heap.lock("timed"));
+          heap.atomically(locks, () -> shared[0][0]++);
+          NodeStatistics warm = heap.statistics();
+          for (int i = 0; i < 10; i++) {
+            heap.atomically(locks, () -> shared[0][0]++);
+          }
+          assertThat(heap.statistics().saveWaits().count())
+              .isEqualTo(warm.saveWaits().count() + 10);
+          assertThat(heap.statistics().lockWaits().count() - warm.lockWaits().count())
+              .isEqualTo(heap.statistics().grants() - warm.grants());
+        });
+  }
+
+  private static void awaitLog(TestNode node, String pattern) {
+    Await.within(Operator.PATIENCE, () -> Pattern.compile(pattern).matcher(logOf(node)).find());
+    assertThat(logOf(node)).containsPattern(pattern);
+  }
+
+  private static String logOf(TestNode node) {
+    return contentOf(node.process().log().toFile());
   }
 
   @Test

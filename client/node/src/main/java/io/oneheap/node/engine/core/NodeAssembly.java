@@ -37,6 +37,7 @@ import io.oneheap.node.engine.locks.Grants;
 import io.oneheap.node.engine.locks.HotLocks;
 import io.oneheap.node.engine.locks.Locks;
 import io.oneheap.node.engine.locks.Occupants;
+import io.oneheap.node.engine.locks.SlowWaits;
 import io.oneheap.node.engine.moments.Moments;
 import io.oneheap.node.engine.moments.Scans;
 import io.oneheap.node.engine.sections.ObjectAccess;
@@ -49,6 +50,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.ChangeClock;
 import io.oneheap.node.section.Dependents;
 import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.Stall;
 import io.oneheap.node.section.Stalls;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.net.Address;
@@ -74,6 +76,7 @@ final class NodeAssembly {
   final SpanningBatches spanning;
   final Batches batches;
   final Occupants occupants;
+  final SlowWaits slowWaits;
   final Grants grants;
   final Locks locks;
   final HotLocks hotLocks;
@@ -111,6 +114,7 @@ final class NodeAssembly {
     copies = new Copies(memberships, cache, subscriptions, this::versionFor);
     watches = new Watches(memberships, checks);
     occupants = new Occupants(clock);
+    slowWaits = new SlowWaits(stalls, memberships, occupants);
     recent =
         new RecentChanges(cache, settings.cacheBytes(), changes, memberships, occupants.strands());
     CallCheck callCheck = new CallCheck(memberships, cache, copies, recent);
@@ -233,6 +237,9 @@ final class NodeAssembly {
         executors.served(),
         offers.shipped(),
         speculations.saved(),
+        stalls.ended(Stall.Cause.LOCK),
+        stalls.ended(Stall.Cause.FETCH),
+        stalls.ended(Stall.Cause.SAVE),
         hotLocks.samples());
   }
 
@@ -261,6 +268,7 @@ final class NodeAssembly {
       executors.tick();
       grants.tick();
       occupants.tick();
+      slowWaits.tick();
       recent.tick();
       hotLocks.tick(clock.getAsLong());
     }

@@ -19,6 +19,7 @@ import io.oneheap.node.engine.locks.KeptGrants;
 import io.oneheap.node.engine.locks.LastCalls;
 import io.oneheap.node.engine.locks.Occupants;
 import io.oneheap.node.engine.locks.Probes;
+import io.oneheap.node.engine.locks.SlowWaits;
 import io.oneheap.node.engine.moments.MomentLostException;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.engine.sections.Lanes;
@@ -34,13 +35,15 @@ import io.oneheap.node.section.Hold;
 import io.oneheap.node.section.Parents;
 import io.oneheap.node.section.Patience;
 import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.Stall;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
-import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.message.ToStripe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -332,6 +335,10 @@ public final class NodeCore {
     node.conflicts.names = names;
   }
 
+  public Names names() {
+    return node.conflicts.names;
+  }
+
   public HotLocks hotLocks() {
     return node.hotLocks;
   }
@@ -411,7 +418,7 @@ public final class NodeCore {
           checks.mayGoOn(strand, memberships.everyStripe()) && node.draftWaits.mayPin(strand)
               ? node.scans.scan(strand, map, afterBucket, limit, trail)
               : null;
-      checks.finish(strand, page != null);
+      checks.finish(strand, Stall.Cause.FETCH, page != null);
       return page;
     } catch (HeapException | MomentLostException e) {
       node.scans.stopWaiting(strand);
@@ -513,11 +520,12 @@ public final class NodeCore {
     return node.occupants;
   }
 
-  public void inspected(Occupants.Question question, Input report) {
-    memberships
-        .get(question.stripe())
-        .link
-        .sendUpkeep(stripe -> stripe.inspected(question.ticket(), report));
+  public SlowWaits slowWaits() {
+    return node.slowWaits;
+  }
+
+  public void answer(Occupants.Question question, Consumer<ToStripe> answer) {
+    memberships.get(question.stripe()).link.sendUpkeep(answer);
   }
 
   public void tick() {

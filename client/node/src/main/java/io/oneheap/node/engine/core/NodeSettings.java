@@ -20,6 +20,7 @@ import java.util.List;
  * @param timeLimit how long a call waits with no server before it throws
  * @param connectLimit how long the first connection may take
  * @param name a label that operators see
+ * @param slowWait how long a wait lasts before it is logged
  */
 public record NodeSettings(
     List<Address> servers,
@@ -27,7 +28,19 @@ public record NodeSettings(
     Duration timeLimit,
     Duration connectLimit,
     String name,
-    Security security) {
+    Security security,
+    Duration slowWait) {
+  private static final Duration SLOW_WAIT = Duration.ofSeconds(1);
+
+  public NodeSettings(
+      List<Address> servers,
+      long cacheBytes,
+      Duration timeLimit,
+      Duration connectLimit,
+      String name,
+      Security security) {
+    this(servers, cacheBytes, timeLimit, connectLimit, name, security, SLOW_WAIT);
+  }
 
   /** Reads this process's settings, with their defaults. */
   public static NodeSettings load() {
@@ -41,7 +54,8 @@ public record NodeSettings(
           given.find(Setting.TIMEOUT).orElse(Duration.ofSeconds(30)),
           given.find(Setting.CONNECT_TIMEOUT).orElse(Duration.ofSeconds(10)),
           given.find(Setting.NODE_NAME).orElseGet(NodeSettings::processName),
-          security);
+          security,
+          given.find(Setting.SLOW_WAIT).orElse(SLOW_WAIT));
     } catch (SettingsException e) {
       throw new HeapSetupException(String.valueOf(e.getMessage()));
     }

@@ -451,7 +451,19 @@ final class StripeReceiver implements ToNode {
   @Override
   public void inspect(long ticket, boolean threads) {
     link.expectActive();
-    node.occupants.onQuestion(new Occupants.Question(membership.stripe, ticket, threads));
+    node.occupants.onQuestion(new Occupants.ForReport(membership.stripe, ticket, threads));
+  }
+
+  @Override
+  public void describeHold(long lock, long asker) {
+    link.expectActive();
+    node.occupants.onQuestion(new Occupants.ForHold(membership.stripe, lock, asker));
+  }
+
+  @Override
+  public void heldBy(long lock, String holder, String description) {
+    link.expectActive();
+    node.slowWaits.onHeldBy(lock, holder, description);
   }
 
   @Override

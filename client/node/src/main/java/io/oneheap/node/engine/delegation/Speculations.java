@@ -27,6 +27,7 @@ import io.oneheap.node.section.SectionChecks;
 import io.oneheap.node.section.ShippedReads;
 import io.oneheap.node.section.SpeculatedObject;
 import io.oneheap.node.section.Speculation;
+import io.oneheap.node.section.Stall;
 import io.oneheap.node.section.Stalls;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Answers;
@@ -195,7 +196,11 @@ public final class Speculations {
           run.hasAskedForCopy
               ? copies.isFetchingFor(strand, handle)
               : unsaved != null && !strand.stall.isWaiting();
-      isOver = checks.finish(strand, checks.mayGoOn(strand, handle) && !waits);
+      isOver =
+          checks.finish(
+              strand,
+              run.hasAskedForCopy ? Stall.Cause.FETCH : Stall.Cause.SAVE,
+              checks.mayGoOn(strand, handle) && !waits);
       return isOver;
     } finally {
       if (isOver) {
@@ -317,6 +322,7 @@ public final class Speculations {
   private @Nullable Verdict awaitResult(
       Strand strand, Speculation run, Batch batch, String section) {
     if (!batch.isSettled() && !memberships.isStopped() && stalls.mayWait(strand)) {
+      strand.stall.cause = Stall.Cause.SAVE;
       batch.wakeWhenSettled(strand.waiter);
       return null;
     }

@@ -28,8 +28,16 @@ public final class Occupants {
   /** Only a listed strand may use lanes, so one that has often locked stays for this long. */
   private static final int MAX_IDLE_TICKS = 20;
 
+  /** Something that a stripe has asked. */
+  public sealed interface Question {
+    int stripe();
+  }
+
   /** An operator's question, and whether it is about threads too. */
-  public record Question(int stripe, long ticket, boolean threads) {}
+  public record ForReport(int stripe, long ticket, boolean threads) implements Question {}
+
+  /** Another node's question about a lock that it has long waited for. */
+  public record ForHold(int stripe, long lock, long asker) implements Question {}
 
   /** What a strand held and awaited at one instant. An executor between runs has no thread. */
   public record Sighting(@Nullable Thread thread, List<Use> uses) {}
@@ -125,6 +133,23 @@ public final class Occupants {
 
   void forEachHold(Consumer<Hold> action) {
     strands.forEach(strand -> strand.holds.snapshot().forEach(action));
+  }
+
+  public @Nullable Sighting oldestHolderOf(long lock) {
+    long nowNanos = clock.getAsLong();
+    Sighting oldest = null;
+    for (Strand strand : strands) {
+      for (Hold hold : strand.holds.snapshot()) {
+        long ageNanos = nowNanos - hold.sinceNanos;
+        if (hold.lock.handle.id() == lock
+            && (oldest == null || ageNanos > oldest.uses().get(0).ageNanos())) {
+          oldest =
+              new Sighting(
+                  strand.thread, List.of(use(hold.lock.handle, hold.mode, true, ageNanos)));
+        }
+      }
+    }
+    return oldest;
   }
 
   public List<Sighting> sightings() {

@@ -18,6 +18,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Parents;
 import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.Stall;
 import io.oneheap.node.section.Stalls;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Limits;
@@ -142,7 +143,7 @@ public final class ObjectAccess {
         unsuited.wakeWhenSettled(strand.waiter);
         version = null;
       }
-      if (!checks.finish(strand, version != null)) {
+      if (!checks.finish(strand, Stall.Cause.FETCH, version != null)) {
         strand.fetched = null; // After a lapse it could be any age.
         if (strand.shipped != null) {
           strand.shipped.fetched.add(handle);

@@ -20,6 +20,7 @@ import io.oneheap.node.section.Hold;
 import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Seal;
 import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.Stall;
 import io.oneheap.node.section.Stalls;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
@@ -296,6 +297,7 @@ public final class Sections {
       throw stalls.giveUp(strand);
     } else if (newest != null && !memberships.isStopped() && stalls.mayWait(strand)) {
       newest.wakeWhenSettled(strand.waiter);
+      strand.stall.cause = Stall.Cause.SAVE;
       strand.section.awaitingResult = true;
       if (strand.isBehindLock() && strand.readView().keepsItsMoment()) {
         locks.inherit(strand);
