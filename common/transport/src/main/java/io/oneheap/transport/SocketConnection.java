@@ -1,5 +1,7 @@
 package io.oneheap.transport;
 
+import java.nio.channels.SocketChannel;
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -28,7 +30,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One socket. Only its loop reads it, closes it or calls the listener. */
+/** One socket. Only its loop closes it or calls the listener. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class SocketConnection extends ChannelInboundHandlerAdapter
     implements Connection, TlsLayer.Owner {
@@ -45,13 +47,19 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
 
   private static final int RETRY_MILLIS = 2;
 
+  /** What is read ahead waits on the Java heap, so it is little. */
+  private static final ThreadLocal<ByteBuffer> AHEAD =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(16 << 10));
+
   private final EventLoop loop;
   private final Listener listener;
-  private final Executor writer;
+  private final SocketWork work;
   private final FrameMemory frameMemory;
   private final Security security;
   private final Handshakers handshakes;
   private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
+  private final ReadAhead ahead = new ReadAhead(this::readAhead, this::readFailed);
+  private final Frames frames;
   private volatile String host = "";
   private volatile @Nullable Party certified;
   private volatile boolean closing;
@@ -60,17 +68,17 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
   private @Nullable NioSocketChannel channel;
   private @Nullable Dialler dialler;
   private boolean ended;
+  private boolean hasDelivered;
 
   /** What to do on a caller's first frame. Null after it, and if this side dialled. */
   private volatile @Nullable Runnable onGreeting;
 
   private long reads;
 
-  /** The socket is written by tasks given to {@code writer}, on any thread. */
   SocketConnection(
       EventLoop loop,
       Listener listener,
-      Executor writer,
+      SocketWork work,
       FrameMemory frameMemory,
       Security security,
       Handshakers handshakes) {
@@ -78,8 +86,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     this.handshakes = handshakes;
     this.loop = loop;
     this.listener = listener;
-    this.writer = writer;
+    this.work = work;
     this.frameMemory = frameMemory;
+    this.frames = new Frames();
   }
 
   void accept(NioSocketChannel socket, Runnable greeted) {
@@ -97,7 +106,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
       tls = new TlsLayer(security, dialled, handshakes, this);
       socket.pipeline().addLast(tls);
     }
-    socket.pipeline().addLast(new Frames(), this);
+    socket.pipeline().addLast(frames, this);
   }
 
   /** Looking up a name blocks, so it happens on {@code resolver}. */
@@ -242,10 +251,52 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
   @Override
   public void channelActive(ChannelHandlerContext context) {
     UnaryOperator<ByteBuf> seal = tls == null ? UnaryOperator.identity() : tls::seal;
+    Executor writer = write -> work.write(this, write);
     sender =
         new Sender((NioSocketChannel) context.channel(), frameMemory, seal, writer, this::close);
     if (!closing && tls == null) {
       listener.opened(this);
+    }
+  }
+
+  boolean isClosing() {
+    return closing;
+  }
+
+  /** Reads what has arrived, without waiting for the loop to notice it. */
+  void readNow() {
+    NioSocketChannel socket = Objects.requireNonNull(channel);
+    if (!closing && socket.isOpen() && socket.config().isAutoRead()) {
+      socket.unsafe().read();
+    }
+  }
+
+  /** Strangers and unfinished frames are read by the loop, which bounds what they may buffer. */
+  private boolean isReadAhead() {
+    return ahead.isOpen()
+        || (hasDelivered
+            && !closing
+            && frames.isBetweenFrames()
+            && (tls == null || tls.isBetweenRecords())
+            && work.takesRead(this, ahead));
+  }
+
+  private Runnable readAhead() throws IOException {
+    NioSocketChannel socket = Objects.requireNonNull(channel);
+    ByteBuffer buffer = AHEAD.get().clear();
+    if (((SocketChannel) socket.unsafe().ch()).read(buffer) < 0) {
+      return socket::close;
+    }
+    byte[] bytes = new byte[buffer.flip().remaining()];
+    buffer.get(bytes);
+    ByteBuf arrived = Unpooled.wrappedBuffer(bytes);
+    return tls != null ? tls.openAhead(arrived) : () -> socket.pipeline().fireChannelRead(arrived);
+  }
+
+  private void readFailed(Throwable cause) {
+    NioSocketChannel socket = Objects.requireNonNull(channel);
+    if (socket.isOpen()) {
+      socket.pipeline().fireExceptionCaught(cause).close();
     }
   }
 
@@ -254,6 +305,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
       close();
     } else {
       listener.received(this, frame);
+      hasDelivered = true;
       Runnable greeted = onGreeting;
       if (greeted != null && !closing) {
         onGreeting = null;
@@ -301,6 +353,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
 
     Frames() {
       setCumulator(frameMemory);
+    }
+
+    boolean isBetweenFrames() {
+      return actualReadableBytes() == 0;
     }
 
     @Override
@@ -374,7 +430,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** Reads in small steps until the caller has greeted. */
+  /** Reads in small steps until the caller has greeted, and nothing that is read ahead. */
   private final class ReadSizes extends AdaptiveRecvByteBufAllocator {
     ReadSizes() {
       super(1 << 10, 16 << 10, Limits.FRAME_TARGET_BYTES);
@@ -386,6 +442,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
       return new DelegatingHandle(super.newHandle()) {
         @Override
         public ByteBuf allocate(ByteBufAllocator memory) {
+          if (isReadAhead()) {
+            return Unpooled.EMPTY_BUFFER;
+          }
           return onGreeting == null ? super.allocate(memory) : memory.ioBuffer(GREETING_BYTES);
         }
       };

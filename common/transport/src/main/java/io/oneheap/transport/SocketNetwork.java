@@ -71,7 +71,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
    * @throws UncheckedIOException if the port is taken, or the host is not this machine
    */
   public void listen(Address address, Connection.Listener listener) {
-    listen(address, listener, MAX_STRANGERS, loops, Runnable::run);
+    listen(address, listener, MAX_STRANGERS, loops, SocketWork.AT_ONCE);
   }
 
   void listen(
@@ -79,7 +79,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
       Connection.Listener listener,
       int strangers,
       EventLoopGroup readers,
-      Executor writer) {
+      SocketWork work) {
     security.requireAllowed(address);
     Lobby lobby = new Lobby(strangers);
     ChannelFuture bound =
@@ -93,7 +93,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
                   @Override
                   protected void initChannel(NioSocketChannel channel) {
                     new SocketConnection(
-                            channel.eventLoop(), listener, writer, memory, security, handshakes)
+                            channel.eventLoop(), listener, work, memory, security, handshakes)
                         .accept(channel, () -> lobby.leave(channel));
                   }
                 })
@@ -109,13 +109,13 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   @Override
   public Connection dial(Address address, Connection.Listener listener) {
-    return dial(address, listener, loops.next(), Runnable::run);
+    return dial(address, listener, loops.next(), SocketWork.AT_ONCE);
   }
 
   Connection dial(
-      Address address, Connection.Listener listener, EventLoop reader, Executor writer) {
+      Address address, Connection.Listener listener, EventLoop reader, SocketWork work) {
     SocketConnection connection =
-        new SocketConnection(reader, listener, writer, memory, security, handshakes);
+        new SocketConnection(reader, listener, work, memory, security, handshakes);
     connection.dial(address, resolver);
     return connection;
   }

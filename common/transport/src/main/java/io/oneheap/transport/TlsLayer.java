@@ -21,8 +21,8 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One socket's TLS, on the JDK's engine. The loop decrypts, whichever thread writes encrypts, and
- * helper threads do the handshake's arithmetic. Netty's handler would do all writing on the loop,
+ * One socket's TLS, on the JDK's engine. Whichever thread reads decrypts, whichever writes
+ * encrypts, and others do the handshake's arithmetic. Netty's handler would do it all on the loop,
  * which in a server is the thread that limits its speed.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -64,9 +64,9 @@ final class TlsLayer extends ByteToMessageDecoder {
   private volatile @Nullable SSLEngine engine;
   private volatile @Nullable Party peer;
   private volatile boolean failed;
+  private volatile boolean helped = true;
+  private @Nullable ChannelHandlerContext place;
 
-  // Only the loop uses these.
-  private boolean helped = true;
   private boolean secured;
   private long steps;
 
@@ -79,6 +79,7 @@ final class TlsLayer extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    place = context;
     context.fireChannelActive();
     context.executor().schedule(this::limitHandshake, HANDSHAKE_SECONDS, TimeUnit.SECONDS);
     pauseFor(context, this::begin);
@@ -94,14 +95,15 @@ final class TlsLayer extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    while (!failed && !helped && in.readableBytes() >= HEADER_BYTES) {
-      int length = HEADER_BYTES + in.getUnsignedShort(in.readerIndex() + 3);
-      if (length > MAX_RECORD_BYTES) {
-        fail("it sent a TLS record that is too long");
-      } else if (length > in.readableBytes()) {
-        return;
-      } else {
-        open(context, in, length);
+    for (int length; (length = wholeRecordBytes(in)) > 0; ) {
+      ByteBuf plain = context.alloc().buffer(length);
+      try {
+        open(context, in, length, plain);
+        if (plain.isReadable()) {
+          context.fireChannelRead(plain.retain());
+        }
+      } finally {
+        plain.release();
       }
     }
     if (failed) {
@@ -120,21 +122,53 @@ final class TlsLayer extends ByteToMessageDecoder {
     }
   }
 
-  private void open(ChannelHandlerContext context, ByteBuf in, int length) {
+  /** Returns the length of the next record if that can be opened now, or else 0. */
+  private int wholeRecordBytes(ByteBuf in) {
+    if (failed || helped || in.readableBytes() < HEADER_BYTES) {
+      return 0;
+    }
+    int length = HEADER_BYTES + in.getUnsignedShort(in.readerIndex() + 3);
+    if (length > MAX_RECORD_BYTES) {
+      fail("it sent a TLS record that is too long");
+    }
+    return failed || length > in.readableBytes() ? 0 : length;
+  }
+
+  boolean isBetweenRecords() {
+    return actualReadableBytes() == 0;
+  }
+
+  /** Decrypts what follows a whole record, on any thread. Returns what passes it on. */
+  Runnable openAhead(ByteBuf in) {
+    ChannelHandlerContext context = requireNonNull(place);
+    ByteBuf plain = Unpooled.wrappedBuffer(new byte[in.readableBytes()]).clear();
+    for (int length; (length = wholeRecordBytes(in)) > 0; ) {
+      open(context, in, length, plain);
+    }
+    return () -> {
+      if (!context.isRemoved()) {
+        context.fireChannelRead(plain);
+      }
+      if (in.isReadable()) {
+        context.pipeline().fireChannelRead(in);
+      }
+    };
+  }
+
+  /** Adds a record's contents to {@code plain}, which has room for the whole record. */
+  private void open(ChannelHandlerContext context, ByteBuf in, int length, ByteBuf plain) {
     ByteBuffer record = RECORD.get().clear().limit(length);
     in.readBytes(record);
-    ByteBuf plain = context.alloc().buffer(length);
     try {
-      SSLEngineResult result = engine().unwrap(record.flip(), plain.nioBuffer(0, length));
+      SSLEngineResult result =
+          engine().unwrap(record.flip(), plain.nioBuffer(plain.writerIndex(), length));
       if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
         failed = true;
         context.close();
       } else if (record.hasRemaining() || (!secured && result.bytesProduced() > 0)) {
         fail("it sent a TLS record out of turn");
       } else {
-        if (result.bytesProduced() > 0) {
-          context.fireChannelRead(plain.writerIndex(result.bytesProduced()).retain());
-        }
+        plain.writerIndex(plain.writerIndex() + result.bytesProduced());
         if (!secured || result.getHandshakeStatus() != NOT_HANDSHAKING) {
           shakeHands(context);
         }
@@ -142,8 +176,6 @@ final class TlsLayer extends ByteToMessageDecoder {
     } catch (SSLException e) {
       fail(security.explain(e));
       owner.flush(); // The alert.
-    } finally {
-      plain.release();
     }
   }
 

@@ -187,13 +187,13 @@ class SocketNetworkTest {
       TimeUnit.MILLISECONDS.sleep(100);
       assertThat(owner.heard).isEmpty();
       while (owner.heard.size() < 2) {
-        polled.poll(1_000_000);
+        polled.poll(1_000_000, () -> {});
       }
       Connection accepted = owner.next(Connection.class);
       for (int i = 0; i < frames; i++) {
         accepted.send(ByteBuffer.allocate(4).putInt(i).array());
         if (i % 10 == 0) {
-          polled.poll(0);
+          polled.poll(0, () -> {});
         }
       }
       accepted.close();

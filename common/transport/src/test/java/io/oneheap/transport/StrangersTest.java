@@ -120,7 +120,7 @@ class StrangersTest implements Connection.Listener {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - startNanos).isLessThan(60_000_000_000L);
-      network.poll(1_000_000);
+      network.poll(1_000_000, () -> {});
     }
   }
 

@@ -88,10 +88,12 @@ final class CoreLoop implements Executor, AutoCloseable {
     driven.limitArrivals(ServerJvm.arrivingBytes());
     driven.alsoWarnOf(
         () -> Stream.concat(security.warnings().stream(), failures.recent().stream()).toList());
+    // A save would otherwise wait for a whole round of the sockets at each of its steps.
+    Runnable afterInterlude = () -> deliver(() -> {}, 0);
     try {
       while (!stopping.getAsBoolean()) {
         pollStartNanos = System.nanoTime();
-        network.poll(driven.isBehind() ? 0 : tickAtNanos - pollStartNanos);
+        network.poll(driven.isBehind() ? 0 : tickAtNanos - pollStartNanos, afterInterlude);
         if (failure != null) {
           throw new IllegalStateException("An event left the server's state broken", failure);
         }
@@ -110,6 +112,11 @@ final class CoreLoop implements Executor, AutoCloseable {
   }
 
   private void deliver(Runnable event) {
+    deliver(event, PASS_NANOS);
+  }
+
+  /** Runs an event, and then ends the pass if that has lasted {@code passNanos}. */
+  private void deliver(Runnable event, long passNanos) {
     ServerCore driven = core;
     if (driven == null) {
       return;
@@ -121,7 +128,7 @@ final class CoreLoop implements Executor, AutoCloseable {
     try {
       event.run();
       long nowNanos = System.nanoTime();
-      if (nowNanos - passStartNanos >= PASS_NANOS) {
+      if (nowNanos - passStartNanos >= passNanos) {
         endPass(driven, nowNanos - pollStartNanos < TIMED_POLL_NANOS);
       }
     } catch (RuntimeException | Error e) {
@@ -163,14 +170,14 @@ final class CoreLoop implements Executor, AutoCloseable {
     public void opened(Connection connection) {
       deliver(() -> listener.opened(connection));
       if (dialledPeer) {
-        heartbeat.add(connection);
+        addPeer(connection);
       }
     }
 
     @Override
     public void received(Connection connection, byte[] frame) {
       if (startsWith(frame, PEER_GREETING)) {
-        heartbeat.add(connection);
+        addPeer(connection);
       } else if (startsWith(frame, NODE_GREETING)) {
         heartbeat.addNode(connection);
       }
@@ -196,6 +203,11 @@ final class CoreLoop implements Executor, AutoCloseable {
       }
       deliver(() -> listener.closed(connection));
     }
+  }
+
+  private void addPeer(Connection connection) {
+    heartbeat.add(connection);
+    network.makeUrgent(connection);
   }
 
   private static boolean startsWith(byte[] frame, byte[] prefix) {

@@ -9,32 +9,33 @@ import org.junit.jupiter.api.Timeout;
 
 /** Each test hangs if a write is left in the queue. */
 @Timeout(60)
-class WritersTest {
-  private final Writers writers = new Writers("test-write");
+class SocketHelpersTest {
+  private final SocketHelpers helpers = new SocketHelpers("test-socket", 3);
   private final Semaphore done = new Semaphore(0);
 
   @AfterEach
   void stop() {
-    writers.shutdown();
+    helpers.shutdown();
   }
 
   @Test
   void noWriteIsLostAsTheThreadStopsLingering() throws InterruptedException {
     Random random = new Random(1);
     for (int round = 0; round < 1500; round++) {
+      helpers.setLingering(round % 4 > 0);
       int count = 1 + random.nextInt(3);
       for (int i = 0; i < count; i++) {
-        writers.executeAndLinger(done::release);
+        helpers.execute(done::release);
       }
       done.acquire(count);
-      LockSupport.parkNanos(random.nextInt(800_000, 1_100_000));
+      LockSupport.parkNanos(random.nextInt(450_000, 750_000));
     }
   }
 
   @Test
   void aLongWriteHoldsUpNoOther() throws InterruptedException {
     Semaphore end = new Semaphore(0);
-    writers.executeAndLinger(
+    helpers.execute(
         () -> {
           done.release();
           end.acquireUninterruptibly();
@@ -42,7 +43,7 @@ class WritersTest {
     done.acquire();
     Thread.sleep(1);
 
-    writers.executeAndLinger(done::release);
+    helpers.execute(done::release);
 
     done.acquire();
     end.release();
