@@ -1,5 +1,6 @@
 package io.oneheap.transport;
 
+import java.util.List;
 import static io.oneheap.protocol.net.Connection.FRAME_HEADER_BYTES;
 
 import io.netty.buffer.ByteBuf;
@@ -92,9 +93,22 @@ final class Sender {
     frame.restartIn(other);
   }
 
+  void sendAll(List<byte[]> all) {
+    all.forEach(frame -> queue(new Frame(frame, frame.length, false)));
+    startWriting();
+  }
+
   private void send(Frame frame) {
+    queue(frame);
+    startWriting();
+  }
+
+  private void queue(Frame frame) {
     queuedBytes.addAndGet(FRAME_HEADER_BYTES + frame.length);
     frames.add(frame);
+  }
+
+  private void startWriting() {
     if (writing.compareAndSet(false, true)) {
       writer.execute(write);
     }

@@ -146,6 +146,14 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public void sendAll(List<byte[]> all) {
+    Sender open = sender;
+    if (open != null && !closing) {
+      open.sendAll(all);
+    }
+  }
+
+  @Override
   public void sendAndClear(Output frame) {
     Sender open = sender;
     if (open != null && !closing) {

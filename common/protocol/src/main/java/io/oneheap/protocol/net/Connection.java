@@ -1,5 +1,6 @@
 package io.oneheap.protocol.net;
 
+import java.util.List;
 import io.oneheap.protocol.Output;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,11 @@ public interface Connection {
 
   /** Queues a frame, and never blocks. The array must not change afterwards. */
   void send(byte[] frame);
+
+  /** Queues frames so that they leave together, if they can. */
+  default void sendAll(List<byte[]> frames) {
+    frames.forEach(this::send);
+  }
 
   /** Queues what has been written as a frame, and empties the buffer. It may take its array. */
   default void sendAndClear(Output frame) {

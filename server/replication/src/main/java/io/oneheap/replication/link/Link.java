@@ -1,5 +1,6 @@
 package io.oneheap.replication.link;
 
+import java.util.List;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
@@ -123,9 +124,13 @@ public final class Link implements Connection.Listener {
     send(MessageCodec.encode(message));
   }
 
-  public void send(byte[] frame) {
-    if (connection != null && !closed) {
-      connection.send(frame);
+  private void send(byte[] frame) {
+    sendAll(List.of(frame));
+  }
+
+  public void sendAll(List<byte[]> frames) {
+    if (connection != null && !closed && !frames.isEmpty()) {
+      connection.sendAll(frames);
     }
   }
 

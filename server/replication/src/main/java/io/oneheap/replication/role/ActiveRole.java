@@ -1,5 +1,6 @@
 package io.oneheap.replication.role;
 
+import java.util.Objects;
 import io.oneheap.protocol.Input;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.Timing;
@@ -41,6 +42,7 @@ public final class ActiveRole {
   private final boolean unanimous;
   private final BlockBuilder builder;
   private final long markerEnd;
+  private final SaveDelay delay = new SaveDelay();
   private final List<MirrorStream> streams = new ArrayList<>();
 
   /**
@@ -148,6 +150,7 @@ public final class ActiveRole {
     long saved = Math.min(copied, log.forced());
     if (saved >= markerEnd) {
       storage.noteSaved(saved);
+      delay.saved(saved, context.timing().nowNanos());
       storage.identity().setTrust(DiskTrust.WHOLE);
     }
   }
@@ -169,13 +172,15 @@ public final class ActiveRole {
    * Ends the open block, so that it can be written and sent, and returns whether it did. While the
    * last one is unsaved, the disks are mostly busy with it, and one more would only cost a message
    * and a pass on each server. So the block gathers records meanwhile, for two writes' time at
-   * most.
+   * most. If saves are queueing, more blocks would only add to that, so it gathers for longer.
    */
   boolean seal() {
     long gatherNanos = Math.min(2 * log.lastWriteNanos(), LONGEST_BLOCK_NANOS);
     boolean isEarly = context.timing().since(sealedNanos) < gatherNanos;
     if (storage.saved() == log.end()) {
       areSavesPrompt |= isEarly;
+    } else if (context.timing().since(sealedNanos) < delay.averageNanos() / 2) {
+      return false;
     } else if (!isEarly) {
       areSavesPrompt = false;
     } else if (areSavesPrompt || log.isWriting()) { // It does not wait for a distant mirror.
@@ -187,6 +192,7 @@ public final class ActiveRole {
       return false;
     }
     sealedNanos = context.timing().nowNanos();
+    delay.sealed(log.end(), sealedNanos);
     return true;
   }
 
@@ -206,7 +212,7 @@ public final class ActiveRole {
     }
     MirrorStream first = first();
     for (MirrorStream stream : streams) {
-      stream.send(stream == first);
+      stream.send(Objects.requireNonNull(first));
       if (stream.isFollowed()) {
         needs[stream.link().peer()] = stream.needsFrom();
       }

@@ -1,5 +1,7 @@
 package io.oneheap.replication.role;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.StampDates;
@@ -30,8 +32,14 @@ final class MirrorStream {
   /** A mirror that falls this many times the kept log behind is disconnected. */
   private static final int MAX_LAGS = 3;
 
+  /** A mirror that owes an answer for this long may be holding up saves. */
+  private static final long LATE_NANOS = 1_000_000;
+
   /** How long blocks gather for a mirror that no record is waiting for. */
-  private static final long GATHER_NANOS = 1_000_000;
+  private static final long GATHER_NANOS = 5_000_000;
+
+  /** Applying more at once would keep that mirror from stepping in for the other. */
+  private static final int GATHER_BYTES = 32 << 10;
 
   private final ReplicaContext context;
   private final ReplicaStorage storage;
@@ -138,26 +146,42 @@ final class MirrorStream {
     }
   }
 
-  void send(boolean urgent) {
+  private boolean isLate() {
+    return sent() > forced && context.timing().since(progressNanos) >= LATE_NANOS;
+  }
+
+  private boolean mayGather(MirrorStream first) {
+    long unsentBytes = storage.log().end() - sent();
+    return first != this
+        && good
+        && unsentBytes > 0
+        && context.timing().since(sentNanos)
+            < (first.isLate() || unsentBytes > GATHER_BYTES ? LATE_NANOS : GATHER_NANOS);
+  }
+
+  /** Only the {@code first} stream sends each block at once. */
+  void send(MirrorStream first) {
     sendDates();
     if (isFollowed() && needsFrom() < storage.log().start()) {
       link.drop("the log that it needs is gone");
     }
     Timing timing = context.timing();
-    if (!urgent && good && sent() < storage.log().end() && timing.since(sentNanos) < GATHER_NANOS) {
+    if (mayGather(first)) {
       return;
     }
     sentNanos = timing.nowNanos();
+    List<byte[]> blocks = new ArrayList<>();
     while (link.isUp() && sent() - forced < context.settings().windowBytes()) {
       Block block = next();
       if (block == null) {
-        return;
+        break;
       }
       if (block.position() == forced) {
         progressNanos = timing.nowNanos();
       }
-      link.send(block.bytes());
+      blocks.add(block.bytes());
     }
+    link.sendAll(blocks);
   }
 
   void tick() {

@@ -26,7 +26,7 @@ final class Switchover {
 
   void advance() {
     if (!invited) {
-      successor.send(true);
+      successor.send(successor);
       invited = successor.sent() >= logEnd;
       if (invited) {
         successor.link().send(invite);

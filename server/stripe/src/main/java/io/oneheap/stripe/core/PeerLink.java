@@ -1,5 +1,6 @@
 package io.oneheap.stripe.core;
 
+import java.util.List;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.Replica;
@@ -37,6 +38,12 @@ final class PeerLink implements Connection, Connection.Listener {
   public void send(byte[] frame) {
     counters.peerBytesSent += FRAME_HEADER_BYTES + frame.length;
     Objects.requireNonNull(connection).send(frame);
+  }
+
+  @Override
+  public void sendAll(List<byte[]> frames) {
+    frames.forEach(frame -> counters.peerBytesSent += FRAME_HEADER_BYTES + frame.length);
+    Objects.requireNonNull(connection).sendAll(frames);
   }
 
   @Override
