@@ -1,5 +1,7 @@
 package io.oneheap.server;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.settings.ServerJvm;
 import io.oneheap.stripe.warmup.ScratchStripe;
@@ -29,6 +31,11 @@ final class WarmUp {
 
   private static final long LEAST_HEAP_BYTES = 900 << 20;
   private static final long LEAST_CAPACITY_BYTES = 256 << 20;
+
+  /** A wait for a processor shows that real work needs them all, so it earns a longer rest. */
+  private static final int RESTS_PER_WAIT = 8;
+
+  private static final long LONGEST_WAIT_NANOS = 20_000_000;
 
   private static final int TICKS = 1750;
   private static final int TICKS_PER_VIEW = 250;
@@ -103,13 +110,18 @@ final class WarmUp {
 
   private void exercise() throws IOException {
     ScratchStripe stripe = new ScratchStripe(oneOfSeveral);
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     for (int tick = 1; tick < ticks && !cancelled; tick++) {
       long startNanos = System.nanoTime();
+      long startCpuNanos = threads.getCurrentThreadCpuTime();
       stripe.tick();
       if (tick % TICKS_PER_VIEW == 0) {
         stripe.failOver();
       }
-      LockSupport.parkNanos(System.nanoTime() - startNanos); // Half of one processor at most.
+      long tookNanos = System.nanoTime() - startNanos;
+      long waitNanos = tookNanos - (threads.getCurrentThreadCpuTime() - startCpuNanos);
+      // It takes half of one processor at most.
+      LockSupport.parkNanos(tookNanos + RESTS_PER_WAIT * Math.min(waitNanos, LONGEST_WAIT_NANOS));
     }
   }
 

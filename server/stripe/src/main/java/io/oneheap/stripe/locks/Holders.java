@@ -1,5 +1,7 @@
 package io.oneheap.stripe.locks;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import io.oneheap.protocol.Mode;
 import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.member.IdIndex;
@@ -16,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * names the node by its number.
  */
 public final class Holders {
+  private static final int MANY_READERS = 12;
+
   private final IdIndex index = new IdIndex();
   private final Int2ObjectOpenHashMap<NodeLocks> nodes = new Int2ObjectOpenHashMap<>();
+
+  /** Locks whose several holders are known to be readers. One more need not look at them all. */
+  private final LongSet onlyRead = new LongOpenHashSet();
 
   Holders() {}
 
@@ -37,6 +44,7 @@ public final class Holders {
 
   /** Records a grant that a check-in declares. A new active takes millions, on trust. */
   public void claim(NodeLocks node, long lock, Mode mode, long token) {
+    noteMode(lock, mode);
     // The token is the node's, since a later grant may have been lost with its connection.
     Mode recorded = Grant.mode(node.grants.put(lock, Grant.of(token, mode, mode)));
     if (recorded == Mode.NONE) {
@@ -62,11 +70,19 @@ public final class Holders {
     if (sole != IdIndex.SEVERAL) {
       return writes(sole, lock);
     }
-    // Several holders need not be readers: a node that rejoins may claim what its old self has.
-    for (int number : index.numbers(lock)) {
+    return !onlyRead.contains(lock) && hasOtherWriter(node, lock);
+  }
+
+  /** Several holders need not be readers: a node that rejoins may claim what its old self has. */
+  private boolean hasOtherWriter(NodeLocks node, long lock) {
+    int[] numbers = index.numbers(lock);
+    for (int number : numbers) {
       if (number != node.number() && writes(number, lock)) {
         return true;
       }
+    }
+    if (numbers.length >= MANY_READERS && node.mode(lock) != Mode.WRITE) {
+      onlyRead.add(lock);
     }
     return false;
   }
@@ -75,7 +91,14 @@ public final class Holders {
     return node(number).mode(lock) == Mode.WRITE;
   }
 
+  private void noteMode(long lock, Mode mode) {
+    if (mode == Mode.WRITE && !onlyRead.isEmpty()) {
+      onlyRead.remove(lock);
+    }
+  }
+
   void grant(NodeLocks node, long lock, Mode mode, long token) {
+    noteMode(lock, mode);
     node.grants.put(lock, Grant.of(token, mode, mode));
     index.add(lock, node.number());
   }
@@ -83,6 +106,9 @@ public final class Holders {
   void remove(NodeLocks node, long lock) {
     node.grants.remove(lock);
     index.remove(lock, node.number());
+    if (!onlyRead.isEmpty() && index.sole(lock) != IdIndex.SEVERAL) {
+      onlyRead.remove(lock);
+    }
   }
 
   /** Forgets a node that has no grants left. */

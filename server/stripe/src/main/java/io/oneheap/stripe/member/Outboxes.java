@@ -25,6 +25,14 @@ public final class Outboxes {
   /** A body of this size is not copied while too much waits for all nodes together. */
   private static final long LARGE_BODY_BYTES = 1 << 20;
 
+  /**
+   * With many nodes, frames that only a tick sends would be a third of all packets. So a message
+   * that nobody waits for gets one more tick to find a frame, for each so many nodes.
+   */
+  private static final int NODES_PER_TICK = 32;
+
+  private static final int MAX_TICKS = 4;
+
   /** Those that had more than the least room queued, when last seen. */
   private final Set<Outbox> loaded = new LinkedHashSet<>();
 
@@ -37,6 +45,7 @@ public final class Outboxes {
   private final ArrayDeque<Outbox> dueNow = new ArrayDeque<>();
   private final ArrayDeque<Outbox> dueAtTick = new ArrayDeque<>();
   private final Counters counters;
+  private int open;
 
   public Outboxes(Counters counters, long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -44,6 +53,7 @@ public final class Outboxes {
   }
 
   public Outbox open(Connection connection, Runnable onOverflow) {
+    open++;
     return new Outbox(connection, onOverflow);
   }
 
@@ -68,9 +78,14 @@ public final class Outboxes {
     for (int left = awaitingRoom.size(); left > 0; left--) {
       awaitingRoom.remove().run();
     }
-    for (Outbox outbox = dueAtTick.poll(); outbox != null; outbox = dueAtTick.poll()) {
-      outbox.isDueAtTick = false;
-      outbox.makeDueNow();
+    for (int left = dueAtTick.size(); left > 0; left--) {
+      Outbox outbox = dueAtTick.remove();
+      outbox.isDueAtTick = !outbox.codec.isEmpty() && --outbox.ticksLeft > 0;
+      if (outbox.isDueAtTick) {
+        dueAtTick.add(outbox);
+      } else {
+        outbox.makeDueNow();
+      }
     }
   }
 
@@ -94,6 +109,7 @@ public final class Outboxes {
     private boolean isClosed;
     private boolean isDueNow;
     private boolean isDueAtTick;
+    private int ticksLeft;
 
     private Outbox(Connection connection, Runnable onOverflow) {
       this.connection = connection;
@@ -107,8 +123,11 @@ public final class Outboxes {
       return codec;
     }
 
-    /** Takes a message that rides on the next frame, or leaves at the next tick. */
+    /** Takes a message that rides on the next frame, or leaves within a few ticks. */
     public ToNode soon() {
+      if (codec.isEmpty()) {
+        ticksLeft = Math.min(1 + open / NODES_PER_TICK, MAX_TICKS);
+      }
       if (!isDueAtTick) {
         isDueAtTick = true;
         dueAtTick.add(this);
@@ -130,6 +149,7 @@ public final class Outboxes {
 
     /** What is still queued is dropped with the connection. */
     public void close() {
+      open -= isClosed ? 0 : 1;
       isClosed = true;
       countQueued();
     }
