@@ -1,9 +1,5 @@
 package io.oneheap.transport;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.ResourceLeakDetector;
@@ -11,6 +7,10 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 

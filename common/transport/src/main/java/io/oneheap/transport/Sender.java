@@ -1,6 +1,5 @@
 package io.oneheap.transport;
 
-import java.util.List;
 import static io.oneheap.protocol.net.Connection.FRAME_HEADER_BYTES;
 
 import io.netty.buffer.ByteBuf;
@@ -10,6 +9,7 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;

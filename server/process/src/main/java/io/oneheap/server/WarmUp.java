@@ -1,12 +1,12 @@
 package io.oneheap.server;
 
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.settings.ServerJvm;
 import io.oneheap.stripe.warmup.ScratchStripe;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.oneheap.protocol.net;
 
-import java.util.List;
 import io.oneheap.protocol.Output;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One end of an ordered stream of frames. A break loses only a suffix of what was sent. */

@@ -1,6 +1,5 @@
 package io.oneheap.replication.link;
 
-import java.util.List;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
@@ -15,6 +14,7 @@ import io.oneheap.replication.link.Message.Pong;
 import io.oneheap.replication.link.Message.Replaced;
 import io.oneheap.replication.link.Message.State;
 import io.oneheap.replication.link.Message.Whereabouts;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

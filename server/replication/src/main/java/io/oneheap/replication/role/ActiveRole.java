@@ -1,6 +1,5 @@
 package io.oneheap.replication.role;
 
-import java.util.Objects;
 import io.oneheap.protocol.Input;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.Timing;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.oneheap.replication.role;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.StampDates;
@@ -17,6 +15,8 @@ import io.oneheap.replication.link.Message.Start;
 import io.oneheap.replication.log.Log;
 import io.oneheap.replication.snapshot.Snapshots;
 import io.oneheap.replication.storage.ReplicaStorage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

@@ -35,7 +35,8 @@ public final class Incarnation {
 
   /** Returns whether any of these unconfirmed batches was refused. */
   public boolean hasRefusedAny(List<Long> batches) {
-    return !batches.isEmpty() && !unconfirmed.isEmpty()
+    return !batches.isEmpty()
+        && !unconfirmed.isEmpty()
         && unconfirmed.stream().anyMatch(refused -> batches.contains(refused.batch()));
   }
 

@@ -1,10 +1,10 @@
 package io.oneheap.stripe.core;
 
-import java.util.List;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.Replica;
 import io.oneheap.stripe.metrics.Counters;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.oneheap.stripe.locks;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import io.oneheap.protocol.Mode;
 import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.member.IdIndex;
 import io.oneheap.stripe.member.MemberNode;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;

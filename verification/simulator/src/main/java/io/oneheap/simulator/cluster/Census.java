@@ -31,6 +31,7 @@ public final class Census {
           "Slots.references",
           "Guesses.scores",
           "Grants.all",
+          "Holders.onlyRead",
           "LockLog.numbers",
           "ChangedSlots.pairs",
           "KeptLocks.recent",
