@@ -1,18 +1,13 @@
 package io.oneheap.stripe.commit;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
-import java.util.Deque;
-import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last change to each slot of the objects that slow sections have read, among the batches that
@@ -22,26 +17,8 @@ import java.util.List;
 final class KeptLocks {
   private static final int FILTER_BITS = 1 << 18;
 
-  /** The slots of one object whose last changes have been met. */
-  private static final class Met {
-    final Int2IntMap bitsByRun = new Int2IntOpenHashMap(1);
-    boolean isResized;
-
-    /** Returns whether an earlier change still counts. */
-    boolean add(long group) {
-      if (isResized) {
-        return false;
-      } else if (group == ChangedSlots.RESIZE || group == ChangedSlots.UNLISTED) {
-        isResized = group == ChangedSlots.RESIZE;
-        return true;
-      }
-      int before = bitsByRun.get(ChangedSlots.runOf(group));
-      bitsByRun.put(ChangedSlots.runOf(group), before | (int) group);
-      return ((int) group & ~before) != 0;
-    }
-  }
-
-  private record Batch(LockLog.Entry entry, LongList pairs) {}
+  /** Enough to have sifted one half of the history well before the next leaves. */
+  private static final int STEPS_PER_BATCH = 3;
 
   private final int maxNumbers;
 
@@ -51,10 +28,16 @@ final class KeptLocks {
   /** The same for those that were named before. */
   Long2LongMap earlier = new Long2LongOpenHashMap();
 
+  /** Up to date only after {@link #finishAbsorbing}, as is {@link #droppedThrough}. */
   LockLog log = new LockLog(0);
 
   /** Changes up to this stamp may have been dropped for want of room. */
   long droppedThrough;
+
+  private @Nullable Sifting sifting;
+
+  /** The objects that were named too late for that. */
+  private final LongSet namedLate = new LongOpenHashSet();
 
   KeptLocks(int maxNumbers) {
     this.maxNumbers = maxNumbers;
@@ -68,8 +51,12 @@ final class KeptLocks {
   void keep(long id, long stamp) {
     long since = Math.min(stamp, since(id));
     if (recent.size() >= maxNumbers / 4 && !isRecent(id)) {
+      finishAbsorbing();
       earlier = recent;
       recent = new Long2LongOpenHashMap();
+    }
+    if (sifting != null && since(id) == Long.MAX_VALUE) {
+      namedLate.add(id);
     }
     recent.put(id, since);
   }
@@ -83,58 +70,40 @@ final class KeptLocks {
     return afterStamp >= Math.max(since(id), droppedThrough);
   }
 
-  /** Takes what it needs of batches that are leaving the history. */
+  /** Begins to take what it needs of batches that leave the history. The last have been taken. */
   void absorb(LockLog leaving) {
     if (recent.isEmpty()) {
       return;
     }
-    Long2ObjectMap<Met> met = new Long2ObjectOpenHashMap<>();
-    Deque<Batch> batches = new ArrayDeque<>();
-    BitSet filter = new BitSet(FILTER_BITS);
+    BitSet filter = new BitSet(FILTER_BITS); // It spares most objects the look-ups.
     recent.keySet().forEach((long id) -> filter.set(bitOf(id)));
     earlier.keySet().forEach((long id) -> filter.set(bitOf(id)));
-    int room = maxNumbers;
-    for (LockLog source : List.of(leaving, log)) {
-      int end = source.size();
-      while (end > 0 && room > 0) {
-        LockLog.Entry entry = source.endingAt(end);
-        LongList pairs = mayBeKept(entry, filter) ? lastChangesIn(entry, met) : LongList.of();
-        if (!pairs.isEmpty()) {
-          batches.addFirst(new Batch(entry, pairs));
-          room -= pairs.size() + (entry.end - entry.pairsEnd) + entry.locks().size();
-        }
-        end = entry.locksAt;
-      }
-      droppedThrough = Math.max(droppedThrough, source.highestBefore(end));
-    }
-    log = new LockLog(0);
-    batches.forEach(each -> log.add(each.entry.stamp(), each.entry.locks(), each.pairs));
+    LongPredicate isKept =
+        id -> filter.get(bitOf(id)) && since(id) != Long.MAX_VALUE && !namedLate.contains(id);
+    sifting = new Sifting(isKept, maxNumbers, leaving, log);
   }
 
-  /** Requests wait while tens of thousands of batches leave, and few of those matter. */
-  private static boolean mayBeKept(LockLog.Entry entry, BitSet filter) {
-    for (int at = entry.pairsAt; at < entry.pairsEnd; at += 2) {
-      if (filter.get(bitOf(entry.idAt(at)))) {
-        return true;
+  /** Follows each new batch. */
+  void absorbALittle() {
+    absorbFor(STEPS_PER_BATCH);
+  }
+
+  void finishAbsorbing() {
+    absorbFor(Integer.MAX_VALUE);
+  }
+
+  private void absorbFor(int steps) {
+    for (int left = steps; left > 0 && sifting != null; left--) {
+      if (!sifting.step()) {
+        log = sifting.result;
+        droppedThrough = Math.max(droppedThrough, sifting.droppedThrough);
+        sifting = null;
+        namedLate.clear();
       }
     }
-    return false;
   }
 
   private static int bitOf(long id) {
     return (int) HashCommon.mix(id) & (FILTER_BITS - 1);
-  }
-
-  private LongList lastChangesIn(LockLog.Entry entry, Long2ObjectMap<Met> met) {
-    LongList pairs = new LongArrayList(0);
-    for (int at = entry.pairsAt; at < entry.pairsEnd; at += 2) {
-      long id = entry.idAt(at);
-      if (since(id) != Long.MAX_VALUE
-          && met.computeIfAbsent(id, first -> new Met()).add(entry.groupAt(at))) {
-        pairs.add(id);
-        pairs.add(entry.groupAt(at));
-      }
-    }
-    return pairs;
   }
 }

@@ -49,8 +49,8 @@ final class LockHistory {
   /** Batches up to this stamp may have left both halves. */
   private long forgottenThrough;
 
-  /** How many of the halves, oldest first, were there when the last snapshot began. */
-  private int lentHalves;
+  /** The half that left last. It is used again once it has been absorbed. */
+  private LockLog spare = new LockLog(0);
 
   /** Takes about a third of {@code javaBytes} at most. */
   LockHistory(long javaBytes) {
@@ -71,21 +71,22 @@ final class LockHistory {
       return;
     }
     if (newer.size() >= numbers) {
+      kept.finishAbsorbing();
       kept.absorb(older);
       forgottenThrough = Math.max(forgottenThrough, older.highest());
-      LockLog next = emptied(older);
+      LockLog next = emptied(spare);
+      spare = older;
       older = newer;
       newer = next;
     }
     newer.add(stamp, premises, changes);
+    kept.absorbALittle();
   }
 
   /** Reuses a half, unless a snapshot may still be reading it, or it is not of the usual size. */
   private LockLog emptied(LockLog half) {
     int capacity = numbers + numbers / 16;
-    boolean isLent = lentHalves > 0;
-    lentHalves -= isLent ? 1 : 0;
-    if (isLent || half.numbers.elements().length != capacity) {
+    if (half.isLent || half.numbers.elements().length != capacity) {
       return new LockLog(capacity);
     }
     half.numbers.clear();
@@ -131,6 +132,7 @@ final class LockHistory {
       byObject.computeIfAbsent(inquiry.unseen.id(), first -> new ArrayList<>()).add(inquiry);
       after = Math.min(after, inquiry.unseen.afterStamp());
     }
+    kept.finishAbsorbing();
     for (LockLog log : List.of(coming, newer, older, kept.log)) {
       tell(byObject, log, after);
     }
@@ -165,7 +167,9 @@ final class LockHistory {
 
   /** Returns what writes each of a snapshot's chunks. They may run later: the logs only grow. */
   List<Consumer<Output>> chunks() {
-    lentHalves = 2;
+    kept.finishAbsorbing();
+    newer.isLent = true;
+    older.isLent = true;
     List<Consumer<Output>> chunks = new ArrayList<>();
     split(chunks, Part.STAMPS, LongArrayList.of(forgottenThrough, kept.droppedThrough));
     split(chunks, Part.NEWER, newer.numbers);

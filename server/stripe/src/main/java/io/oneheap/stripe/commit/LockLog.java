@@ -15,6 +15,9 @@ final class LockLog {
    */
   final LongArrayList numbers;
 
+  /** Whether a snapshot may still be reading it. */
+  boolean isLent;
+
   private final ChangedSlots slots;
 
   LockLog(int expectedSize) {
@@ -84,6 +87,17 @@ final class LockLog {
     numbers.addAll(locks);
     numbers.addAll(pairs);
     end(locks.size(), pairs.size() / 2, stamp, highest);
+  }
+
+  /** Returns false if there is no batch to move. */
+  boolean moveLastTo(LockLog other) {
+    if (size() == 0) {
+      return false;
+    }
+    Entry last = endingAt(size());
+    other.add(last.stamp(), last.locks(), numbers.subList(last.pairsAt, last.pairsEnd));
+    numbers.size(last.locksAt);
+    return true;
   }
 
   private void end(int locks, int pairs, long stamp, long highest) {

@@ -152,6 +152,28 @@ class LockHistoryTest {
     }
   }
 
+  /** Each snapshot has the second history absorb at once all that has left it. */
+  @Test
+  void absorbingLittleByLittleKeepsTheSame() {
+    LockHistory gradual = new LockHistory(1 << 18);
+    LockHistory prompt = new LockHistory(1 << 18);
+    Random random = new Random(1);
+    for (long stamp = 1; stamp < 30_000; stamp++) {
+      long[] named = random.longs(random.nextInt(8) / 7, SHOW, SHOW + 600).toArray();
+      long id = SHOW + random.nextInt(600);
+      int slot = random.nextInt(4) * 20;
+      for (LockHistory each : List.of(gradual, prompt)) {
+        history = each;
+        history.keep(named);
+        add(stamp, id, slot, LOCK);
+      }
+      List<Consumer<Output>> expected = prompt.chunks();
+      if (stamp % 700 == 0) {
+        assertThat(written(gradual.chunks())).isEqualTo(written(expected));
+      }
+    }
+  }
+
   @Test
   void theRightLockIsNotRefusedWhenTooMuchIsToBeKept() {
     history = new LockHistory(1 << 20);
