@@ -87,7 +87,7 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
   /**
    * Passes on all that has arrived. If nothing has, it waits about this long for something.
    *
-   * @param afterInterlude runs whenever it has broken off for tasks and urgent connections
+   * @param afterInterlude runs whenever it has broken off for a task or an urgent frame
    */
   public void poll(long waitNanos, Runnable afterInterlude) {
     ownWrites = writesSincePoll > OWN_WRITES ? 0 : OWN_WRITES;
@@ -123,14 +123,22 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
       if (!read.finish()) {
         reads.add(read);
       } else if (System.nanoTime() - interludeNanos >= INTERLUDE_NANOS) {
-        urgent.forEach(SocketConnection::readNow);
-        loop.runNonBlockingTasks(0);
-        afterInterlude.run();
+        interlude(afterInterlude);
         interludeNanos = System.nanoTime();
       }
     }
     if (reads.size() == begun) {
       Thread.yield();
+    }
+  }
+
+  private void interlude(Runnable after) {
+    boolean hasNews = false;
+    for (SocketConnection connection : urgent) {
+      hasNews |= connection.readNow();
+    }
+    if (loop.runNonBlockingTasks(0) > 0 || hasNews) {
+      after.run();
     }
   }
 

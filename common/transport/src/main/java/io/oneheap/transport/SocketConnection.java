@@ -68,7 +68,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
   private @Nullable NioSocketChannel channel;
   private @Nullable Dialler dialler;
   private boolean ended;
-  private boolean hasDelivered;
+  private long framesDelivered;
 
   /** What to do on a caller's first frame. Null after it, and if this side dialled. */
   private volatile @Nullable Runnable onGreeting;
@@ -271,18 +271,22 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     return closing;
   }
 
-  /** Reads what has arrived, without waiting for the loop to notice it. */
-  void readNow() {
+  /**
+   * Reads what has arrived, without waiting for the loop to notice. Returns whether a frame had.
+   */
+  boolean readNow() {
+    long before = framesDelivered;
     NioSocketChannel socket = Objects.requireNonNull(channel);
     if (!closing && socket.isOpen() && socket.config().isAutoRead()) {
       socket.unsafe().read();
     }
+    return framesDelivered > before;
   }
 
   /** Strangers and unfinished frames are read by the loop, which bounds what they may buffer. */
   private boolean isReadAhead() {
     return ahead.isOpen()
-        || (hasDelivered
+        || (framesDelivered > 0
             && !closing
             && frames.isBetweenFrames()
             && (tls == null || tls.isBetweenRecords())
@@ -313,7 +317,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
       close();
     } else {
       listener.received(this, frame);
-      hasDelivered = true;
+      framesDelivered++;
       Runnable greeted = onGreeting;
       if (greeted != null && !closing) {
         onGreeting = null;

@@ -31,7 +31,7 @@ final class CoreLoop implements Executor, AutoCloseable {
   private static final long TIMED_POLL_NANOS = 50_000_000;
 
   /** A saturated core whose passes are shorter than this on average still has time to spare. */
-  private static final long BACKLOG_NANOS = 150_000;
+  private static final long BACKLOG_NANOS = 110_000;
 
   /** With fewer, a writer that stays awake would be in somebody's way. */
   private static final int PROCESSORS_TO_SPARE_ONE = 4;
