@@ -14,12 +14,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes over the copies and covers that nodes keep from their last connections. A new active hears
  * of millions, so it looks up no object: it goes through the {@link LatestChanges} instead.
  */
 public final class KeptCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptCopies.class);
   private static final int FILTER_BITS = 1 << 19;
 
   private final CopyTracker tracker;
@@ -70,7 +73,10 @@ public final class KeptCopies {
         warming.add(entries[at + RUN]);
       }
     }
-    covers.warm(warming);
+    if (!warming.isEmpty()) {
+      LOG.debug("A node names covers to keep");
+      covers.warm(warming);
+    }
     warming.clear();
   }
 
@@ -82,14 +88,24 @@ public final class KeptCopies {
     NodeCopies node = tracker.of(stream);
     BitSet runs = node.keptRuns;
     node.keptRuns = null;
-    return runs != null
-        && changes.forEachSince(
-            through,
-            id -> {
-              if (runs.get(placeOf(Ids.run(id)))) {
-                tracker.invalidateIfFollowed(node, id);
-              }
-            });
+    long named = node.followed;
+    boolean isComplete =
+        runs != null
+            && changes.forEachSince(
+                through,
+                id -> {
+                  if (runs.get(placeOf(Ids.run(id)))) {
+                    tracker.invalidateIfFollowed(node, id);
+                  }
+                });
+    if (!isComplete) {
+      LOG.debug("A node cannot keep its copies");
+    } else if (node.followed < named) {
+      LOG.debug("A node keeps its copies, but for some that it missed changes to");
+    } else {
+      LOG.debug("A node keeps all its copies");
+    }
+    return isComplete;
   }
 
   private static int placeOf(long run) {

@@ -208,7 +208,7 @@ public final class LockTable {
     }
     serve(lock);
     if (mode == Mode.READ && mayBeUndeclared(lock) && !holders.isHeldAgainst(node, lock, mode)) {
-      node.stream().outbox.now().heldUp(lock);
+      node.sendHeldUp(lock);
     }
   }
 

@@ -9,9 +9,13 @@ import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's grants and requests, and the messages that it is sent about them. */
 public final class NodeLocks {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeLocks.class);
+
   /** A return that holds up its lock until a batch has a saved result. */
   record RidingReturn(long lock, long afterBatch, Exposures exposed) {}
 
@@ -83,6 +87,11 @@ public final class NodeLocks {
   void sendRecallIfIdle(long lock) {
     NodeStream stream = stream();
     stream.submit(() -> stream.outbox.now().recallIfIdle(lock));
+  }
+
+  void sendHeldUp(long lock) {
+    LOG.debug("A reader is held up by a missing node");
+    stream().outbox.now().heldUp(lock);
   }
 
   void sendLent(long lock) {
