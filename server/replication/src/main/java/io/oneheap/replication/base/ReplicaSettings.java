@@ -10,8 +10,7 @@ package io.oneheap.replication.base;
  * @param windowBytes how much a mirror may have been sent and not yet have forced
  * @param lagBytes how much log is kept for a mirror that is behind, or twice the snapshot if more
  * @param snapshotAfterBytes how much log calls for a snapshot, or the last one's size if more
- * @param snapshotBytesPerSecond the fastest pace of writing a snapshot, and of a mirror's catching
- *     up
+ * @param snapshotBytesPerSecond the pace of sending a snapshot, and the fastest of writing one
  * @param lowDiskBytes the free space below which the status warns
  */
 public record ReplicaSettings(

@@ -13,7 +13,6 @@ import io.oneheap.replication.link.Message.Follow;
 import io.oneheap.replication.link.Message.Progress;
 import io.oneheap.replication.link.Message.Start;
 import io.oneheap.replication.log.Log;
-import io.oneheap.replication.snapshot.SnapshotPace;
 import io.oneheap.replication.snapshot.Snapshots;
 import io.oneheap.replication.storage.ReplicaStorage;
 import java.util.ArrayList;
@@ -53,12 +52,7 @@ final class MirrorStream {
   private long forced;
 
   private boolean good;
-
-  /** Null once the mirror has been sent nearly all of the log, or that has outrun the pace. */
-  private @Nullable SnapshotPace pace;
-
-  private long pacedFrom;
-  private long firstLagBytes;
+  private long startNanos;
   private long progressNanos;
 
   /** When it last had nothing to send, or sent. */
@@ -116,7 +110,7 @@ final class MirrorStream {
     Optional<Point> shared =
         log.history().lastShared(follow.ends()).filter(point -> point.position() >= log.start());
     progressNanos = context.timing().nowNanos();
-
+    startNanos = progressNanos;
     if (shared.isPresent()) {
       forced = shared.get().position();
       reader = log.reader(forced);
@@ -128,9 +122,6 @@ final class MirrorStream {
     } else {
       throw new MalformedException("its log has nothing in common with the active's");
     }
-    pace = new SnapshotPace(context.settings().snapshotBytesPerSecond(), progressNanos, log.end());
-    pacedFrom = sent();
-    firstLagBytes = log.end() - sent();
   }
 
   void advance(Progress progress) {
@@ -180,10 +171,7 @@ final class MirrorStream {
     }
     sentNanos = timing.nowNanos();
     List<byte[]> blocks = new ArrayList<>();
-    double dueBytes = dueBytes(urgent && good);
-    while (link.isUp()
-        && sent() - pacedFrom <= dueBytes
-        && sent() - forced < context.settings().windowBytes()) {
+    while (link.isUp() && sent() - forced < context.settings().windowBytes()) {
       Block block = next();
       if (block == null) {
         break;
@@ -194,19 +182,6 @@ final class MirrorStream {
       blocks.add(block.bytes());
     }
     link.sendAll(blocks);
-  }
-
-  /** Catching up must leave the active's thread and link to the nodes, unless saves wait for it. */
-  private double dueBytes(boolean isAwaited) {
-    long end = storage.log().end();
-    long lagBytes = reader == null ? firstLagBytes : end - sent();
-    boolean isNear = reader != null && lagBytes <= context.settings().blockBytes();
-    if (isAwaited || isNear || lagBytes > firstLagBytes + context.settings().windowBytes()) {
-      pace = null;
-    }
-    return pace == null
-        ? Double.MAX_VALUE
-        : pace.dueBytes(context.timing().nowNanos(), end, sent() - pacedFrom, 0, false);
   }
 
   void tick() {
@@ -231,7 +206,9 @@ final class MirrorStream {
 
   private @Nullable Block next() {
     if (snapshot != null) {
-      return snapshot.poll();
+      double seconds = context.timing().since(startNanos) / 1e9;
+      boolean due = snapshot.doneBytes() <= seconds * context.settings().snapshotBytesPerSecond();
+      return due ? snapshot.poll() : null;
     }
     return reader == null ? null : storage.log().poll(reader, storage.log().end());
   }

@@ -1,11 +1,10 @@
 package io.oneheap.replication.snapshot;
 
 /**
- * Says how much of a snapshot may be made by now, or sent to a mirror with the log since. That
- * takes the thread that serves requests, so while the log is busy it goes only as fast as is needed
- * to stay well ahead of the log.
+ * Says how much of a snapshot may be made by now. Making it takes the thread that serves requests,
+ * so while the log is busy it goes only as fast as is needed to stay well ahead of the log.
  */
-public final class SnapshotPace {
+final class SnapshotPace {
   private static final double BUSY_LOG_BYTES_PER_SECOND = 1 << 20;
   private static final int BYTES_PER_LOG_BYTE = 4;
   private static final int MAX_SLOWDOWN = 5;
@@ -26,7 +25,7 @@ public final class SnapshotPace {
   private long periodStartNanos;
   private long periodStartPosition;
 
-  public SnapshotPace(long fullBytesPerSecond, long nowNanos, long logPosition) {
+  SnapshotPace(long fullBytesPerSecond, long nowNanos, long logPosition) {
     this.fullBytesPerSecond = (double) fullBytesPerSecond;
     bytesPerSecond = this.fullBytesPerSecond;
     lastNanos = nowNanos;
@@ -40,7 +39,7 @@ public final class SnapshotPace {
    * @param keptBytes the old versions that the snapshot holds in memory
    * @param isAwaited whether somebody waits for the snapshot, as for a backup
    */
-  public double dueBytes(
+  double dueBytes(
       long nowNanos, long logPosition, long madeBytes, long keptBytes, boolean isAwaited) {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       double logRate = (logPosition - periodStartPosition) * 1e9 / (nowNanos - periodStartNanos);
