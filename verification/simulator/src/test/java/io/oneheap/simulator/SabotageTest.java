@@ -55,7 +55,7 @@ class SabotageTest {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
         new Sabotage.Cut(
-            "node.engine.core.StripeReceiver", "invalidate", "onInvalidate", Sabotage.NOTHING));
+            "node.engine.core.NodeAssembly", "invalidate", "onInvalidate", Sabotage.NOTHING));
   }
 
   @Test

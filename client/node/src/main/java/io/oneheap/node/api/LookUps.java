@@ -18,7 +18,6 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +88,8 @@ public final class LookUps {
 
   private Slots readLocked(Strand strand, LockedRead read) {
     try {
-      if (!awaitUnlessKept(strand, () -> read.advance() != null, read::lock, PATIENCE_NANOS)) {
+      if (!awaitUnlessKept(
+          strand, () -> advanceUnlessHeldUp(strand, read), read::lock, PATIENCE_NANOS)) {
         catchUpWithStripe(strand, read.lock());
         return node.read(strand, read.object());
       }
@@ -168,19 +168,14 @@ public final class LookUps {
   /** Takes a lock, unless that takes long while its stripe is serving. It ignores interrupts. */
   public boolean acquireUnlessKept(Strand strand, Handle lock, Mode mode, long patienceNanos) {
     return awaitUnlessKept(
-        strand, () -> core.acquire(strand, lock, mode), () -> lock, patienceNanos);
+        strand, () -> core.acquire(strand, lock, mode) ? true : null, () -> lock, patienceNanos);
   }
 
   private boolean awaitUnlessKept(
-      Strand strand, BooleanSupplier call, Supplier<Handle> lock, long patienceNanos) {
-    Supplier<@Nullable Boolean> attempt =
-        () -> {
-          if (call.getAsBoolean()) {
-            return true;
-          }
-          boolean goesRound = isHeldUp(strand, lock.get()) && withdraw(strand, lock.get());
-          return goesRound ? false : null;
-        };
+      Strand strand,
+      Supplier<@Nullable Boolean> attempt,
+      Supplier<Handle> lock,
+      long patienceNanos) {
     Boolean isTaken;
     while ((isTaken = runner.blockFor(attempt, strand, patienceNanos)) == null) {
       if (runner.call(() -> withdraw(strand, lock.get()))) {
@@ -190,15 +185,14 @@ public final class LookUps {
     return isTaken;
   }
 
-  /**
-   * Such a reader could wait for the whole lease of a node that was lost with the active. One with
-   * an unshared lock had better have the grant.
-   */
-  private static boolean isHeldUp(Strand strand, Handle handle) {
-    return strand.waiter.queuedFor == Mode.READ
-        && handle.lock != null
-        && handle.lock.isHeldUp
-        && !KeptGrants.isKeptAfterRead(strand, handle);
+  /** Returns false in place of waiting for the lease of a node that was lost with the active. */
+  private @Nullable Boolean advanceUnlessHeldUp(Strand strand, LockedRead read) {
+    if (read.advance() != null) {
+      return true;
+    }
+    Lock lock = read.lock().lock;
+    boolean goesRound = lock != null && lock.isHeldUp && withdraw(strand, read.lock());
+    return goesRound ? false : null;
   }
 
   private boolean withdraw(Strand strand, Handle lock) {
