@@ -13,4 +13,6 @@ These options were reasoned, not measured.
 Neither applies while the source cannot reach some stripe. A call or batch that needs that stripe cannot end, so a longer lull would only stall the healthy ones.
 A move is still called off after 30 s, so one call that lasts longer defeats it, and the command tries again.
 
+At 7a709c6b, the check ran the fault `move` at the usual pace, on three stripes and four cores, with no web nodes and seed 602480709. Both moves ended within 38 s in all, and no check broke.
+
 **Tests.** `MoveScenariosTest.itGetsThroughThoughANodeTakesHalfASecondToAnswer`, and `StripeCallScenariosTest.aMoveWaitsForASlowNodesCalls_andMeanwhileOtherCallersTakeTheirLocks`.

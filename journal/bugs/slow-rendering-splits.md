@@ -94,3 +94,5 @@ On the rendering's own node, the later time counts only for a lock whose blocks 
 So a block there that is first exposed during the round trip still comes after the rendering, even if another thread has heard from it and saved something within that same trip.
 
 A first version kept the unsaved batch in view, but not once it was saved, and so showed a new value and then an old one. The scenario caught that.
+
+Two short runs of the check followed, with 202 and 79 renderings, and broke nothing. The judge had an excuse for all but 20 of those, so the tests say more.

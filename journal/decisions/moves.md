@@ -57,6 +57,22 @@ Of 1,100 simulator seeds with 1,649 moves, five failed, and none with a wrong an
 Two came from growing: a call that was set aside across the second stripe's arrival broke its node, and a time limit counted a new stripe's lapse from its first dial. Those four are fixed.
 In the fifth, a stripe never elected again after a server's new address was saved just as its active died. Two of 500 more seeds did the same. That is [fixed too](../bugs/readdress-misses-stopped-server.md).
 
+## Why three servers a stripe miss 0.5 s
+
+One node's two threads made transfers among 20,000 accounts during `oneheap resize`, at about 7a709c6b. All processes shared four cores of a machine with a load of 75 to 110, and other work may have used those too.
+Each row is one run, and gives the slowest call.
+
+| Stripes | JIT | As the second stripe is added | After a give |
+|---|---|---|---|
+| 1 to 4 to 2 | Default | 2,338 ms | 1,028 ms while growing, and 318 ms while shrinking |
+| 1 to 2 | Default | 968 ms | 744 ms |
+| 1 to 4, with 200 accounts | Default | 807 ms | 1,370 ms |
+| 1 to 4 to 2 | First tier only | 819 ms | 455 ms at the first, and at most 246 ms at the other six |
+
+The stalls are the check-ins after the new view and after each give, and not the lull or the copy. A hundredth of the grants shortened only the first.
+In a further run with 200 accounts, C2 took about half of the servers' processor time, and a slow active handed over, for 2.7 s. So the likely cause is new JVMs that compile on the same few cores.
+Nothing was changed. A run with a core for each server is still missing.
+
 ## Not done
 
 - Nothing was timed at 10 GB, with TLS or with many nodes. A node walks its cache several times for each move, and declares all its write grants on both stripes, so the stall grows with those.
