@@ -9,11 +9,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Tells at which locks the manual lets a sealed rendering start a new moment. */
 final class Exposures {
   /** A lock keeps this many exposed blocks apart. */
   private static final int KEPT = 8;
+
+  /** A rendering returns a split output only after its further runs have lost eight moments. */
+  private static final int LOST_MOMENTS = 1 + 8;
 
   private record Block(long from, long to) {}
 
@@ -58,10 +62,7 @@ final class Exposures {
     long begun = Math.min(end, start + delay + (end - start) / 9);
     Set<String> found = new HashSet<>();
     for (String lock : locks) {
-      List<Block> meanwhile =
-          byLock.getOrDefault(lock, List.of()).stream()
-              .filter(block -> block.to >= start && block.from <= end)
-              .toList();
+      List<Block> meanwhile = between(lock, start, end);
       // Once it has met such a block, it may count as beginning anew.
       long latest = found.isEmpty() ? begun : end;
       if (meanwhile.size() >= KEPT || meanwhile.stream().anyMatch(block -> block.from <= latest)) {
@@ -69,6 +70,19 @@ final class Exposures {
       }
     }
     return found;
+  }
+
+  /** Each lost moment takes a block of its own, and one lock alone splits only the first run. */
+  boolean maySplitEveryRun(Set<String> locks, long start, long end) {
+    int[] counts = locks.stream().mapToInt(lock -> between(lock, start, end).size()).toArray();
+    return IntStream.of(counts).sum() >= LOST_MOMENTS
+        && IntStream.of(counts).filter(count -> count > 0).count() > 1;
+  }
+
+  private List<Block> between(String lock, long start, long end) {
+    return byLock.getOrDefault(lock, List.of()).stream()
+        .filter(block -> block.to >= start && block.from <= end)
+        .toList();
   }
 
   private long delayAt(long time) {

@@ -22,6 +22,10 @@ record MomentChecks(
   /** What is wrong with a cut. Each is null if nothing is. */
   private static final class Flaws {
     String torn, stale, old, outOfOrder, neverExisted;
+
+    boolean isOneMoment() {
+      return torn == null && neverExisted == null;
+    }
   }
 
   void check() {
@@ -41,7 +45,7 @@ record MomentChecks(
     long end = line.number(3);
     Flaws flaws =
         rendering
-            ? inspectInOrder(cut, newMoments(line.node(), cut.keySet(), start, end), start, end)
+            ? inspectInOrder(cut, newMoments(line.node(), cut, start, end), start, end)
             : inspect(cut, start, end);
     if (line.word(4).contains("false")) {
       flaws.torn = "a cell disagrees with itself";
@@ -118,12 +122,18 @@ record MomentChecks(
   }
 
   /** The cells at whose locks a rendering may start a new moment. */
-  private Set<String> newMoments(long node, Set<String> cells, long start, long end) {
+  private Set<String> newMoments(long node, Map<String, Integer> cut, long start, long end) {
+    Set<String> cells = cut.keySet();
     boolean unsealed = seals.mayBeMissing(node, start, end);
-    Set<String> excused = unsealed ? cells : exposures.atStart(cells, start, end);
+    Set<String> exposed = unsealed ? Set.of() : exposures.atStart(cells, start, end);
+    boolean endless = !exposed.isEmpty() && exposures.maySplitEveryRun(cells, start, end);
+    Set<String> excused = unsealed ? cells : endless ? exposed : Set.of();
     verdicts.reach("renderings that may lack a seal", unsealed);
+    verdicts.reach("renderings that began beside an exposed block", !exposed.isEmpty());
+    verdicts.reach("renderings that exposed blocks may have split in every run", endless);
     verdicts.reach(
-        "renderings that began beside an exposed block", !unsealed && !excused.isEmpty());
+        "renderings that exposed blocks may have split in every run, and did",
+        endless && !inspect(cut, start, end).isOneMoment());
     verdicts.reach("renderings with no excuse", excused.isEmpty());
     return excused;
   }

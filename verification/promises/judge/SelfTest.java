@@ -163,6 +163,12 @@ public final class SelfTest {
               "node",
               "(cut rendering (\\d+) (\\d+) .*shown3):\\d+(.*)",
               "$1:0$4\ninside shown3 $2\noutside shown3 $2 $3"),
+          // Nor does one exposed block, since the rendering runs again.
+          new Lie(
+              "moment",
+              "node",
+              "(cut rendering (\\d+) (\\d+) shown0):(\\d+)(.*)",
+              "$1:0$5\ninside shown1 $2\noutside shown1 $2 $3"),
           // Bookings and purses.
           new Lie("saved", "final", "ledger booking\\d+ true 0 \\d.*", "lost"),
           new Lie("saved", "final", "(ledger stamp\\d+ true 0 \\d.*) \\d+$", "$1"),

@@ -30,6 +30,8 @@ final class Keys {
               Map.entry("drafted", WRITERS),
               Map.entry("desk", 3),
               Map.entry("shown", 4),
+              Map.entry("fare", Fares.FARES),
+              Map.entry("notice", Fares.NOTICES),
               Map.entry("deep", 2)));
   static final List<String> SELDOM_KINDS = List.of("roam", "map", "volatile", "rw");
 

@@ -156,6 +156,7 @@ public final class Load {
     Seats.start();
     Watches.start();
     Permits.start();
+    Fares.start();
   }
 
   /** Tells the run how far the threads have come, and records this process's own pauses. */

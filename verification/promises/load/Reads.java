@@ -26,6 +26,22 @@ final class Reads {
       probe(kind + Keys.SELDOM, false, kind.equals("roam") ? 200 : 8);
     }
     probe("roam" + Keys.SELDOM, true, 4);
+    if (Load.slot < 2) {
+      sweepColdCells();
+    }
+  }
+
+  /** A large cache keeps these copies for minutes, so one whose change it missed stays stale. */
+  private static void sweepColdCells() {
+    int[] next = {0};
+    Load.steadyLoop(
+        "sweep",
+        100,
+        () -> {
+          for (int i = 0; i < 8; i++) {
+            read("cold" + next[0]++ % Keys.SIZES.get("cold"), random(20) > 0, look -> true);
+          }
+        });
   }
 
   private static void any() {

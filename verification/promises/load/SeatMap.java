@@ -10,8 +10,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * sales of different seats can all speculate.
  */
 final class SeatMap {
-  /** A seat has room for over three times the sales that it can expect. */
-  static final int SEATS = 128, ROOM = 40;
+  /** A seat has room for over three times the sales that it can expect, and a rush. */
+  static final int SEATS = 128, ROOM = 48;
 
   final int index;
   private final long[] counts = new long[SEATS], sales = new long[SEATS * ROOM];

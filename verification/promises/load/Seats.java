@@ -24,9 +24,13 @@ final class Seats {
   static final int LOCKS = 8;
   private static final int BOOKINGS_IN_10_S = 40;
 
+  // A rush takes one tick for each seat. Its ticks are counted from the birth of every second pair.
+  private static final int TICK_MILLIS = 20, TICKS_IN_20_S = 1000, FIRST_TICK = 150;
+
   static void start() {
     for (int i = 0; i < 2; i++) {
       steadyLoop("seat" + i, 25, () -> any(current()));
+      Load.loop("seat-rush" + i, 0, Seats::rush);
     }
     steadyLoop(
         "seat-holder",
@@ -71,6 +75,23 @@ final class Seats {
       long start = now();
       String cut = map.survey(booking);
       log("cut", "call", start, now(), cut);
+    }
+  }
+
+  /** All nodes want the same seat at once, so that speculation fails and sales are shipped. */
+  private static void rush() throws InterruptedException {
+    long born = World.<Long>thing("born");
+    Thread.sleep(TICK_MILLIS - (now() - born) / 1000 % TICK_MILLIS);
+    int tick = (int) ((now() - born) / 1000 / TICK_MILLIS);
+    int round = tick / TICKS_IN_20_S, seat = tick % TICKS_IN_20_S - FIRST_TICK;
+    int index = 4 * round + round % 2;
+    if (seat < 0 || seat >= SeatMap.SEATS) {
+      return;
+    }
+    if (random(3) == 0) {
+      inBooking(index, seat, Bookings.find(Bookings.pick()));
+    } else {
+      alone(index, seat);
     }
   }
 

@@ -126,6 +126,9 @@ final class Setup {
             "explicit0"));
     group("rendered", Renderings.MIXED);
     group("shown", Renderings.SHOWN);
+    for (int node = 0; node < Keys.WRITERS; node++) {
+      group("board" + node, Fares.board(node, homes.size()));
+    }
     for (int first = 0; first < homes.size(); first++) {
       World.Group solos = new World.Group();
       for (int stripe = 0; stripe < homes.size(); stripe++) {

@@ -174,7 +174,7 @@ final class Writes {
   }
 
   /** Two locks and one batch, which the inner release publishes. */
-  private static void nested(String outer, String inner) {
+  static void nested(String outer, String inner) {
     long id = begin("nested", outer + "," + inner);
     under(
         outer,

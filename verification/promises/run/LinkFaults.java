@@ -33,6 +33,8 @@ final class LinkFaults {
     add("deposed-active", s -> depose(s, false));
     add("deposed-frozen-active", s -> depose(s, true));
     add("resets", LinkFaults::resets);
+    add("missed-changes-and-failover", s -> missChanges(s, 2, true));
+    add("missed-changes-and-reset", s -> missChanges(s, 6, false));
     add("lagging-links", LinkFaults::laggingLinks);
     add(
         "loss-among-servers",
@@ -75,6 +77,26 @@ final class LinkFaults {
       }
       Cluster.settle();
       sleep(1500);
+    }
+  }
+
+  /**
+   * A node with a large cache loses its connection, and with it the last invalidations. It keeps
+   * its lease, so nothing excuses an exception.
+   */
+  private static void missChanges(Scene first, int times, boolean failover) throws Exception {
+    for (int i = 0; i < times; i++) {
+      Scene s = new Scene(first.random, first.stripe, Node.writers().subList(0, 2));
+      List<Party> node = List.of(s.node), active = List.of(s.active);
+      new Network().on(active, node, "tcp flags & rst == 0 drop").apply();
+      s.pause(100, 500);
+      if (failover) {
+        Scene.kill(s.active);
+      }
+      new Network().on(node, active, "reject with tcp reset").hold(50);
+      Cluster.startAll();
+      Cluster.settle();
+      sleep(1000);
     }
   }
 

@@ -22,9 +22,7 @@ final class Server extends Party {
   private static final String JVM =
       "-Xmx512m -XX:MaxDirectMemorySize=1g -XX:ActiveProcessorCount=2 "
           + "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
-          + Stream.of("copies.Covers", "locks.CoverRecalls", "session.ActiveView")
-              .map(name -> " -Dorg.slf4j.simpleLogger.log.io.oneheap.stripe." + name + "=debug")
-              .collect(Collectors.joining());
+          + " -Dorg.slf4j.simpleLogger.log.io.oneheap.stripe=debug";
 
   final int stripe, index, port;
 
