@@ -28,6 +28,12 @@ class HazelcastTest {
   @TempDir Path directory;
 
   @ParameterizedTest
+  @CsvSource({"valkey-locks, DAY", "hazelcast-locks, DAY", "hazelcast-processors, SPILL"})
+  void aPeerDeclinesAWorkloadThatItCannotRun(String name, WorkloadKind kind) {
+    assertThat(Peer.named(name).runs(kind)).isFalse();
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "hazelcast-locks-cached, BOOKING",
     "hazelcast-processors-cached, BOOKING",
