@@ -115,6 +115,9 @@ public final class Run {
         deck.addAll(names);
         Collections.shuffle(deck, random);
       }
+      if (Files.exists(dir.resolve("enough"))) {
+        break;
+      }
       String name = deck.remove(0);
       if (!Deck.faults.containsKey(name)) {
         throw new IOException("there is no fault " + name + " here");
@@ -139,10 +142,11 @@ public final class Run {
           "%-36s %5.1f s, and %4.1f s until all were served%s%n",
           name, (over - scene.start) / 1e6, (now() - over) / 1e6, recovered ? "" : ": NO RECOVERY");
       if (!recovered) {
-        return;
+        break;
       }
       sleep(1000);
     }
+    System.out.println("Left in the deck: " + deck);
   }
 
   /** Waits until every server is in step and every thread of every node is served again. */

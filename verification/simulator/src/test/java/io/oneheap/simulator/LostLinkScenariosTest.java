@@ -103,7 +103,7 @@ class LostLinkScenariosTest extends Story {
       withExceptions = AssertionError.class)
   void norDoesOneThatItsConstructorLeftAtZero() {
     succeeds(a.thread().read(one.detail()));
-    reconnect(a);
+    outdateTheDetail();
     Handle object = a.handle(one.detail().object);
     Slots cached = Slots.values(1, slot -> 0L);
     Strand reader = a.core.newStrand(() -> {});
