@@ -20,7 +20,7 @@ import javax.net.ssl.SSLSocketFactory;
 
 final class Server extends Party {
   private static final String JVM =
-      "-Xmx512m -XX:MaxDirectMemorySize=1g -XX:ActiveProcessorCount=2 "
+      "-Xmx512m -XX:MaxDirectMemorySize=1g "
           + "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
           + " -Dorg.slf4j.simpleLogger.log.io.oneheap.stripe=debug";
 
@@ -62,10 +62,12 @@ final class Server extends Party {
     }
     ended = false;
     log = dir.resolve("server-" + stripe + "-" + index + ".log");
+    // With four, a busy active leaves its sockets to helpers that stay awake.
+    int processors = Cluster.stripes == 1 ? 4 : 2;
     process =
         Shell.start(
             log,
-            Map.of("JDK_JAVA_OPTIONS", JVM),
+            Map.of("JDK_JAVA_OPTIONS", JVM + " -XX:ActiveProcessorCount=" + processors),
             underGroup(),
             "./oneheap",
             "server",
