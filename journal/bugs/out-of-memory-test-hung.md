@@ -1,7 +1,8 @@
 # `OutOfMemoryIT` did not finish, once
 
 **Showed.** One run of three on 32 cores ended at the limit of 180 s, with no stack. The test took 21 s on four cores, for about 740 failed allocations
-and 280 nodes that left, so length is an unlikely cause. **The cause is not established.**
+and 280 nodes that left. **The cause is not established.** Length would need a ninefold slowdown, while the jobs beside it were about half as slow again as usual.
+It is not ruled out: the test now takes 30 s, and took 119 s when other tests shared its cores.
 
 | Guess | Trial | Hangs |
 |---|---|---|
