@@ -32,6 +32,7 @@ class RandomRunTest {
           "lane drafts with no version",
           "lane splices",
           "lane reads a draft",
+          "lane reads in a run",
           "lane encodes",
           "lane leaves",
           "thread saves in place",

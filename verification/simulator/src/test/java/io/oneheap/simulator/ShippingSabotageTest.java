@@ -56,6 +56,18 @@ class ShippingSabotageTest {
         new Sabotage.Cut("node.engine.delegation.CallExecutors", "tick", "longestWait", 0L));
   }
 
+  @Test
+  void unlessItsVersionIsCheckedARunSeesHalfOfABatch() throws Exception {
+    Sabotage sabotage =
+        new Sabotage(new Sabotage.Cut("node.engine.sections.Lanes", "served", "showsAgain", true));
+
+    assertThatThrownBy(
+            () ->
+                sabotage.play(
+                    RunLaneScenariosTest.class, "aCallThatHasSeenHalfOfABatchSeesTheOtherHalf"))
+        .hasMessageContaining("but was");
+  }
+
   private static void assertBreaks(Promise promise, Sabotage.Cut cut) throws Exception {
     assertThat(new Sabotage(cut).firstBreach(promise, SEEDS)).contains(promise.name());
   }

@@ -27,6 +27,8 @@ public final class Drafts {
   /** Set from the block's first signal until all that it has written is saved or dropped. */
   public volatile @Nullable SignalledWrites signalled;
 
+  public final ServedVersions served = new ServedVersions();
+
   /** Set while another thread waits for these. */
   DraftWait.@Nullable Awaited awaited;
 
@@ -201,7 +203,13 @@ public final class Drafts {
     last = edit;
   }
 
+  /** Has the next write to any object pass the engine. */
   public void forgetLast() {
+    served.clear();
+    endLastWrite();
+  }
+
+  private void endLastWrite() {
     lastHandle = null;
     last = null;
   }
@@ -209,7 +217,7 @@ public final class Drafts {
   /** Starts writes that can be undone. Unlike a mark, this copies nothing and does not nest. */
   public void beginUndoable() {
     isUndoable = true;
-    forgetLast();
+    endLastWrite();
   }
 
   public boolean hasUndoable() {

@@ -4,6 +4,7 @@ import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.link.Timeline;
 import io.oneheap.node.object.Dependencies;
+import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NotedUses;
 import io.oneheap.node.object.SlotSource;
@@ -289,13 +290,30 @@ public final class ReadView {
     return source(handle, false, ownDrafts);
   }
 
+  /** Describes a version that the engine has just built from the latest copy. */
+  public ServedVersions.Entry served(Handle handle, Slots version, @Nullable Edit draft) {
+    Membership owner = memberships.of(handle.id());
+    return new ServedVersions.Entry(
+        handle, version, draft, owner, handle.since, owner.timeline.through());
+  }
+
+  /** Returns whether the thread may read such a version again, and if so notes the read. */
+  public boolean showsAgain(ServedVersions.Entry entry) {
+    long through = throughOf(entry.owner());
+    boolean shows =
+        through == entry.through()
+            && entry.handle()
+                .followed // Or a loop that awaits a change could outlast its connection.
+            && admits(entry.owner().stripe, entry.since(), through, through);
+    if (shows) {
+      noteRead(entry.handle());
+    }
+    return shows;
+  }
+
   /** See {@link Strand#isPlain}. */
   boolean isPlain() {
-    return !keepsItsMoment()
-        && shownBatches == null
-        && !hasSignals
-        && !servesCalls
-        && !forks.isOfSnapshot;
+    return !keepsItsMoment() && shownBatches == null && !hasSignals && !forks.isOfSnapshot;
   }
 
   /**

@@ -252,7 +252,17 @@ public final class Strand {
   public boolean isPlain() {
     return isUntroubled()
         && dependencies == Dependencies.NONE
-        && !stall.waiting
+        && !readView.servesCalls()
+        && worksAlone();
+  }
+
+  /** Returns whether the strand serves calls, and is plain apart from those and their batches. */
+  public boolean servesPlainly() {
+    return readView.servesCalls() && section.failure == null && !reads.early.isOn() && worksAlone();
+  }
+
+  private boolean worksAlone() {
+    return !stall.waiting
         && !waiter.awaitsLock()
         && asParent == null
         && drafts.signalled == null

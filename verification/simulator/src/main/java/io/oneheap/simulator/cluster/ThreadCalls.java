@@ -80,7 +80,9 @@ public final class ThreadCalls {
         && lanes.readSlot(strand, handle, slot) != Lanes.DECLINED) {
       version = Slots.values(slot + 1, each -> lanes.readSlot(strand, handle, each));
     }
-    count("lane reads a draft", version != null);
+    count(
+        strand.readView().servesCalls() ? "lane reads in a run" : "lane reads a draft",
+        version != null);
     return version;
   }
 

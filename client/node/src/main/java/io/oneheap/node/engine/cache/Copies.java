@@ -323,7 +323,8 @@ public final class Copies {
     for (int i = 0; i < dependents.size(); i++) {
       dependents.get(i).inherited.edited(handle, edit, stampOrLater(handle, stamp));
     }
-    if (handle.followed && handle.mayTakeInPlace(edit)) {
+    // Later edits rest on this one's result, and would all have to be laid over any other version.
+    if (handle.followed && !handle.hasOverlays && handle.mayTakeInPlace(edit)) {
       handle.close();
       restamp(handle, stamp);
       handle.takeInPlace(edit);

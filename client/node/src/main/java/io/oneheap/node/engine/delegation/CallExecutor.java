@@ -149,6 +149,7 @@ final class CallExecutor {
   }
 
   void takeBack(Run run) {
+    strand.drafts.served.clear();
     worker = null;
     ended = run;
     queue.putBack(run.leftOver());

@@ -127,6 +127,11 @@ public final class Calls {
   private long lastNumber;
   private long ticks;
 
+  /** The threads that the latest answers have woken, less the calls since. */
+  private int returning;
+
+  private boolean hasCalledSinceAnswer;
+
   // Sets of stripes: those ever called, those that keep answers, and those that have dropped some.
   private long called;
   private long unconfirmed;
@@ -329,12 +334,23 @@ public final class Calls {
     byStrand.put(strand, call);
     called |= call.owner.bit();
     Consumer<ToStripe> sending = stripe -> message.write(stripe, lastNumber, scratch.toInput());
-    if (open.size() > BUSY_CALLS) {
+    if (awaitsCompany()) {
       call.owner.link.sendSoon(sending);
     } else {
       call.owner.link.send(sending);
     }
     return call;
+  }
+
+  /**
+   * One frame answers many threads, whose next calls then come in a burst. Those leave with the
+   * last of them: the next frame may be a whole save away.
+   */
+  private boolean awaitsCompany() {
+    boolean isLast = returning == 1;
+    returning = Math.max(0, returning - 1);
+    hasCalledSinceAnswer = true;
+    return !isLast && open.size() > 1 && open.size() + returning > BUSY_CALLS;
   }
 
   /** Returns the call's answer, or null if the strand must wait. */
@@ -388,6 +404,8 @@ public final class Calls {
     Call call = open.get(number);
     if (call != null) {
       memberships.stamps.raise(stamp);
+      returning = hasCalledSinceAnswer ? 1 : returning + 1;
+      hasCalledSinceAnswer = false;
       call.formerCaller = null;
       call.fate.stamp = stamp;
       call.answer = Parcels.read(parcel, cache);

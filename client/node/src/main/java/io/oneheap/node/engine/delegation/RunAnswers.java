@@ -57,10 +57,7 @@ final class RunAnswers {
       @Nullable Drafts drafts,
       Long2LongMap reads,
       @Nullable Object[] values) {
-    Long2ObjectMap<int[]> written = new Long2ObjectLinkedOpenHashMap<>(2);
-    if (drafts != null) {
-      drafts.forEachUndoable((handle, edit) -> written.put(handle.id(), edit.undoableSlots()));
-    }
+    Long2ObjectMap<int[]> written = writtenBy(call, drafts);
     Long2LongMap read =
         reads.isEmpty() ? Long2LongMaps.EMPTY_MAP : new Long2LongLinkedOpenHashMap(reads);
     Answer answer = new Answer(call, drafts != null, fetched, written, read, values);
@@ -77,6 +74,16 @@ final class RunAnswers {
       named.addAll(reads.keySet());
     }
     return true;
+  }
+
+  /** Lists a call's writes, if its receipt or an earlier one depends on them. */
+  private Long2ObjectMap<int[]> writtenBy(ServedCall call, @Nullable Drafts drafts) {
+    if (drafts == null || !(call.goesOn || !named.isEmpty() || memberships.isStriped())) {
+      return Long2ObjectMaps.emptyMap();
+    }
+    Long2ObjectMap<int[]> written = new Long2ObjectLinkedOpenHashMap<>(2);
+    drafts.forEachUndoable((handle, edit) -> written.put(handle.id(), edit.undoableSlots()));
+    return written;
   }
 
   private boolean write(Answer answer, LaterWrites later) {

@@ -66,6 +66,7 @@ public final class RunBatches {
       checks.throwIfFailed(strand);
       if (call.fetcher != null) {
         innerLocks.takeOver(strand, call.fetcher);
+        strand.drafts.forgetLast();
         call.fetcher = null;
       }
       carried.lay(strand, call);

@@ -15,6 +15,7 @@ import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Hold;
 import io.oneheap.node.section.Holds;
+import io.oneheap.node.section.ServedVersions;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Lets a {@linkplain Strand#isPlain plain} strand take an idle lock, draft, read its drafts, encode
  * them, and leave a lock unchanged, with no mutex. Its own thread may call these at any time,
  * except between the repeats of a call on the engine.
+ *
+ * <p>A strand that serves calls reads and writes its {@link ServedVersions} in the same way.
  *
  * <p>A lane holds no rule. It serves only the case in which no rule has work to do, and otherwise
  * <i>declines</i>: the call must then go through the engine. Both keep the same holds and drafts,
@@ -144,8 +147,12 @@ public final class Lanes {
     return draft != null;
   }
 
-  /** Reads an object that the strand has drafted. */
+  /** Reads an object that the strand has drafted, or that its run has used. */
   public @Nullable Slots read(Strand strand, Handle handle) {
+    ServedVersions.Entry served = served(strand, handle);
+    if (served != null) {
+      return served.withDraft();
+    }
     Edit draft = plainDraft(strand, handle);
     return draft != null && beneath(strand, handle, draft, Edit.ANY_SLOT) instanceof Slots version
         ? draft.over(version)
@@ -154,6 +161,10 @@ public final class Lanes {
 
   /** Does {@link #read} for one {@linkplain SlotSource#boxed boxed} slot. */
   public @Nullable Object readSlot(Strand strand, Handle handle, int slot) {
+    ServedVersions.Entry served = served(strand, handle);
+    if (served != null) {
+      return served.withDraft().boxed(slot);
+    }
     Edit draft = plainDraft(strand, handle);
     SlotSource source = draft == null ? null : beneath(strand, handle, draft, slot);
     if (draft == null || source == null) {
@@ -170,8 +181,27 @@ public final class Lanes {
     return strand.hasDrafts() && strand.isPlain() ? strand.drafts.get(handle) : null;
   }
 
+  private static ServedVersions.@Nullable Entry served(Strand strand, Handle handle) {
+    ServedVersions.Entry entry =
+        strand.readView().servesCalls() ? strand.drafts.served.get(handle) : null;
+    return entry != null && strand.servesPlainly() && strand.readView().showsAgain(entry)
+        ? entry
+        : null;
+  }
+
+  /** Only the engine opens a run's draft. */
+  private static @Nullable Edit servedDraft(Strand strand, Handle handle) {
+    ServedVersions.Entry served = served(strand, handle);
+    Edit draft = served == null ? null : served.draft();
+    return served == null || draft == null
+        ? null
+        : beforeWrite(strand, handle, draft, served.version());
+  }
+
   private @Nullable Edit draft(Strand strand, Handle handle, int slot) {
-    if (!strand.holdsWriteLock() || !strand.isPlain()) {
+    if (strand.readView().servesCalls()) {
+      return servedDraft(strand, handle);
+    } else if (!strand.holdsWriteLock() || !strand.isPlain()) {
       return null;
     }
     Edit draft = strand.drafts.get(handle);
@@ -186,6 +216,10 @@ public final class Lanes {
       strand.drafts.put(handle, draft);
       handle.changes = true;
     }
+    return beforeWrite(strand, handle, draft, source);
+  }
+
+  private static Edit beforeWrite(Strand strand, Handle handle, Edit draft, SlotSource source) {
     draft.basedOn(source, strand.holds.writeLocks());
     strand.drafts.noteLast(handle, draft);
     strand.writes().add();

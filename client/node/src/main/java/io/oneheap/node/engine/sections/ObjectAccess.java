@@ -12,6 +12,7 @@ import io.oneheap.node.engine.moments.MomentLostException;
 import io.oneheap.node.engine.moments.Moments;
 import io.oneheap.node.engine.tasks.DraftWaits;
 import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
@@ -74,6 +75,7 @@ public final class ObjectAccess {
     if (base == null) {
       return null;
     }
+    noteServed(strand, handle, base);
     Slots version = withDraft(strand, handle, base);
     LocalLockCheck.saw(strand, handle, version, slot);
     return version;
@@ -228,6 +230,20 @@ public final class ObjectAccess {
       }
     }
     strand.writes().add();
-    return drafting.draft(strand, handle, base);
+    Edit draft = drafting.draft(strand, handle, base);
+    noteServed(strand, handle, base);
+    return draft;
+  }
+
+  /** Lets a run's later calls use a version through {@link Lanes}, if it is the latest. */
+  private void noteServed(Strand strand, Handle handle, Slots version) {
+    if (strand.readView().servesCalls()) {
+      Slots copy =
+          handle.creation == Creation.SAVED && strand.servesPlainly() ? handle.goodCopy() : null;
+      boolean isLatest = copy != null && version == copies.withOverlays(strand, handle, copy);
+      strand.drafts.served.put(
+          handle,
+          isLatest ? strand.readView().served(handle, version, strand.drafts.get(handle)) : null);
+    }
   }
 }
