@@ -69,7 +69,10 @@ public final class SpanningBatches {
 
   /** Returns whether no part is on any of a batch's objects; if one is, its strand is woken. */
   boolean areClearOf(EncodedBatch next) {
-    boolean clear = open.isEmpty() || next.shares.stream().noneMatch(this::meetsPart);
+    boolean clear = true;
+    for (int i = 0; i < next.shares.size() && !open.isEmpty(); i++) {
+      clear &= !meetsPart(next.shares.get(i));
+    }
     if (!clear) {
       waiting.add(next.strand);
     }
@@ -77,9 +80,18 @@ public final class SpanningBatches {
   }
 
   private boolean meetsPart(Share share) {
-    return share.edited.stream().anyMatch(handle -> editing(handle) != null)
-        || share.created.stream()
-            .anyMatch(handle -> handle.carrier != null && handle.carrier.stripe == Batch.SEVERAL);
+    for (int i = 0; i < share.edited.size(); i++) {
+      if (editing(share.edited.get(i)) != null) {
+        return true;
+      }
+    }
+    for (int i = 0; i < share.created.size(); i++) {
+      Batch carrier = share.created.get(i).carrier;
+      if (carrier != null && carrier.stripe == Batch.SEVERAL) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Nothing is published over a part, so it is always the newest overlay. */
