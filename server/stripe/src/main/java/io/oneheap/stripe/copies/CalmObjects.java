@@ -1,5 +1,7 @@
 package io.oneheap.stripe.copies;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static io.oneheap.protocol.message.CoverMessages.CALM_NANOS;
 import static io.oneheap.protocol.message.CoverMessages.CALM_STAMPS;
 
@@ -21,6 +23,8 @@ import java.util.function.LongSupplier;
 public final class CalmObjects {
   /** This many waits for one version make its object calm. */
   public static final int WAITS = 16;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CalmObjects.class);
 
   private static final int ENTRY_BYTES = 48;
 
@@ -86,6 +90,7 @@ public final class CalmObjects {
   private void begin(long id) {
     long most = budgetBytes.getAsLong() / ENTRY_BYTES / 2;
     if (announced.size() < most) {
+      LOG.debug("An object becomes calm");
       calm.add(id);
       untold.put(id, clock.lastGiven());
       if (calm.size() > most) {
@@ -116,6 +121,7 @@ public final class CalmObjects {
   /** Announces a change to an object, if it is calm. */
   public void announce(long id) {
     if (calm.contains(id)) {
+      LOG.debug("A change to a calm object is announced");
       end(id, store.bodyBytes(id) <= PUSHED_BYTES);
     }
   }
@@ -149,6 +155,7 @@ public final class CalmObjects {
         if (now - made.atNanos() >= CALM_NANOS) {
           clock.seen(made.stamp());
         } else {
+          LOG.debug("A batch waits for a calm object");
           longest = Math.max(longest, Math.max(0, now - made.atNanos()));
           opensAtNanos = now + RECHECK_NANOS;
         }
