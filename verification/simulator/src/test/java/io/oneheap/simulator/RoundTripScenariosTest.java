@@ -137,13 +137,7 @@ class RoundTripScenariosTest extends Story {
     Session idle = newSession();
     Session held = newSession();
     var holder = ran(a.thread().lock(held.field.lock));
-    Session own = newSession();
-    succeeds(change(b.thread(), own));
-    for (int i = 0; i < 16; i++) {
-      SimulatedThread writer = b.thread().sleep(i * ONE_WAY_NANOS / 4);
-      IntStream.range(0, 1_000).forEach(again -> writer.increment(own.field));
-    }
-    aWhile();
+    keepBusy();
 
     long requests = sim.trace.count("acquire");
     assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(idle.entry))).isEqualTo(2);
@@ -152,6 +146,18 @@ class RoundTripScenariosTest extends Story {
     assertThat(sim.trace.count("acquire")).as("for the entry alone").isEqualTo(requests + 1);
     assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(held.entry))).isBetween(2L, 3L);
     succeeds(holder.unlock(held.field.lock));
+  }
+
+  @Test
+  void itWaitsLongerOnASlowNetwork() {
+    learn();
+    Session idle = newSession();
+    keepBusy();
+    sim.network.setDelay(4 * ONE_WAY_NANOS, 4 * ONE_WAY_NANOS);
+    long requests = sim.trace.count("acquire");
+
+    succeeds(read(b.thread(), idle));
+    assertThat(sim.trace.count("acquire")).as("for the entry alone").isEqualTo(requests + 1);
   }
 
   @Test
@@ -206,6 +212,16 @@ class RoundTripScenariosTest extends Story {
     succeeds(change(change(change(thread, session), session), session));
     aWhile();
     return session;
+  }
+
+  private void keepBusy() {
+    Session own = newSession();
+    succeeds(change(b.thread(), own));
+    for (int i = 0; i < 16; i++) {
+      SimulatedThread writer = b.thread().sleep(i * ONE_WAY_NANOS / 4);
+      IntStream.range(0, 1_000).forEach(again -> writer.increment(own.field));
+    }
+    aWhile();
   }
 
   private void learn() {

@@ -47,6 +47,22 @@ class UpkeepScenariosTest extends StripesStory {
   }
 
   @Test
+  void aLoanGoesBackWithTheNextFrameUnlessItsLenderAsks() {
+    SimulatedThread lender = a.thread();
+    for (int loan = 0; loan < 10; loan++) {
+      succeeds(lender.increment(two.field()).increment(two.field()).increment(two.field()));
+      long start = sim.world.nowNanos();
+      succeeds(b.thread().increment(two.field()));
+      sim.world.runFor(2 * MILLISECOND);
+      succeeds(lender.increment(two.field()));
+      assertThat(sim.world.nowNanos() - start).isLessThan(12 * MILLISECOND);
+    }
+
+    assertThat(sim.trace.count("lent")).isEqualTo(10);
+    assertThat(sim.trace.count("recall")).as("of each loan, and of most returns").isGreaterThan(15);
+  }
+
+  @Test
   void oneStripesRenewalsDoNotMakeCallsWaitForAnother() {
     SimulatedThread writer = a.thread();
     SimulatedThread reader = ran(b.thread().read(two.detail()));

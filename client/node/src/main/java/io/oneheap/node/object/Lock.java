@@ -65,6 +65,9 @@ public final class Lock extends LockQueue {
   /** Whether another node is likely to want a write grant next, so it should not lie idle. */
   public boolean passesOn;
 
+  /** Whether the node that had this grant before has only lent it. */
+  public boolean isBorrowed;
+
   /** Whether this is a bucket that had no entry when its grant came. */
   public boolean cameEmpty;
 

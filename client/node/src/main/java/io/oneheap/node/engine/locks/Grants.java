@@ -95,6 +95,7 @@ public final class Grants {
   public void onGrant(long id, Mode mode, long token, long stamp, Exposures exposed) {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
+    lock.isBorrowed = false;
     lock.raiseStamp(Mode.WRITE, stamp);
     lock.grantedExposures.set(exposed);
     changes.advance(); // A grant may stand for changes to objects that this node does not follow.
@@ -170,7 +171,7 @@ public final class Grants {
     }
   }
 
-  /** The return of an evicted lock waits for the next frame, until somebody wants it. */
+  /** The return of an evicted or borrowed lock waits for the next frame, until somebody wants it. */
   private void hurryReturn(long id, @Nullable Lock lock) {
     if (lock == null) {
       memberships.linkOf(id).hurry();
@@ -181,6 +182,7 @@ public final class Grants {
     Lock lock = find(id);
     if (lock != null) {
       lock.passesOn = true;
+      lock.isBorrowed = true;
     }
   }
 
@@ -353,7 +355,9 @@ public final class Grants {
     if (keep != null && mayLeave(lock)) {
       answerRecall(lock, keep);
     } else if (lock.isSpent() && !awaitsRecall(lock) && mayLeave(lock)) {
-      giveBack(lock, Mode.NONE);
+      // No thread waits for a loan. On one stripe its return shares the batch's frame anyway.
+      boolean mayWait = lock.isBorrowed && !lock.isRecalled() && memberships.isStriped();
+      giveBack(lock, Mode.NONE, mayWait ? StripeLink::sendWithNext : StripeLink::send);
     }
     lock.wakeBlockedProbers();
     if (lock.isKept()) {
