@@ -161,6 +161,18 @@ class RoundTripScenariosTest extends Story {
   }
 
   @Test
+  void aStaleNeighbourComesAlongOnlyWhileItIsUsed() {
+    succeeds(b.thread().read(one.field()).read(one.detail()));
+    for (int change = 0; change < 10; change++) {
+      changeBothAndReadTheField();
+    }
+    assertThat(roundTrips(b, thread -> thread.read(one.detail()))).isOne();
+
+    changeBothAndReadTheField();
+    assertThat(roundTrips(b, thread -> thread.read(one.detail()))).isZero();
+  }
+
+  @Test
   void aRealRequestGoesAheadOfAGuess() {
     learn();
     Session session = newSession();
@@ -212,6 +224,13 @@ class RoundTripScenariosTest extends Story {
     succeeds(change(change(change(thread, session), session), session));
     aWhile();
     return session;
+  }
+
+  /** The reader comes too seldom for changes to be pushed. */
+  private void changeBothAndReadTheField() {
+    succeeds(a.thread().increment(one.field(), one.detail()).increment(one.field(), one.detail()));
+    sim.world.runFor(SECOND);
+    succeeds(b.thread().read(one.field()));
   }
 
   private void keepBusy() {

@@ -25,6 +25,9 @@ public abstract class CacheFields extends CopyFields {
 
   public int usedAtTick;
 
+  /** How often it has been refreshed along with a neighbour since its last use. */
+  public byte unusedRefreshes;
+
   /** How long it has usually stayed away between an eviction and its next use, if it has. */
   public short gapTicks;
 

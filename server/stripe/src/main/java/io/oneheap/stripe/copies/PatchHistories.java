@@ -23,8 +23,10 @@ public final class PatchHistories {
   /** Below this, sending it whole now and then costs less than recording its every change. */
   public static final int LARGE_BYTES = 2 << 10;
 
-  /** A history is at most a quarter of its object, and at most this. */
   private static final int MAX_HISTORY_BYTES = 256 << 10;
+
+  /** A node applies a patch of this size so quickly that only its bytes matter. */
+  private static final int QUICK_PATCH_BYTES = 2 << 10;
 
   private final ObjectStore store;
   private final Latest small;
@@ -72,9 +74,15 @@ public final class PatchHistories {
         : bodyBytes >= SMALL_BYTES ? small.get(id) : null;
   }
 
+  /** Any other patch takes a node longer than a copy, once it has a quarter of the bytes. */
+  private static int maxHistoryBytes(int bodyBytes) {
+    int quick = bodyBytes < LARGE_BYTES ? 0 : Math.min(bodyBytes / 4 * 3, QUICK_PATCH_BYTES);
+    return Math.max(quick, Math.min(bodyBytes / 4, MAX_HISTORY_BYTES));
+  }
+
   private void add(long id, long previousStamp, Input steps, boolean splices) {
     int bodyBytes = store.bodyBytes(id);
-    int maxBytes = Math.min(bodyBytes / 4, MAX_HISTORY_BYTES);
+    int maxBytes = maxHistoryBytes(bodyBytes);
     if (previousStamp == 0 || steps.remaining() > Math.max(maxBytes, SMALL_BYTES)) {
       large.remove(id);
       return;

@@ -199,6 +199,7 @@ public final class Cache {
     handle.uses = (byte) Math.min(AdmissionBudget.MANY_USES, handle.uses + counted);
     int before = ticks - handle.usedAtTick <= CLOSE_TICKS ? handle.closeUses : 0;
     handle.closeUses = (byte) Math.min(DECODING_USES, before + counted);
+    handle.unusedRefreshes = 0;
     handle.usedAtTick = ticks;
     if (handle.pins == 0) { // A waiter would take a new version for a change.
       decodeIfBusy(handle);

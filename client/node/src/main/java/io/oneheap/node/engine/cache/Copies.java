@@ -86,7 +86,7 @@ public final class Copies {
     if (!fetches.containsKey(handle)) {
       faults++;
       strand.faults++;
-      fetch(Wants.around(handle));
+      fetch(Wants.forRead(handle));
       if (handle.hasCopy()) {
         subscriptions.fetchedAgain(handle.id());
       }

@@ -13,6 +13,7 @@ import java.util.List;
  */
 public final class Wants {
   private static final int MAX_NEIGHBOURS = 32;
+  private static final int MAX_UNUSED_REFRESHES = 4;
 
   private Wants() {}
 
@@ -49,6 +50,21 @@ public final class Wants {
   /** Does {@link #of(Handle)}, but the stripe guesses no neighbours. */
   public static Want alone(Handle handle) {
     return new Want(handle.id(), handle.hasCopy() ? handle.stamp : 0);
+  }
+
+  /** An object that a thread reads, and its stale neighbours, unless those keep going unused. */
+  static List<Handle> forRead(Handle read) {
+    List<Handle> likely = new ArrayList<>(2);
+    for (Handle handle : around(read)) {
+      if (handle.equals(read)) {
+        likely.add(handle);
+      } else if (!handle.hasGoodCopy() && handle.unusedRefreshes < MAX_UNUSED_REFRESHES) {
+        handle.unusedRefreshes++;
+        handle.watched = true;
+        likely.add(handle);
+      }
+    }
+    return likely;
   }
 
   /** Returns {@code start} and then the nearest objects that have copies, good or not. */
