@@ -1,7 +1,5 @@
 package io.oneheap.stripe.copies;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static io.oneheap.protocol.message.CoverMessages.CALM_NANOS;
 import static io.oneheap.protocol.message.CoverMessages.CALM_STAMPS;
 
@@ -14,6 +12,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The objects whose next change the active announces ahead, during one view. Their readers need not

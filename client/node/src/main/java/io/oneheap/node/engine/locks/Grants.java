@@ -171,7 +171,9 @@ public final class Grants {
     }
   }
 
-  /** The return of an evicted or borrowed lock waits for the next frame, until somebody wants it. */
+  /**
+   * The return of an evicted or borrowed lock waits for the next frame, until somebody wants it.
+   */
   private void hurryReturn(long id, @Nullable Lock lock) {
     if (lock == null) {
       memberships.linkOf(id).hurry();
