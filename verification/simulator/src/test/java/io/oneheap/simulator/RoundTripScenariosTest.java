@@ -137,7 +137,13 @@ class RoundTripScenariosTest extends Story {
     Session idle = newSession();
     Session held = newSession();
     var holder = ran(a.thread().lock(held.field.lock));
-    keepBusy();
+    Session own = newSession();
+    succeeds(change(b.thread(), own));
+    for (int i = 0; i < 16; i++) {
+      SimulatedThread writer = b.thread().sleep(i * ONE_WAY_NANOS / 4);
+      IntStream.range(0, 1_000).forEach(again -> writer.increment(own.field));
+    }
+    aWhile();
 
     long requests = sim.trace.count("acquire");
     assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(idle.entry))).isEqualTo(2);
@@ -149,27 +155,17 @@ class RoundTripScenariosTest extends Story {
   }
 
   @Test
-  void itWaitsLongerOnASlowNetwork() {
-    learn();
-    Session idle = newSession();
-    keepBusy();
-    sim.network.setDelay(4 * ONE_WAY_NANOS, 4 * ONE_WAY_NANOS);
-    long requests = sim.trace.count("acquire");
-
-    succeeds(read(b.thread(), idle));
-    assertThat(sim.trace.count("acquire")).as("for the entry alone").isEqualTo(requests + 1);
-  }
-
-  @Test
   void aStaleNeighbourComesAlongOnlyWhileItIsUsed() {
-    succeeds(b.thread().read(one.field()).read(one.detail()));
+    LockedCell part = a.newObject(null);
+    succeeds(a.thread().lock(one.lock()).link(one.link(), part).unlock(one.lock()));
+    succeeds(b.thread().read(one.link()).read(part));
     for (int change = 0; change < 10; change++) {
-      changeBothAndReadTheField();
+      changeBothAndReadTheField(part);
     }
-    assertThat(roundTrips(b, thread -> thread.read(one.detail()))).isOne();
+    assertThat(roundTrips(b, thread -> thread.read(part))).isOne();
 
-    changeBothAndReadTheField();
-    assertThat(roundTrips(b, thread -> thread.read(one.detail()))).isZero();
+    changeBothAndReadTheField(part);
+    assertThat(roundTrips(b, thread -> thread.read(part))).isZero();
   }
 
   @Test
@@ -227,20 +223,12 @@ class RoundTripScenariosTest extends Story {
   }
 
   /** The reader comes too seldom for changes to be pushed. */
-  private void changeBothAndReadTheField() {
-    succeeds(a.thread().increment(one.field(), one.detail()).increment(one.field(), one.detail()));
+  private void changeBothAndReadTheField(LockedCell part) {
+    for (int change = 0; change < 3; change++) {
+      succeeds(a.thread().increment(one.field()).increment(part));
+    }
     sim.world.runFor(SECOND);
     succeeds(b.thread().read(one.field()));
-  }
-
-  private void keepBusy() {
-    Session own = newSession();
-    succeeds(change(b.thread(), own));
-    for (int i = 0; i < 16; i++) {
-      SimulatedThread writer = b.thread().sleep(i * ONE_WAY_NANOS / 4);
-      IntStream.range(0, 1_000).forEach(again -> writer.increment(own.field));
-    }
-    aWhile();
   }
 
   private void learn() {

@@ -33,14 +33,11 @@ public final class Guesses {
 
   private static final int MAX_OPEN = 1024;
 
-  // A guess may be dropped with no answer. A thread waits for it twice as long as it has for the
-  // bucket, within these bounds.
-  private static final long MIN_WAIT_NANOS = 5_000_000;
-  private static final long MAX_WAIT_NANOS = 40_000_000;
+  /** A guess may be dropped with no answer, so a thread waits for one no longer than this. */
+  private static final long MAX_WAIT_NANOS = 5_000_000;
 
   private static final class LookUp {
     final long map;
-    final long askedAtNanos;
     long tick;
 
     /** Whether the value's grant may be on its way. */
@@ -51,8 +48,7 @@ public final class Guesses {
 
     long dueNanos;
 
-    LookUp(long map, long tick, long askedAtNanos) {
-      this.askedAtNanos = askedAtNanos;
+    LookUp(long map, long tick) {
       this.map = map;
       this.tick = tick;
     }
@@ -86,7 +82,7 @@ public final class Guesses {
 
   /** Comes just before the request for a bucket's read grant. */
   void missed(long map, long bucket) {
-    LookUp lookUp = new LookUp(map, ticks, clock.getAsLong());
+    LookUp lookUp = new LookUp(map, ticks);
     if (open.putIfAbsent(bucket, lookUp) == null) {
       if (scores.get(map) >= SCORE_TO_GUESS) {
         lookUp.isExpected = true;
@@ -141,9 +137,7 @@ public final class Guesses {
         && strand.stall.patience == null
         && memberships.isAnswerDue()) {
       lookUp.waiter = strand.waiter;
-      long now = clock.getAsLong();
-      long likelyNanos = Math.min(2 * (now - lookUp.askedAtNanos), MAX_WAIT_NANOS);
-      lookUp.dueNanos = now + Math.max(MIN_WAIT_NANOS, likelyNanos);
+      lookUp.dueNanos = clock.getAsLong() + MAX_WAIT_NANOS;
       waits.add(lookUp);
     }
     return lookUp.waiter == strand.waiter && clock.getAsLong() - lookUp.dueNanos < 0;
