@@ -3,11 +3,14 @@ package io.oneheap.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
+import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -15,6 +18,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** What goes on while a new active waits for a node that was lost with the last one. */
 class MissingNodeIT {
   private static final int KEYS = 100;
+  private static final CountDownLatch LOADING = new CountDownLatch(1);
+  private static final CountDownLatch MAY_END = new CountDownLatch(1);
 
   @RegisterExtension
   final TestCluster cluster =
@@ -39,6 +44,50 @@ class MissingNodeIT {
     lost.process().thaw();
     lost.run(heap -> map(heap).put(1, 2));
     assertThat(reader.<Integer>call(heap -> map(heap).get(1))).isEqualTo(2);
+  }
+
+  /** The load must read the count of clears under its lock, so it cannot go round that. */
+  @Test
+  void aLoadThatAClearHasOvertakenWaitsForItAndIsNotRefused() {
+    TestNode lost = cluster.node();
+    TestNode loader = cluster.node();
+    Pending<Integer> load = loader.submit(MissingNodeIT::loadUnderALock);
+    loader.run(heap -> LOADING.await());
+    lost.run(heap -> map(heap).clear());
+
+    lost.process().freeze();
+    cluster.servers().active().kill();
+    loader.run(
+        heap -> {
+          assertThat(map(heap).get(1)).isNull();
+          MAY_END.countDown();
+          IntStream.range(2, 20).forEach(key -> assertThat(map(heap).get(key)).isNull());
+        });
+    lost.process().thaw();
+
+    assertThat(load.get()).isEqualTo(7);
+    assertThat(lost.<Boolean>call(heap -> map(heap).isEmpty())).isTrue();
+  }
+
+  private static int loadUnderALock(Heap heap) {
+    Map<Integer, Integer> map = map(heap);
+    Lock outer = heap.lock("outer");
+    outer.lock();
+    try {
+      return map.computeIfAbsent(0, key -> loadSlowly());
+    } finally {
+      outer.unlock();
+    }
+  }
+
+  private static int loadSlowly() {
+    LOADING.countDown();
+    try {
+      MAY_END.await();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+    return 7;
   }
 
   private static Map<Integer, Integer> map(Heap heap) {
