@@ -427,7 +427,7 @@ public final class CopyTracker {
    */
   private void push(Push push) {
     NodeCopies node = push.node;
-    if (!node.stream.isKeepingUp() || !isSettled(push.id)) {
+    if (!node.stream.isWelcomed() || !node.stream.isKeepingUp() || !isSettled(push.id)) {
       return;
     }
     node.stream.tellThrough();

@@ -58,6 +58,11 @@ public final class NodeStream {
     through = all.through();
   }
 
+  /** Until then the node must be shown no change, since it would date that in an earlier era. */
+  public boolean isWelcomed() {
+    return through != NOT_WELCOMED;
+  }
+
   /** Throws if the node asks for more while it is too far behind in reading. */
   public void checkBacklog() {
     if (backlog.size() + early.size() + setAside > MAX_BACKLOG) {
