@@ -83,6 +83,7 @@ The second column names the part of an entry that later work has replaced.
 | [Large batches and objects](decisions/large-batches.md) | |
 | [A slow active](decisions/slow-active.md) | |
 | [Failing over at speed](decisions/failing-over-at-speed.md) | |
+| [Keeping copies through a failover](decisions/keeping-copies.md) | |
 
 ### Many stripes
 

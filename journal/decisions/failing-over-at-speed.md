@@ -28,7 +28,7 @@ After that comes a backlog, and near the peak it is most of the stall. It had fo
 3. **The view's first garbage cycle**, which began 2 s later at eight times the usual pace. It now
    hurries only under 20,000 batches a second. Its effect was not measured apart.
 4. **The nodes.** A recheck is one more round trip for the request. A node also walks its cache twice at
-   the welcome (about 50 ms, loaded), and throws away about 45 compiled methods. This remains.
+   the welcome (about 50 ms, loaded), and throws away about 45 compiled methods. Nodes have since come to [keep their copies](keeping-copies.md).
 
 ## Warming a mirror
 

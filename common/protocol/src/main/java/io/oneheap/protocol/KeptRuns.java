@@ -58,27 +58,35 @@ public final class KeptRuns {
     }
   }
 
+  /**
+   * Writes for each entry its first object, the bits of those that follow, and any lock as a
+   * difference. The first object's own bit says whether there is a lock.
+   */
   public static void write(Output out, long[] entries) {
     out.writeVar(entries.length / ENTRY_NUMBERS);
     for (int at = 0; at < entries.length; at += ENTRY_NUMBERS) {
-      out.writeFixed(entries[at + RUN])
-          .writeVar(entries[at + OBJECTS])
-          .writeVar(entries[at + LOCK]);
+      int place = Long.numberOfTrailingZeros(entries[at + OBJECTS]);
+      long first = entries[at + RUN] + Ids.of(place, 0);
+      long bits = entries[at + OBJECTS] >>> place;
+      if (entries[at + LOCK] == NO_LOCK) {
+        out.writeVar(first).writeVar(bits - 1);
+      } else {
+        out.writeVar(first).writeVar(bits).writeSigned(entries[at + LOCK] - first);
+      }
     }
   }
 
   public static long[] read(Input in) {
     long[] entries = new long[in.readCount(MAX_ENTRIES) * ENTRY_NUMBERS];
     for (int at = 0; at < entries.length; at += ENTRY_NUMBERS) {
-      long run = in.readFixed();
-      long objects = in.readVar();
-      long lock = in.readVar();
-      if (run < 0 || run != Ids.run(run) || objects == 0 || objects >>> Ids.RUN_LENGTH != 0) {
-        throw new MalformedException(run + " is not a run of objects");
+      long first = Ids.read(in);
+      long bits = in.readVar();
+      if (bits >>> (Ids.RUN_LENGTH - Ids.placeInRun(first)) != 0) {
+        throw new MalformedException("the objects after " + first + " are not all in its run");
       }
-      entries[at + RUN] = run;
-      entries[at + OBJECTS] = objects;
-      entries[at + LOCK] = lock;
+      entries[at + RUN] = Ids.run(first);
+      entries[at + OBJECTS] = (bits | 1) << Ids.placeInRun(first);
+      entries[at + LOCK] = (bits & 1) == 0 ? NO_LOCK : first + in.readSigned();
     }
     return entries;
   }
