@@ -150,11 +150,13 @@ final class MirrorStream {
     return sent() > forced && context.timing().since(progressNanos) >= LATE_NANOS;
   }
 
+  /** What gathers stays well within the window, beyond which a mirror is out of step. */
   private boolean mayGather(MirrorStream first) {
     long unsentBytes = storage.log().end() - sent();
     return first != this
         && good
         && unsentBytes > 0
+        && unsentBytes < context.settings().windowBytes() / 4
         && context.timing().since(sentNanos)
             < (first.isLate() || unsentBytes > GATHER_BYTES ? LATE_NANOS : GATHER_NANOS);
   }
