@@ -64,19 +64,20 @@ class StripeCallScenariosTest extends StripesStory {
     for (SimulatedNode node : List.of(a, a, b)) {
       pay(sim.transfers.payer(node), 0, OTHER_ACCOUNT);
     }
-    SimulatedOperator.move(sim, stripe(0), Partitions.parse("2"), 1, Integer.MAX_VALUE);
-    until("holdCalls", a, 0);
-    Faults.Fault slow = holdMessagesFrom(b, 0);
-    sim.world.runFor(10 * MILLISECOND);
+    Faults.Fault[] slow = new Faults.Fault[1];
+    sim.cues.atNext("holdCalls", b, 0, () -> slow[0] = holdMessagesFrom(b, 0));
     boolean[] isCalledOff = {false};
     sim.cues.atNext("goOn", a, 0, () -> isCalledOff[0] = true);
+    SimulatedOperator.move(sim, stripe(0), Partitions.parse("2"), 1, Integer.MAX_VALUE);
+    until("holdCalls", a, 0);
+    sim.world.runFor(10 * MILLISECOND);
     long startNanos = sim.world.nowNanos();
     pay(sim.transfers.payer(a), 0, OTHER_ACCOUNT);
     assertThat(sim.world.nowNanos() - startNanos).isBetween(SECOND / 10, 3 * SECOND / 10);
     sim.world.runFor(SECOND);
 
     assertThat(isCalledOff[0]).isFalse();
-    slow.heal();
+    slow[0].heal();
     sim.poll("the move", () -> stripe(1).active().holdings().owned().contains(2));
   }
 
