@@ -106,6 +106,13 @@ A mirror is a fair comparison only while it does the same work. It does not in t
 
 So a busy active now keeps the role with up to about 30 ms added to its link. Only the simulator has tested these rules: each has a story in `SlowActiveTest` that fails without it.
 
+## A new active gave up early
+
+On a machine with three times as many busy threads as cores, `StripeCommandsIT` switched over to a new server, which handed over again within 1.93 s.
+The rule needs 2 s. The detector timed each tick from its last judgement, and a mirror makes none. So the first tick in the role counted as a pause of 0.5 s,
+just when cold code and check-ins slow a server. Ticks are now timed in every role. In the simulator a slow successor kept the role for 1.49 s before, and keeps it for the 2 s now.
+One that is starved for longer still hands over, as it should.
+
 ## "A message came out of turn"
 
 A link takes no message before the peer's first `State`. After a lost packet, an active that dialled

@@ -46,7 +46,10 @@ public final class SlowActiveDetector {
   private final Timing timing;
   private final AverageDelay disk;
   private long measuredAtNanos;
-  private long judgedAtNanos;
+  private long tickedAtNanos;
+
+  /** The last tick's length. This process's pauses count in it, since they may be the fault. */
+  private long elapsedNanos;
 
   /** The time spent slower than the mirrors, less the time spent otherwise. */
   private long slowForNanos;
@@ -62,10 +65,13 @@ public final class SlowActiveDetector {
   public SlowActiveDetector(Timing timing) {
     this.timing = timing;
     this.disk = new AverageDelay(timing);
-    this.judgedAtNanos = timing.clockNanos();
+    this.tickedAtNanos = timing.clockNanos();
   }
 
+  /** Runs at each tick, in any role. */
   public void measure(Log log, List<Link> links, long uptimeMillis) {
+    elapsedNanos = Math.min(timing.clockNanos() - tickedAtNanos, MAX_PAUSE_NANOS);
+    tickedAtNanos = timing.clockNanos();
     // A write that ended while this process stood still was not late.
     long gapNanos = timing.since(measuredAtNanos);
     measuredAtNanos = timing.nowNanos();
@@ -119,11 +125,8 @@ public final class SlowActiveDetector {
     isOnTrial = false;
   }
 
-  /** Returns why the active should hand over, if it should. */
+  /** Judges the tick just measured, and returns why the active should hand over, if it should. */
   public @Nullable String judge(List<Link> links, Workload workload) {
-    // Its own pauses count here, since they may be the fault.
-    long elapsedNanos = Math.min(timing.clockNanos() - judgedAtNanos, MAX_PAUSE_NANOS);
-    judgedAtNanos = timing.clockNanos();
     boolean replaceable = links.size() == 2;
     long answerNanos = Long.MAX_VALUE;
     long mirrorsNanos = 0;

@@ -83,6 +83,18 @@ class SlowActiveTest extends Story {
   }
 
   @Test
+  void aNewActiveIsJudgedOnlyByItsTimeInTheRole() {
+    stripe.maxAppendsPerTick = 0;
+    inflict(Fault.DELAY, b);
+    world.runFor(3 * SECOND);
+    int slow = stripe.servers.indexOf(b);
+    a.process().after(0, () -> a.replica().handOver(index -> index == slow));
+    await(b::isActive);
+
+    assertThat(await(() -> !b.isActive())).isBetween(1950 * MILLISECOND, 3 * SECOND);
+  }
+
+  @Test
   void singleStallsAreForgiven() {
     for (int i = 0; i < 10; i++) {
       a.process().pause();
