@@ -166,6 +166,7 @@ The second column names the part of an entry that later work has replaced.
 These are all of older commits. [benchmarks.md](../docs/reference/benchmarks.md) has the present figures.
 
 - [The baseline](measurements/baseline.md)
+- [The benchmarks at earlier commits](measurements/earlier-benchmarks.md)
 - [One stripe on real machines](measurements/one-stripe-on-machines.md)
 - [What the fixes for wrong answers cost](measurements/cost-of-right-answers.md)
 - [What the fixes after 61f5d626 cost](measurements/cost-of-format-4-fixes.md)

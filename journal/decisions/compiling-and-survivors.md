@@ -65,7 +65,7 @@ A section that runs in place under an outer lock walked the stack each time, for
 
 ## Results
 
-A 32-core machine, with the settings of [the figures](../../docs/reference/benchmarks.md#figures), 50 s of warm-up and 8 s at each rate. The runs were in
+A 32-core machine, with the settings of [the figures](../measurements/earlier-benchmarks.md), 50 s of warm-up and 8 s at each rate. The runs were in
 the order before, after, Hazelcast, after. The machine was about half as fast as [an idle one](../measurements/cost-of-right-answers.md#the-open-loop). "After" and Hazelcast had the tenuring option.
 
 | | fd0291e2, before | bd8cc018, after | Hazelcast |
@@ -84,7 +84,7 @@ the order before, after, Hazelcast, after. The machine was about half as fast as
 
 ## Against the release
 
-Release 54028c1 and b33b1b60 took turns on one machine, in the runs of [the figures](../../docs/reference/benchmarks.md#booking-at-a-steady-load).
+Release 54028c1 and b33b1b60 took turns on one machine, in the runs of [the figures](../measurements/earlier-benchmarks.md#booking-at-a-steady-load).
 The release ran with `--plain --node-option=-XX:MaxTenuringThreshold=1`, so the nodes of both had the same options. Every audit passed.
 
 | Offered | | 54028c1 | b33b1b60 |

@@ -58,4 +58,4 @@ Three alternating runs on a quiet host, with 36 s of warm-up and phases of 8 s.
 - **Virtual threads gained nothing.** At 8e7eedae, in the one pair of runs on a quiet host, JDK 25 with them served 113,000 at 75 µs, and JDK 17 without 147,000 at 61.
   The other two pairs, on a busy host, were 60 against 73 and 92 against 79. They saved the skeleton a third of its CPU, so that path deserves a profile.
 
-[benchmarks.md](../../docs/reference/benchmarks.md#the-present-code) has the open loop. At 141309a1, 60 s at 60,000 a second had a p99 of 6.1, 6.0 and 5.6 ms, and 6a3c0785 fell behind or passed 100 ms at 50,000.
+[earlier-benchmarks.md](../measurements/earlier-benchmarks.md#while-the-request-path-was-rebuilt) has the open loop. At 141309a1, 60 s at 60,000 a second had a p99 of 6.1, 6.0 and 5.6 ms, and 6a3c0785 fell behind or passed 100 ms at 50,000.

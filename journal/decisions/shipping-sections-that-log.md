@@ -43,4 +43,4 @@ So a lock whose sections log stays put, at 40 to 50% of the plain rate. That inc
 
 ## At full size
 
-[benchmarks.md](../../docs/reference/benchmarks.md#the-present-code) has three runs on a somewhat busy host. Sections that all log served as many as plain ones. With 1% in place, 32%, 51% and 76% of the rate was left, where 80% is the target.
+[earlier-benchmarks.md](../measurements/earlier-benchmarks.md#while-the-request-path-was-rebuilt) has three runs on a somewhat busy host. Sections that all log served as many as plain ones. With 1% in place, 32%, 51% and 76% of the rate was left, where 80% is the target.

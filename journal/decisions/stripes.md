@@ -92,7 +92,7 @@ The simulator has at most four nodes, whose queue is never a second long.
 
 ## On real machines
 
-[The manual](../../docs/reference/benchmarks.md#on-many-machines) has the figures. Eight stripes gave twice the load of one at the same p99, where the aim was six times.
+[earlier-benchmarks.md](../measurements/earlier-benchmarks.md#on-many-machines) has the figures. Eight stripes gave twice the load of one at the same p99, where the aim was six times.
 
 - Latency rises with load while the servers idle. In one sample under load, the busiest server thread and the tunnel each used a fifth to a third of a core.
   Yet the median `change`, which is one trip and one save on one stripe, went from 5 ms at 40,000 a second to 19 ms in the closed loop.

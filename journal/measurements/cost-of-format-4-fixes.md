@@ -1,7 +1,7 @@
 # What the fixes after 61f5d626 cost
 
 Comparisons, each of three alternating runs on an idle 32-core machine, with `./oneheap bench WORKLOAD --seconds 10 --warm-up 15`.
-The figures are thousands of requests a second in a closed loop. The last is in [benchmarks.md](cost-of-the-rules.md).
+The figures are thousands of requests a second in a closed loop. The last is in [cost-of-the-rules.md](cost-of-the-rules.md).
 
 The first was at 69025515, with about three quarters of the fixes in. Its purpose was to find a collapse of the hot lock early. There was none.
 

@@ -1,7 +1,7 @@
 # What the rules for threads, sessions and identity cost
 
 The rules add tests to each lock and release, 24 bytes to each stored object, and hooks on `getClass` and on interface calls. Old and new ran alternately
-on a quiet 32-core machine, with the commands in [benchmarks.md](../../docs/reference/benchmarks.md#the-present-code). Every audit passed.
+on a quiet 32-core machine, with the commands in [earlier-benchmarks.md](earlier-benchmarks.md#while-the-request-path-was-rebuilt). Every audit passed.
 
 | | 6a3c0785 | New | New commit |
 |---|---|---|---|

@@ -1,0 +1,219 @@
+# The benchmarks at earlier commits
+
+[benchmarks.md](../../docs/reference/benchmarks.md) has the method and the present figures. These are the ones that it held before, newest first.
+
+Unless a section says otherwise, a figure is from one 32-core virtual machine with JDK 17. The three
+servers share one disk and 8 cores, and 8 nodes have 12. Machines differ a lot, so compare only within
+a table. Each cell shows every run. OneHeap forces every change to disk, and no peer does.
+
+[earlier-benchmarks.jsonl](earlier-benchmarks.jsonl) has every phase of "booking at a steady load" and "Closed loops at older commits".
+`benchmarks/bench/compare` at commit `866365bb` lists its columns and each run's command.
+
+## While the request path was rebuilt
+
+Three alternating runs each, on a 32-core AMD EPYC virtual machine, with `--server-cpus=0-7 --node-cpus=8-19`. Every audit passed but Spring Session's, which takes no lock and lost updates.
+A star marks a run whose processors waited over 20 s for their host. All the other figures on this page are older.
+
+| `./oneheap bench` | Commit | Requests a second | p99 in ms | Node CPU, µs |
+|---|---|---|---|---|
+| `booking --threads 64 --seconds 60 --warm-up 55 --rate 80000` | `a149da52` | 80,000 | 10.2 / 10.1 / 10.9 | 115 / 116 / 117 |
+| The same with `--peer hazelcast-processors-cached --warm-up 25 --rate 100000` | `6a3c0785` | 100,000 | 7.9 / 4.7 / 5.6 | 99 / 92 / 96 |
+| `booking --threads 64 --seconds 8 --warm-up 36`, a closed loop | About `46629100` | 142,610 / 151,339 / 142,254 | 13 / 11 / 13 | 70 / 62 / 68 |
+| `booking --threads 64 --seconds 6 --warm-up 40 --stripes 4`, whose twelve servers fill the eight cores | `1a8b32ab` | 77,599 / 63,725 / 82,067 | 34 / 36 / 30 | 116 / 138 / 112 |
+| `hot --seconds 5 --warm-up 12` | `b1bc0908` | 40,650* / 31,533* / 16,613* | 17 / 24 / 45 | 94 / 193 / 238 |
+| | `6a3c0785` | 40,835 / 35,308 / 37,440* | 15 / 18 / 19 | 68 / 84 / 82 |
+| The same with `--logging 100` | `b1bc0908` | 44,464* / 30,500* / 19,405* | 12 / 19 / 38 | 96 / 139 / 226 |
+| The same with `--in-place 1` | `b1bc0908` | 12,927* / 15,969* / 12,564* | 45 / 38 / 54 | 348 / 259 / 368 |
+| `web --threads 32 --seconds 6 --warm-up 60` | `33e57861` | 22,305 / 23,772 / 19,753 | 50 / 51 / 55 | 548 / 516 / 635 |
+| The same with `--peer spring-session-valkey` | `3fb9832d` | 16,638 / 21,264 / 16,925 | 36 / 27 / 34 | 769 / 600 / 753 |
+
+At 80,000 a second a request sends 1,290 bytes and takes 39 µs on the servers, and a node's young pause takes 13 ms. `hot` is slower than at `6a3c0785`.
+In both `web` rows the nodes were still compiling all the time. [The journal](../decisions/rebuilding-the-request-path.md) has each step.
+
+## booking at a steady load
+
+Commit `b33b1b60`, on an AMD EPYC, with 96 threads a node and 100,000 sessions. After 35 s of warm-up come
+6 s at each rate in an open loop, and 6 s of closed loop. The products took turns: three runs each, and two
+of 2 stripes. Every audit passed, and no request threw.
+
+| p99 in ms at | 50,000/s | 75,000/s | 100,000/s | served in a closed loop |
+| --- | --- | --- | --- | --- |
+| OneHeap, plain | 17.0 / 16.5 / 12.5 | 47.4 / 35.8 / 40.7 | 261.1 / 189.4 / 64.8 | 98,649 / 143,063 / 121,477 |
+| hazelcast-processors-cached | 2.5 / 2.3 / 3.1 | 5.0 / 4.8 / 4.2 | 8.8 / 38.9 / 5.1 | 227,757 / 229,720 / 228,906 |
+| OneHeap, plain, 2 stripes | 75.3 / 21.2 | 157.7 / 64.5 | 430.1 / 71.7 | 89,406 / 124,292 |
+
+![The median p99 against offered load](latency-against-load.svg)
+
+- **Hazelcast is ahead at every rate, and OneHeap's p99 was never within 10 ms.** Lower rates were not run.
+  In the closed loop Hazelcast served 1.9 times as many, by medians.
+- Every run served over 99% of what was offered, except the first of 2 stripes at 100,000 a second, which served 97%.
+- At 50,000 a second a request took 59 µs of CPU on the servers and 174 on the nodes, and sent 1,377 bytes,
+  by medians. Hazelcast took 107 and 135 µs, and sent 1,479.
+- A second stripe on the same cores and disk shows no gain, and nearly doubles the servers' CPU for a request.
+  Stripes pay [on more machines](#on-many-machines).
+- **Release `54028c1` takes less of the nodes' CPU**: 135 µs at 50,000 a second, in turn with these runs. Its closed loop served
+  153,068 / 131,881 / 158,607. Its p99 was higher at 75,000 a second, and the ranges overlap at the other two rates.
+  [The journal](../decisions/compiling-and-survivors.md#against-the-release) has the comparison.
+- The machine's processors waited 87 s for their host in the first round, and about 2 s in each of the others.
+
+## One hot lock
+
+Three alternating runs of `bench hot --threads 400 --seconds 4 --warm-up 12`, a closed loop in which the nodes
+were still compiling. They are from just before commit `885d8318`, which stopped moving a lock away from a
+holder that is only busy. Each plain run had a dip that fits such a move.
+
+| | requests/s | p99, ms | bytes in frames |
+|---|---|---|---|
+| Plain, [shipped](../../docs/internals/shipping.md) | 156,000 / 150,000 / 84,000 | 42 / 56 / 152 | 333 to 338 |
+| `@Delegated` | 122,000 / 184,000 / 176,000 | 52 / 39 / 39 | 223 |
+
+## On many machines
+
+200 nodes of 16 threads on 25 machines. All machines have 8 cores, of differing processors, and their packets pass through
+a tunnel on those cores. An idle round trip takes about 2 ms, and it slows under load, so **no run below has a p99 within 10 ms**.
+Each figure is from one run of plain code on the same machines, and every audit passed.
+
+`booking` with 200,000 sessions and no TLS, 8 s at each rate. One stripe had 3 machines, at commit `bcefc186`. Eight shared 8, at about `8bfdba78`.
+
+| p99 in ms at | 10,000/s | 20,000/s | 40,000/s | 80,000/s | 120,000/s | served in a closed loop |
+|---|---|---|---|---|---|---|
+| 1 stripe | 13 | 27 | 51 | falls behind | | 78,825 |
+| 8 stripes | 13 | 16 | 26 | 51 | 118 | 146,175 |
+
+The machines drift: on another set, one stripe served from 73,000 to 120,000 within ten minutes. Here eight stripes carry twice the load of one at the same p99. At 80,000 a second, one of the eight machines was cut off
+and lost power. No call threw, and the slowest took 1.4 s. Half a minute later some took 2.8 s, for no known reason.
+
+`hot` on one stripe, at `e19447d9`, had a p99 of 20 ms at 25,000 a second and 36 ms at 50,000, and served 138,952 in a closed loop.
+
+With 5% packet loss on the active at 20,000 bookings a second, a mirror took over after 6 s. While the loss lasted, p99 was then
+about twice its usual 24 ms.
+
+### At a railway's size
+
+`day` with 3 million sessions, which are 42 million objects in 33 GiB. 16 stripes on 16 machines, with TLS, at about `8bfdba78`, and 20 s at each rate.
+
+| offered a second | served | lock acquisitions a second | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 25,000 | 24,991 | 27,421 | 7.6 | 41 |
+| 50,000 | 49,971 | 54,857 | 12 | 62 |
+| 80,000 | 79,942 | 87,759 | 12 | 71 |
+| 100,000 | 98,376 | 107,993 | 110 | 2,228 |
+| 136,000 | 116,559 | 127,923 | 1,720 | falls behind |
+| closed loop | 121,602 | 133,536 | 19 | 130 |
+
+- Loading took about 4 minutes. A server held 2.1 GiB of objects in 3.5 GiB of memory and 2.4 GiB of disk.
+- Every stripe changed its active at least twice, though no fault was injected. Some of that fell in the runs at 100,000 and 136,000.
+- [The journal](../decisions/stripes.md#on-real-machines) has more.
+
+## Stalls
+
+One run each of plain `booking` at 70,000 requests a second, with 96 threads a node and 56 s of warm-up,
+as recorded in commit `6bb43555`. Before the fault, p99 was 12 to 14 ms. A stall counts from when a request
+was due, so it includes working off the backlog.
+
+| fault | longest stall |
+|---|---|
+| `kill-active` | 1.06 s, and the backlog outlasted the run |
+| `freeze-active` | 1.31 s |
+
+- Near capacity, stalls are longer. At the older commit `2fe0ab3` and 136,000 requests a second, those two took
+  3.9 s and 1.9 s, `kill-mirror` 0.33 s and `kill-node` 3.5 s. The first of those runs was already 1.4 s behind.
+- A lost node blocks only callers that want its locks. But a tenth of the requests go to other nodes'
+  sessions, so within a second that is every thread.
+- [failing-over-at-speed.md](../decisions/failing-over-at-speed.md) and [operations.md](../decisions/operations.md)
+  have more runs, a mirror's catch-up and switchovers.
+
+## Closed loops at older commits
+
+These predate shipping,
+the check on lost updates and the cache's present rules. `booking` and `hot` are from commit `02ffdf5`, on an
+AMD EPYC, and the rest from `2fe0ab3`, on another machine. Every audit passed.
+
+A run tries three numbers of threads, and its figure is the best rate with a p99 within 10 ms, or else the
+lowest p99. Bytes are the loopback count for a request, with headers. Bytes and CPU are medians. Peers that
+a table leaves out were not run.
+
+### booking
+
+8 nodes and 100,000 sessions, closed loop. Three runs each, in turn.
+
+|  | requests/s | p99, ms | threads | peak at any p99 | bytes | server + node CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| OneHeap, @Delegated | 104,449 / 109,048 / 151,290 | 8.6 / 8.3 / 9.5 | 32 / 32 / 48 | 178,017 | 1,134 | 25 + 66 |
+| OneHeap, plain | 97,410 / 94,907 / 93,870 | 9.3 / 9.8 / 9.6 | 24 / 24 / 24 | 150,754 | 1,137 | 29 + 65 |
+| hazelcast-processors-cached | 190,615 / 203,881 / 209,017 | 8.3 / 7.8 / 9.4 | 64 / 64 / 80 | 231,011 | 1,380 | 31 + 47 |
+| valkey-locks-cached | 49,720 / 65,836 / 44,806 | 6.3 / 10.0 / 7.3 | 12 / 20 / 12 | 65,836 | 2,262 | 135 + 112 |
+
+Hazelcast with entry processors was ahead: its median was 1.9 times that of `@Delegated`, and 2.1 times
+that of plain `synchronized`. Against Valkey with locks, those two were 2.2 and 1.9 times as fast.
+
+### roaming
+
+One run each. Valkey is ahead, and OneHeap's p99 was above 10 ms at every number of threads tried.
+On the first machine OneHeap served only 33,219 requests/s with a p99 of 24.4 ms, and 47,868 at its
+peak. Valkey was not run there.
+
+|  | requests/s | p99, ms | threads | peak at any p99 | bytes | server + node CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| OneHeap, @Delegated | 61,460 | 17.0 | 32 | 67,857 | 9,263 | 39 + 117 |
+| valkey-locks-cached | 72,305 | 6.1 | 12 | 72,305 | 8,723 | 87 + 84 |
+
+### day
+
+One run.
+
+|  | requests/s | p99, ms | threads | peak at any p99 | bytes | server + node CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| OneHeap, @Delegated | 145,583 | 9.7 | 48 | 162,361 | 1,491 | 20 + 57 |
+
+### hot, without shipping
+
+8 nodes with 25 threads each, closed loop, at any p99. Peers with locks also try 4 threads and 1.
+Three runs of OneHeap, and two of each peer. Here and in the plot, "plain" is a lock that moves between
+nodes, which now happens only for a section that cannot be shipped.
+
+|  | requests/s | p99, ms | threads | peak at any p99 | bytes | server + node CPU, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| OneHeap, @Delegated | 107,435 / 99,367 / 87,552 | 4.4 / 4.8 / 6.0 | 25 / 25 / 25 | 107,435 | 145 | 23 + 33 |
+| OneHeap, plain | 21,217 / 8,636 / 12,444 | 22.7 / 38.7 / 29.2 | 25 / 25 / 25 | 21,217 | 264 | 82 + 211 |
+| valkey-locks | 6,529 / 6,563 | 42.5 / 40.2 | 4 / 4 | 6,563 | 4,687 | 572 + 361 |
+| valkey-scripts | 64,029 / 61,626 | 6.0 / 6.0 | 25 / 25 | 64,029 | 507 | 99 + 59 |
+
+By medians, `@Delegated` is 1.6 times as fast as Valkey's scripts. Plain `synchronized` is 1.9 times as
+fast as Valkey's locks, but varies widely, and the scripts are 5 times as fast as it. Hazelcast's
+processors may well be ahead of all: [on another machine](../decisions/benchmark-method.md) they served
+129,000 and 166,000.
+
+![The hot lock's rate against the number of nodes](hot-lock-against-nodes.svg)
+
+One run each at 8, 50 and 200 nodes, with 8 threads a node. From 50 nodes on, the nodes use only the
+quick compiler.
+
+| 200 nodes |  | requests/s | p99, ms | smallest share |
+| --- | --- | --- | --- | --- |
+| OneHeap, @Delegated | closed loop | 47,993 | 52 | 0.97 |
+| OneHeap, @Delegated | 2,000/s offered | 1,999 | 7 | 1.00 |
+| OneHeap, plain | closed loop | 2,367 | 1335 | 0.85 |
+| OneHeap, plain | 2,000/s offered | 1,871 | 594 | 1.00 |
+
+### fanout
+
+One run, closed loop, with 8 nodes; 200 were not run. A change is timed from when it was due. The frozen
+reader did not slow the notice's writer, but it also holds sessions' locks, and bookings fell by 42%.
+
+| nodes | changes offered | requests/s | against none | changes/s | slowest change, ms | staleness p99, ms | at most, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | 100/s | 145,130 | 0.99 | 100 | 119 | 88 | 141 |
+| 8 | 10,000/s | 134,187 | 0.92 | 10,000 | 145 | 35 | 90 |
+| 8 | none | 146,244 | 1.00 |  |  |  |  |
+| 8 | 10,000/s, one reader frozen | 78,135 | 0.53 | 10,000 | 138 | 42 | 123 |
+
+### spill
+
+One run. The cache kept to its cap by its own estimate, but the live heap grew by up to 20% more.
+
+|  | p99, ms | hit rate | best fixed choice | cache against its cap | live heap's growth against the cap |
+| --- | --- | --- | --- | --- | --- |
+| before the scan | 0.3 | 68.0% | 74.3% | 100.0% | 107.7% |
+| scan | 0.3 | 64.7% | 74.3% | 100.0% | 119.6% |
+| after the scan | 0.3 | 68.3% | 74.3% | 100.0% | 108.3% |
