@@ -97,6 +97,7 @@ The second column names the part of an entry that later work has replaced.
 | [Setting up, and backing up, several stripes](decisions/stripes-topology.md) | A fixed number of stripes, by [list-of-stripes.md](decisions/list-of-stripes.md) |
 | [Upkeep, waits and bytes on many stripes](decisions/stripes-trips.md) | |
 | [Covers: reading a cached session without asking its stripe](decisions/covers.md) | |
+| [Calm objects, and other round trips of `day`](decisions/calm-objects.md) | |
 | [Changing the list of stripes while the heap serves](decisions/list-of-stripes.md) | |
 | [Moving partitions](decisions/moves.md) | |
 
