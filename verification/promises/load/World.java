@@ -49,6 +49,16 @@ final class World {
       }
       return cut.toString();
     }
+
+    /** Reads just one object of each of these cells. The other cells' counts are -1. */
+    long[] counts(int[] order) {
+      long[] counts = new long[cells.size()];
+      Arrays.fill(counts, -1);
+      for (int i : order) {
+        counts[i] = cells.get(i).count;
+      }
+      return counts;
+    }
   }
 
   /** One batch, under the sheet's lock, gives all its parts and its filling one version. */
