@@ -179,3 +179,50 @@ Every other check was kept. In no judged run was a saved change lost or doubled,
 | A rendering of 2.1 s did so on one stripe, just after a full store | **Not explained.** It split at a lock that another node's exposed block entered 473 ms after it began, and the judge allowed about 445 ms. So it may be the manual's margin, with a longer delay than the bystanders showed. The judge was not loosened |
 | At the usual pace, neither of two moves ended in 90 s | All 38 and 50 lulls failed. In the first run they waited for nodes to end their calls, which took 0.7 s on average if delegated, and 1.4 s if shipped. A lull lasts 250 ms and never grows. At `PACE=1000`, all six moves ended. It is `overloaded-heap-cannot-move` |
 | `recovering`, `failover` and `fair` | All are limits on time: four loops were not served for 60 s, three writes took 8.2 to 9.2 s, and two waiters got no permit in 15 s. Every thread ended. The control passed the same two faults, so starvation is the likely cause |
+
+## Kept copies, calm objects, rests, and renderings that run again
+
+| Change | Why |
+|---|---|
+| An exposed block excuses a split only if nine overlap the rendering, under two of its locks | With fewer, the manual says that a further run keeps one moment |
+| Two faults drop what an active sends to a node, and then end the connection | A plain kill loses few invalidations. The node keeps its lease, so no exception is excused |
+| Two nodes sweep the cold cells | A stale copy of a busy cell is soon mended by the next change |
+| `Fares` reads one object of each cell, right after a busy cell | Only the first object that waits for a stripe counts towards calm. A first version read whole cells in any order, and caught nothing in 847 calls on starved cores |
+| All nodes rush for the same seats | So that the stripe makes a lock rest |
+
+To see whether these can fail, a throwaway copy of the product had a safeguard cut out. Each run had only the loops concerned.
+
+| Cut out | Stripes | Seed | Calls | Broken |
+|---|---|---|---|---|
+| Further runs of a rendering, and the wait before a calm object changes | 3, beside builds | 1065359120 | 13,742 | `moment` 14 and `moment-existed` 13, all in renderings. Also `failover` 4 and `recovering` 1, while every node stalled again and again |
+| That wait, with today's `Fares` | 2 | 471348204 | 9,440 | `moment` 1: a new fare with the old notice. So that check is not sensitive |
+| The invalidation of kept copies | 1 | 1065672409 | 5,570 | `fresh` 5, `recent` 7, `whole` 2, `ordered` 2, `truthful` 13, `quiet` 13 |
+
+These runs of the real product had three cores and no web nodes. The first two filled them: a bystander's write took 100 ms at the median.
+
+| Commit | Stripes | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| 14d70cb9 | 2, `PACE=700` | 804730994 | 2, and two rounds with none | 71,347 | `recovering` 1 |
+| eadb3f12 | 2, `PACE=2000`, no large batches | 172986655 | 16, with a move | 110,660 | None |
+| 866365bb | 2, only fares and bystanders | 373178572 | 13, and five rounds with none | 28,128 | None, in 177 changes of calm objects |
+
+**`recovering`.** On the node with the smallest cache, a rendering of four busy locks took 48.6 s, and the next 28.2 s. Taking one of those locks took up to 1.9 s at the median, and each further run queues for all four again.
+No control shows how much of that was starvation.
+
+## A second reading of changed tests
+
+| Change | As strict as before? |
+|---|---|
+| 81df9261, 115f9068, 890cdc1d, `OutOfMemoryIT`, `PurchaseIT`, `SecuredClusterIT` | Stricter |
+| `RenderingLocksIT` and `ExposedBlocksIT` in 709d4b99 | Stricter: the block must still show, and now with the rest of its moment |
+| `EditedKeysIT` | Yes. Its lost assertions are in `KeyTextsIT`, and one that was expected to fail now passes. But an atomic body there no longer joins a task that writes, since such a task now saves only after the body |
+| `DatesTest`, deleted | Its mechanism is gone, and `ElapsedTimeTest` covers the new one. After all machines reboot, mirrors no longer outvote a wrong clock, which is a stated limit |
+| `OrderingsIT` | **No.** A reader that shared a flag, a semaphore or a pool with a block that waited for it got the saved value, and now must throw. The changelog has that. Tests that were expected to fail now assert an exception or a limit |
+| ba931524 | It moves a restarted rendering's excuses later, as the manual does. That excuses some splits which it did not, and no longer excuses others |
+| Lost permits, 2807e597 | Yes. The class is checked, and its cause still needs a fault. It may claim a save that did not happen, as the manual now says |
+| `CacheCheck`, `ChoreCheck`, `WatchCheck` | New, and each has tests that it fails. A watch that never fires stops its thread, which breaks `RECOVERING`. `ChoreCheck` does not notice a refused cancel that took effect |
+| `Day` and `Visitors`, d461226e | The same calls and audits |
+| `MistakesTest`, d461226e | No: nothing tested that a peer declines a workload. `HazelcastTest` now does |
+| `LostLinkScenariosTest.norDoesOneThatItsConstructorLeftAtZero` | No: since copies outlast a connection, it met no fetch, and failed for another reason. It now outdates the copy |
+| `StampsTest`, `ReplicaFixture`, `NodeExpectationsTest`, the bound on claimed read grants, `Holders.onlyRead` in `Census` | Each follows a change of design, and checks the same answers |
+| `SabotageTest`, `StripeCallScenariosTest`, `SocketHelpersTest`, `Resizer`, the runner | Yes |

@@ -114,6 +114,7 @@ public final class Run {
       if (deck.isEmpty()) {
         deck.addAll(names);
         Collections.shuffle(deck, random);
+        System.out.println("The deck: " + deck);
       }
       if (Files.exists(dir.resolve("enough"))) {
         break;
