@@ -42,7 +42,6 @@ public final class ActiveRole {
   private final boolean unanimous;
   private final BlockBuilder builder;
   private final long markerEnd;
-  private final SaveDelay delay = new SaveDelay();
   private final List<MirrorStream> streams = new ArrayList<>();
 
   /**
@@ -150,7 +149,6 @@ public final class ActiveRole {
     long saved = Math.min(copied, log.forced());
     if (saved >= markerEnd) {
       storage.noteSaved(saved);
-      delay.saved(saved, context.timing().nowNanos());
       storage.identity().setTrust(DiskTrust.WHOLE);
     }
   }
@@ -172,15 +170,13 @@ public final class ActiveRole {
    * Ends the open block, so that it can be written and sent, and returns whether it did. While the
    * last one is unsaved, the disks are mostly busy with it, and one more would only cost a message
    * and a pass on each server. So the block gathers records meanwhile, for two writes' time at
-   * most. If saves are queueing, more blocks would only add to that, so it gathers for longer.
+   * most.
    */
   boolean seal() {
     long gatherNanos = Math.min(2 * log.lastWriteNanos(), LONGEST_BLOCK_NANOS);
     boolean isEarly = context.timing().since(sealedNanos) < gatherNanos;
     if (storage.saved() == log.end()) {
       areSavesPrompt |= isEarly;
-    } else if (context.timing().since(sealedNanos) < delay.averageNanos() / 2) {
-      return false;
     } else if (!isEarly) {
       areSavesPrompt = false;
     } else if (areSavesPrompt || log.isWriting()) { // It does not wait for a distant mirror.
@@ -192,7 +188,6 @@ public final class ActiveRole {
       return false;
     }
     sealedNanos = context.timing().nowNanos();
-    delay.sealed(log.end(), sealedNanos);
     return true;
   }
 
