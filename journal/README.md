@@ -138,6 +138,7 @@ The second column names the part of an entry that later work has replaced.
 | [The server's speed](decisions/server-speed.md) | Its figures, by [server-hot-path.md](decisions/server-hot-path.md) |
 | [The active's thread, a second time](decisions/server-hot-path.md) | Its figures, by [active-cache-misses.md](decisions/active-cache-misses.md) |
 | [The active's thread, a third time](decisions/active-cache-misses.md) | |
+| [What limits the active, and reading on helpers](decisions/reading-ahead.md) | |
 
 ### Testing
 
