@@ -282,7 +282,9 @@ final class CallExecutor {
   }
 
   private boolean send(Run run) {
-    if (runs.needsBatch(run)) {
+    if (runs.awaitsLastRun(run)) {
+      return false;
+    } else if (runs.needsBatch(run)) {
       EncodedBatch encoded = runs.encode(run);
       if (encoded == null) {
         return false;

@@ -135,7 +135,7 @@ public final class CallNeeds {
     askForStamps(stripes);
   }
 
-  private void askForStamps(long stripes) {
+  void askForStamps(long stripes) {
     for (long left = stripes; left != 0; left &= left - 1) {
       Membership owner = memberships.get(Long.numberOfTrailingZeros(left));
       owner.stampWaits.ask(memberships.stamps.highest());

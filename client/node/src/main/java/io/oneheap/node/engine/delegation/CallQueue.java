@@ -39,6 +39,12 @@ final class CallQueue {
   private long turnEnd;
   private long turnEndNanos;
 
+  /** The set of the stripes that its calls use. */
+  private long stripes;
+
+  /** Whether the next call awaits only stripes that are advancing. */
+  private boolean isCatchingUp;
+
   /** {@code scout} is woken when a call may have got ready. */
   CallQueue(CallNeeds needs, Strand scout) {
     this.needs = needs;
@@ -47,6 +53,7 @@ final class CallQueue {
 
   void add(ServedCall call) {
     call.place = ++added;
+    stripes = isEmpty() ? call.stripes : stripes | call.stripes;
     (needs.spanStripes() ? unready : ready).add(call);
   }
 
@@ -93,7 +100,9 @@ final class CallQueue {
    * that queued again for them would never leave the queue.
    */
   boolean isDraining(long nowNanos) {
-    return (beginsInTurn(ready) || beginsInTurn(unready)) && nowNanos - turnEndNanos < DRAIN_NANOS;
+    return (beginsInTurn(ready) || beginsInTurn(unready))
+        && nowNanos - turnEndNanos
+            < (needs.spanStripes() && (hasReady() || isCatchingUp) ? STALE_NANOS : DRAIN_NANOS);
   }
 
   private boolean beginsInTurn(ArrayDeque<ServedCall> calls) {
@@ -119,22 +128,28 @@ final class CallQueue {
   void review(long nowNanos) {
     declineStale(unready, nowNanos);
     long needed = floor;
-    boolean isTurn = true;
+    isCatchingUp = false;
     for (Iterator<ServedCall> calls = unready.iterator(); calls.hasNext(); ) {
       ServedCall call = calls.next();
       needed = Math.max(needed, call.floor());
-      boolean areMet = needs.areMet(call, needed, scout);
-      if (areMet && isTurn) {
+      if (needs.areMet(call, needed, scout)) {
         calls.remove();
         ready.add(call);
         floor = needed;
-      } else if (areMet || needs.isCatchingUp(call, needed, nowNanos)) {
-        isTurn = false;
+        call.isPassed = false;
+        continue;
+      }
+      isCatchingUp = needs.isCatchingUp(call, needed, nowNanos);
+      if (isCatchingUp || !isOverdue(call, nowNanos)) {
+        // Thousands may wait behind it, and each frame brings a review. So none is looked at.
+        needs.askForStamps(stripes);
+        return;
+      } else if (!call.isPassed) {
+        call.isPassed = true;
+        call.passedNanos = nowNanos;
       } else if (call.shipment != null && isHopeless(call, nowNanos)) {
         calls.remove(); // If it were declined, its caller would offer it here again.
         Replies.sendBack(call, "needs a stripe that the lock's holder cannot reach");
-      } else {
-        isTurn &= isOverdue(call, nowNanos);
       }
     }
   }
@@ -166,10 +181,13 @@ final class CallQueue {
     unready.clear();
   }
 
-  /** Comes just before a call is stale. Time without the lock does not count. */
+  /**
+   * Comes just before a call is stale. Time without the lock, or mostly in line, does not count.
+   */
   private boolean isHopeless(ServedCall call, long nowNanos) {
     long waitedNanos = Math.min(nowNanos - call.arrivedNanos, nowNanos - enteredNanos);
-    return waitedNanos > STALE_NANOS - 2 * PATIENCE_NANOS;
+    return waitedNanos > STALE_NANOS - 2 * PATIENCE_NANOS
+        && nowNanos - call.passedNanos > STALE_NANOS / 2;
   }
 
   private static boolean isOverdue(ServedCall call, long nowNanos) {

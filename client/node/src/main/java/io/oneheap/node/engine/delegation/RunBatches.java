@@ -102,6 +102,16 @@ public final class RunBatches {
     innerLocks.releaseSettled(strand);
   }
 
+  /** Returns whether a run must wait, with none of the work of encoding it. It is woken if so. */
+  boolean awaitsLastRun(Run run) {
+    Batch last = run.strand().dependencies.newestUnsettled();
+    if (last == null || last.stripe != Batch.SEVERAL) {
+      return false;
+    }
+    last.wakeWhenSettled(run.strand().waiter);
+    return true;
+  }
+
   /** Returns null if the run's batch must wait. */
   @Nullable EncodedBatch encode(Run run) {
     innerLocks.releaseUnused(run.strand());

@@ -41,6 +41,10 @@ final class ServedCall {
   /** Its number in its executor's queue. */
   long place;
 
+  // Whether later calls have begun to pass it, and when.
+  boolean isPassed;
+  long passedNanos;
+
   int timesSetAside;
 
   /** The strand that got what the call last lacked, and may be holding it. */
