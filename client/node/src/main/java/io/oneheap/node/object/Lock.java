@@ -328,6 +328,16 @@ public final class Lock extends LockQueue {
     }
   }
 
+  /** Has a queued strand go next, if the lock is taken. It joins no turn that it has missed. */
+  public void putAhead(Waiter waiter) {
+    if ((isHeld() || isPinned())
+        && (!isRecalled() || isAmongFirst(turnEntries, waiter))
+        && queue().remove(waiter)) {
+      queue().addFirst(waiter);
+      bypasses = MAX_BYPASSES;
+    }
+  }
+
   public void dequeue(Waiter waiter) {
     if (hasQueue && waiter.queuedFor != Mode.NONE) {
       turnEntries -= isAmongFirst(turnEntries, waiter) ? 1 : 0;
@@ -452,7 +462,9 @@ public final class Lock extends LockQueue {
   public @Nullable Mode dueBack(long nowNanos) {
     Waiter next = next();
     boolean inTime =
-        !usedSinceGrant || nowNanos - turnEndNanos < (handle.isServed ? SERVED_TURN_NANOS : 0);
+        !usedSinceGrant
+            || (next != null && next.servesCalls)
+            || nowNanos - turnEndNanos < (handle.isServed ? SERVED_TURN_NANOS : 0);
     if (next == null || !granted().covers(next.queuedFor) || !inTime) {
       turnEntries = 0;
     }

@@ -12,6 +12,8 @@ public final class Waiter {
 
   public Mode queuedFor = Mode.NONE;
 
+  public boolean servesCalls;
+
   /** Whether it has been woken ahead of its place in a turn. */
   public boolean roused;
 

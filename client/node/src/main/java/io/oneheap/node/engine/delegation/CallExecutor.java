@@ -28,6 +28,12 @@ final class CallExecutor {
   /** Bounds the answers in one batch. */
   private static final int RUN_CALLS = 512;
 
+  /**
+   * After this long, it passes the node's own threads. Across stripes each of those keeps the lock
+   * for a round trip and a save, in which a run would serve hundreds.
+   */
+  private static final int PATIENCE_TICKS = 2;
+
   private record Unsettled(Batch batch, Run run) {}
 
   private final SectionChecks checks;
@@ -51,6 +57,7 @@ final class CallExecutor {
   private @Nullable Run ended;
 
   private boolean servedSinceEntry;
+  private int ticksBehindThreads;
 
   // Which of the lists in CallExecutors it is in.
   boolean isDue;
@@ -68,6 +75,7 @@ final class CallExecutor {
     this.sections = sections;
     this.executors = executors;
     this.strand = newStrand.apply(this::wake);
+    strand.waiter.servesCalls = true;
     this.queue = new CallQueue(needs, newStrand.apply(() -> executors.due(this)));
   }
 
@@ -81,7 +89,7 @@ final class CallExecutor {
     target.isServed = true;
     boolean isFirst = queue.isEmpty();
     queue.add(call);
-    if (target.lock == null || !target.lock.isRecalled()) {
+    if (!isWanted(target)) {
       queue.extendTurn(executors.nowNanos());
     }
     if (isFirst) {
@@ -98,6 +106,13 @@ final class CallExecutor {
   }
 
   void tick(long nowNanos) {
+    Lock awaited =
+        lock == null || worker != null || strand.waiter.queuedFor == Mode.NONE ? null : lock.lock;
+    ticksBehindThreads =
+        awaited != null && awaited.granted() == Mode.WRITE ? ticksBehindThreads + 1 : 0;
+    if (awaited != null && ticksBehindThreads > PATIENCE_TICKS) {
+      awaited.putAhead(strand.waiter);
+    }
     if (!queue.isEmpty()) {
       queue.declineStale(nowNanos);
       if (queue.isEmpty()) {
@@ -143,6 +158,8 @@ final class CallExecutor {
       Replies.decline(call);
     } else if (body.missing != null && call.timesSetAside < SetAsideCalls.TRIES) {
       executors.setAside(target, new Lack(call, body.missing, body.missingMode, why));
+    } else if (body.missing != null) {
+      new Lack(call, body.missing, body.missingMode, why).giveUp();
     } else {
       Replies.sendBack(call, why);
     }
@@ -215,10 +232,12 @@ final class CallExecutor {
   }
 
   private boolean mustYield(Handle target) {
-    Lock held = strand.holds.require(target).lock;
-    boolean isWanted =
-        held.isRecalled() ? !queue.isDraining(executors.nowNanos()) : held.next() != null;
-    return hasFailed() || (servedSinceEntry && isWanted);
+    return hasFailed()
+        || (servedSinceEntry && isWanted(target) && !queue.isDraining(executors.nowNanos()));
+  }
+
+  private static boolean isWanted(Handle target) {
+    return target.lock != null && (target.lock.isRecalled() || target.lock.next() != null);
   }
 
   private boolean hasFailed() {

@@ -28,7 +28,16 @@ public final class SetAsideCalls {
   private static final int PATIENCE_TICKS = 6;
 
   /** With no mode, what is missing is a copy. */
-  record Lack(ServedCall call, Handle missing, Mode mode, String cause) {}
+  record Lack(ServedCall call, Handle missing, Mode mode, String cause) {
+    /** A copy may only be late, so its section is offered again before it moves the lock. */
+    void giveUp() {
+      if (mode == Mode.NONE) {
+        Replies.decline(call);
+      } else {
+        Replies.sendBack(call, cause);
+      }
+    }
+  }
 
   private final class Entry {
     final Strand strand = newStrand.apply(() -> due.add(this));
@@ -120,7 +129,7 @@ public final class SetAsideCalls {
 
   private void giveUp(Entry entry) {
     if (entry.isWaiting) {
-      Replies.sendBack(entry.lack.call, entry.lack.cause);
+      entry.lack.giveUp();
     }
     remove(entry);
   }
