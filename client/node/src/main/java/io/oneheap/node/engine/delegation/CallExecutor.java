@@ -28,6 +28,8 @@ final class CallExecutor {
   /** Bounds the answers in one batch. */
   private static final int RUN_CALLS = 512;
 
+  private static final long FILL_NANOS = 100_000_000;
+
   /**
    * After this long, it passes the node's own threads. Across stripes each of those keeps the lock
    * for a round trip and a save, in which a run would serve hundreds.
@@ -58,6 +60,7 @@ final class CallExecutor {
 
   private boolean servedSinceEntry;
   private int ticksBehindThreads;
+  private long runBeganNanos;
 
   // Which of the lists in CallExecutors it is in.
   boolean isDue;
@@ -142,6 +145,7 @@ final class CallExecutor {
       return null;
     }
     runs.begin(strand, ended == null);
+    runBeganNanos = ended == null ? nowNanos : runBeganNanos;
     Run run =
         new Run(this, strand, target, calls, ended, runs, executors.memberships, executors.clock);
     ended = null;
@@ -188,7 +192,8 @@ final class CallExecutor {
       return;
     }
     Run waiting = ended;
-    if (waiting != null && !publish(waiting)) {
+    if (waiting != null
+        && ((isFillingUp(waiting) && mayExtend(waiting, target)) || !publish(waiting))) {
       if (mayExtend(waiting, target)) {
         serveIfReady();
       }
@@ -224,8 +229,16 @@ final class CallExecutor {
     }
   }
 
+  /** Across stripes only one run is under way, so it takes in the calls that it had no time for. */
+  private boolean isFillingUp(Run run) {
+    return executors.memberships.isStriped()
+        && !run.leftOver().isEmpty()
+        && queue.hasReady()
+        && executors.nowNanos() - runBeganNanos < FILL_NANOS;
+  }
+
   private boolean mayExtend(Run run, Handle target) {
-    return strand.dependencies.newestUnsettled() != null
+    return (strand.dependencies.newestUnsettled() != null || isFillingUp(run))
         && run.answered.size() < RUN_CALLS
         && strand.holds.count() <= InnerLocks.RUN_LOCKS
         && !mustYield(target);
