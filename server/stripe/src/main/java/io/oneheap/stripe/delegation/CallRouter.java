@@ -129,7 +129,9 @@ public final class CallRouter {
     if (holder == null || !heat.isHot(lock)) {
       return false;
     }
+    // A lock that is moving already needs no further taker, or all its callers would queue for it.
     return holder == own
+        || locks.isAwaited(lock)
         || slowHolders.isSlow(own, nowNanos)
         || (!slowHolders.isSlow(holder, nowNanos)
             && loads.staysWith(holder.number, own.number, heat.offersPerSecond(lock)));
