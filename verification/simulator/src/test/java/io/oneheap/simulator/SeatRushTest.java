@@ -17,9 +17,10 @@ class SeatRushTest {
           new World(1),
           Setup.PLAIN.withStripes(4).withReplica(Setup.replica(1 << 20, 1 << 30)),
           null);
-  private final SeatRush rush = new SeatRush(sim, 60, 8);
+  private SeatRush rush;
 
-  SeatRushTest() {
+  private void begin(int nodes, int threads) {
+    rush = new SeatRush(sim, nodes, threads);
     sim.network.setDelay(2 * MILLISECOND, 8 * MILLISECOND);
     rush.thinkNanos = 500 * MILLISECOND;
     rush.bodyNanos = 150 * MICROSECOND;
@@ -33,6 +34,7 @@ class SeatRushTest {
 
   @Test
   void nodesWhoseCopiesAreAlwaysOldGoOnSpeculating() {
+    begin(60, 8);
     sim.world.runFor(6 * SECOND);
 
     assertThat(countInTwoSeconds("offer")).isZero();
@@ -40,6 +42,7 @@ class SeatRushTest {
 
   @Test
   void theCallsThatNeedASlowStripeAreNotPassedUntilTheyGiveUp() {
+    begin(60, 8);
     rush.speculates = false;
     sim.stripes
         .get(2)
@@ -53,12 +56,24 @@ class SeatRushTest {
 
   @Test
   void sectionsAreShippedAtEachStopOfALockThatManyNodesAwait() {
+    begin(60, 8);
     rush.speculates = false;
     rush.inPlaceOneIn = 20;
     sim.world.runFor(2 * SECOND);
 
     assertThat(countInTwoSeconds("grant")).isGreaterThan(10);
     assertThat(sim.trace.count("decline")).isZero();
+  }
+
+  @Test
+  void callsPassTheThreadsThatQueueOnTheirHolder() {
+    begin(2, 300);
+    rush.speculates = false;
+    rush.inPlaceOneIn = 2;
+    sim.world.runFor(400 * MILLISECOND);
+    rush.inPlaceOneIn = 0;
+
+    assertThat(countInTwoSeconds("decline")).isZero();
   }
 
   /** Counts a message, and checks that the rush goes on. */

@@ -16,7 +16,7 @@ final class SlowHolders {
   private static final long STALL_NANOS = 50_000_000;
 
   /** On several stripes a healthy holder answers only once in a few round trips and a save. */
-  private static final long STRIPED_STALL_NANOS = 5 * STALL_NANOS;
+  private static final long STRIPED_STALL_NANOS = 10 * STALL_NANOS;
 
   /** A node is slow after this many stalls, each within the period of the last. */
   private static final int STALLS = 3;

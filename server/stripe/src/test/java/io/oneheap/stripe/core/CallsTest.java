@@ -206,6 +206,12 @@ class CallsTest {
     }
     offer(14, 0);
     holder.hears("recall #1 NONE");
+
+    // While the slow node awaits the lock again, no further offer becomes a request.
+    holder.giveBack(LOCK, NONE);
+    holder.say(s -> s.acquire(id(LOCK), WRITE, List.of()));
+    offer(15, 0);
+    holder.hears("ship #1 " + CALLER + "/15");
   }
 
   @Test
