@@ -160,10 +160,10 @@ final class CallExecutor {
     String why = body == null || body.trap == null ? cause : body.trap;
     if (body == null) {
       Replies.decline(call);
-    } else if (body.missing != null && call.timesSetAside < SetAsideCalls.TRIES) {
+    } else if (body.missing != null
+        && (body.missingMode == Mode.NONE || call.timesSetAside < SetAsideCalls.TRIES)) {
       executors.setAside(target, new Lack(call, body.missing, body.missingMode, why));
-    } else if (body.missing != null) {
-      new Lack(call, body.missing, body.missingMode, why).giveUp();
+
     } else {
       Replies.sendBack(call, why);
     }
