@@ -73,7 +73,7 @@ class SeatRushTest {
     sim.world.runFor(400 * MILLISECOND);
     rush.inPlaceOneIn = 0;
 
-    assertThat(countInTwoSeconds("decline")).isZero();
+    assertThat(countInTwoSeconds("answered")).isGreaterThan(1000);
   }
 
   /** Counts a message, and checks that the rush goes on. */

@@ -59,6 +59,7 @@ final class CallExecutor {
   private @Nullable Run ended;
 
   private boolean servedSinceEntry;
+  private boolean wasRecalled;
   private int ticksBehindThreads;
   private long runBeganNanos;
 
@@ -245,6 +246,11 @@ final class CallExecutor {
   }
 
   private boolean mustYield(Handle target) {
+    boolean isRecalled = strand.holds.require(target).lock.isRecalled();
+    if (isRecalled && !wasRecalled) { // Calls that would have followed a local thread cannot now.
+      queue.extendTurn(executors.nowNanos());
+    }
+    wasRecalled = isRecalled;
     return hasFailed()
         || (servedSinceEntry && isWanted(target) && !queue.isDraining(executors.nowNanos()));
   }
