@@ -20,7 +20,7 @@ One run of up to 512 calls is under way at a time, so at 30 ms a lock can pass a
 | Review only the head of the queue; drain for 1 s; fill a run past 5 ms; pass the holder's own threads; offer again after a late copy | 2,400 threads, 8 stripes, 30 ms, 1% loss | Falls to 8 a second | 780 to 1,500 |
 | Move a lock to one caller at a time | The same at 20 ms | Falls to 370 | 760 to 1,550 |
 
-Not measured at all: a lock with a queue is hot at any rate; a holder fetches a session without its neighbours once the section is known; a run gets 0.5 s before a stripe asks about it.
+Not measured at all: a lock with a queue is hot at any rate; a holder fetches a session without its neighbours once the section is known.
 
 With the first three rows, and other work on nodes and servers, the 200 nodes served 134,000 of 136,500. On 8 stripes the busiest lock still ended up rotating, which the last two rows answer.
 
@@ -45,11 +45,12 @@ So twice Hazelcast is missed, and so is 80% with 1% in place.
 - **That `hot` had become slower.** Once warm it served 43 / 63 / 52 thousand, against 38 / 38 / 51 at 6a3c0785. Only the first 5 s were slower, with hand-offs and compiling. That fits the end of a rest, so a crowded lock now has no trial.
 - **That sending calls to a lock's next holder would cure `--in-place`.** The lock makes only 100 hand-offs a second, and nodes compile for a quarter of the time, since each is a holder in turn.
   It also made every offer a request whenever a slow node headed the queue.
+- **That the resolver's 100 ms aborted runs.** Counts on real machines showed no such abort. The runs were refused for one call's conflict.
 - **That a holder needs no neighbours.** Each call from a node that had not learnt its section then waited for a fetch.
 
 ## What is left
 
-- On real machines a run is sometimes refused for a conflict on a session, which declines all its calls. The cause is not traced.
+- One call's conflict refuses its whole run, which declines all its calls.
 - Each move of a busy lock costs about a second on a slow network, and each caller that gives up makes one.
 - A holder could keep a recalled lock for a few saves while calls flow. On paper that gives `--in-place 1` about 70%.
 - Refusals during a check-in count towards a rest, so busy locks ship for 4 s after a failover, and crowded ones for longer.

@@ -11,9 +11,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 final class Patience {
   static final long SHORTEST_NANOS = 100_000_000;
 
-  /** A run may have hundreds of calls, and so must outlast a lost packet. */
-  static final long RUN_NANOS = 500_000_000;
-
   /** A node with no abort for this many of the longest waits starts again from the shortest. */
   private static final int WAITS_REMEMBERED = 4;
 

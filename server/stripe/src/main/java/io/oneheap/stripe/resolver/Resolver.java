@@ -60,14 +60,7 @@ public final class Resolver {
 
   private Inquiry inquire(PartId id, Part part, boolean isUndecided) {
     Participant own = new Participant(stripe, id.incarnation(), id.number());
-    Inquiry inquiry =
-        new Inquiry(
-            own,
-            part,
-            isUndecided,
-            Math.max(
-                patience.nanosFor(id.incarnation()),
-                part.callers().isEmpty() ? 0 : Patience.RUN_NANOS));
+    Inquiry inquiry = new Inquiry(own, part, isUndecided, patience.nanosFor(id.incarnation()));
     boolean writerMayTell = saved.roster().isLive(id.incarnation());
     inquiry.dueNanos = nowNanos + (writerMayTell ? inquiry.waitNanos : 0);
     inquiries.put(id, inquiry);

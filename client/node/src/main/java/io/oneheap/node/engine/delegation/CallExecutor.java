@@ -162,7 +162,10 @@ final class CallExecutor {
     if (body == null) {
       Replies.decline(call);
     } else if (body.missing != null
-        && (body.missingMode == Mode.NONE || call.timesSetAside < SetAsideCalls.TRIES)) {
+        && body.missingMode == Mode.NONE
+        && queue.awaitsAgain(call, body.missing)) {
+      call.timesLackedCopy++;
+    } else if (body.missing != null && SetAsideCalls.hasTriesLeft(call, body.missingMode)) {
       executors.setAside(target, new Lack(call, body.missing, body.missingMode, why));
 
     } else {

@@ -67,6 +67,12 @@ public final class CallNeeds {
     askForStamps(call.stripes);
   }
 
+  /** Notes an object that a call's body has turned out to need. */
+  void add(ServedCall call, Handle missing) {
+    call.stripes |= memberships.of(missing.id()).bit();
+    call.lacking = new ArrayList<>(List.of(missing));
+  }
+
   /**
    * Returns whether a body with this floor could run without waiting. If not, {@code scout} is
    * woken when it may.

@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.delegation;
 
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Ticks;
 import io.oneheap.node.section.Strand;
 import java.util.ArrayDeque;
@@ -55,6 +56,20 @@ final class CallQueue {
     call.place = ++added;
     stripes = isEmpty() ? call.stripes : stripes | call.stripes;
     (needs.spanStripes() ? unready : ready).add(call);
+  }
+
+  /**
+   * Lets a call keep its place while it waits for a copy, for its first few tries. Across stripes
+   * the floor may just have risen in the middle of a run, and the lock must not leave without it.
+   */
+  boolean awaitsAgain(ServedCall call, Handle missing) {
+    boolean awaits = needs.spanStripes() && call.timesLackedCopy < SetAsideCalls.COPY_TRIES / 2;
+    if (awaits) {
+      needs.add(call, missing);
+      stripes |= call.stripes;
+      unready.addFirst(call);
+    }
+    return awaits;
   }
 
   /** Puts ready calls back at the head. */

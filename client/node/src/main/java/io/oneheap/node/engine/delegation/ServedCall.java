@@ -45,7 +45,8 @@ final class ServedCall {
   boolean isPassed;
   long passedNanos;
 
-  int timesSetAside;
+  int timesLackedLock;
+  int timesLackedCopy;
 
   /** The strand that got what the call last lacked, and may be holding it. */
   @Nullable Strand fetcher;

@@ -21,13 +21,12 @@ import java.util.function.Function;
  * the other calls go on, and then tries again.
  */
 public final class SetAsideCalls {
-  /** A call is set aside this often at most for a lock. For a copy it is until it is stale. */
-  static final int TRIES = 3;
+  // A call tries again this often at most for a lock, and for a copy.
+  private static final int TRIES = 3;
+  static final int COPY_TRIES = 8;
 
   /** By now it gives up, and lets go of a lock that it has got. This also ends any deadlock. */
   private static final int PATIENCE_TICKS = 6;
-
-  private static final int COPY_PATIENCE_TICKS = 24;
 
   /** With no mode, what is missing is a copy. */
   record Lack(ServedCall call, Handle missing, Mode mode, String cause) {
@@ -78,10 +77,18 @@ public final class SetAsideCalls {
     this.drafting = drafting;
   }
 
+  static boolean hasTriesLeft(ServedCall call, Mode lacked) {
+    return lacked == Mode.NONE ? call.timesLackedCopy < COPY_TRIES : call.timesLackedLock < TRIES;
+  }
+
   /** Runs {@code resume} when the call can try again. */
   void add(Lack lack, Runnable resume) {
     Entry entry = new Entry(lack, resume);
-    lack.call.timesSetAside += lack.mode == Mode.NONE ? 0 : 1;
+    if (lack.mode == Mode.NONE) {
+      lack.call.timesLackedCopy++;
+    } else {
+      lack.call.timesLackedLock++;
+    }
     lack.call.fetcher = entry.strand;
     entries.add(entry);
     due.add(entry);
@@ -115,7 +122,7 @@ public final class SetAsideCalls {
 
   void tick() {
     for (Entry entry : entries.isEmpty() ? List.<Entry>of() : List.copyOf(entries)) {
-      if (++entry.ticks >= (entry.lack.mode == Mode.NONE ? COPY_PATIENCE_TICKS : PATIENCE_TICKS)) {
+      if (++entry.ticks >= PATIENCE_TICKS) {
         giveUp(entry);
       }
     }
