@@ -29,6 +29,18 @@ It also shows that an entry is new, so adding to a run with 1,000 followers need
 
 A part enters the ring at its vote. At its outcome it would have no stamp that says whether a node has heard of it.
 
+## What it gained
+
+`booking` with `kill-active` at 80,000 requests a second, on one stripe and a quiet machine: `14d70cb9` against `2babc5b6`, in three alternating runs each. No call threw.
+
+| | Before | After |
+|---|---|---|
+| Longest stall, s | 1.04, 1.00, 1.74 | 0.99, 0.40, 0.50 |
+| Served in the second after that of the kill, thousands | 65, 57, 54 | 85, 104, 97 |
+| Fetches a request, over the 10 s | 0.041 | 0.001 |
+
+The backlog still took 2 to over 5 s to clear, where the target is 2.
+
 ## What it costs
 
 The same 200 check-ins, fed to a real core in memory, on a machine with a load of 25 to 50. One or two runs each. A stripe of four has these sessions.
@@ -42,9 +54,9 @@ The second column was profiled, and its profile is flat: growing the tables is a
 
 So the check-in itself got longer, and the rechecks are gone. In `KeptCopyScenariosTest` a request after a failover needs no fetch, grant or catch-up.
 On real machines with 200 nodes, 3 million sessions on eight stripes and 100,000 requests a second offered, check-in took 1.9 s and callers stalled for about 2 s.
-The old code's check-in took 1.0 s there, on four stripes. Old and new were not run side by side, so the net gain is not measured.
+The old code's check-in took 1.0 s there, on four stripes. Old and new were not run side by side at that size.
 
-**The target of 0.5 s is missed.** What is left:
+**There the target of 0.5 s is missed.** What is left:
 
 - One thread takes in all check-ins, and no free lock is granted before the last. Threads for each table, or claims ahead of all copies, would shorten that.
 - A node walks its cache three times: to hide, name and show its copies. With 260,000 objects, on overloaded cores, each walk took 60 to 130 ms, and the claims 50.
@@ -53,7 +65,7 @@ The old code's check-in took 1.0 s there, on four stripes. Old and new were not 
 
 A look-up waited a second for its read grant, and then read the saved state with no lock. So while a node was missing, each new key cost a second.
 The active now says when only a missing node holds up such a request, and the look-up goes round at once. Granting it instead could clash with that node's write grant.
-Free locks and speculations still wait out the lease.
+Free locks and speculations still wait out the lease, so in `booking` every thread soon does: a small run stalled for 3.1 s.
 
 At first every read lock with a patience heeded that word. But a map's clear takes an early end for a writer that never lets go, and throws. Now only a plain look-up does.
 
@@ -69,6 +81,7 @@ where p99 is about 10 ms. Three runs each of `wipe-mirror`:
 
 That gained nothing, and leaves the stripe longer on two copies, so it was removed. The tail probably comes from erasing the disk and starting a JVM beside the other two servers.
 It was normal again after five seconds. A slow link, where the pace should matter more, was not tried.
+In one small run each, on a busy machine, a killed or frozen mirror did not raise p99 in the second of the fault.
 
 ## Upkeep
 
