@@ -12,6 +12,7 @@ import io.oneheap.node.section.Speculation;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Premises;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
@@ -48,6 +49,10 @@ final class SeatRush {
   private final long map = Ids.of(++lastSerial, 0);
   private final long seats = Ids.of(++lastSerial, 0);
   private boolean isOver;
+  private boolean spoilsNext;
+
+  /** The buyer whose present step fails any run that it is in, or 0. */
+  private int spoiler;
 
   SeatRush(Simulation sim, int nodeCount, int threads) {
     this.sim = sim;
@@ -67,6 +72,10 @@ final class SeatRush {
 
   void start() {
     buyers.forEach(Buyer::goOn);
+  }
+
+  void spoilNextStep() {
+    spoilsNext = true;
   }
 
   /** Ends the rush, and returns whether the seats and the carts agree. */
@@ -104,6 +113,7 @@ final class SeatRush {
     final long cart = Ids.of(++lastSerial, number % Ids.PARTITIONS);
     private final SimulatedNode home;
     private final List<Object> kept = new ArrayList<>();
+    private @Nullable Run serving;
 
     Buyer(SimulatedNode node) {
       super(sim, node, sim.tills);
@@ -134,6 +144,8 @@ final class SeatRush {
     }
 
     private void seatStep() {
+      spoiler = spoilsNext ? number : spoiler == number ? 0 : spoiler;
+      spoilsNext = false;
 
       lock(strand, session);
       get(strand, cart, 0, unused -> {});
@@ -251,6 +263,7 @@ final class SeatRush {
     }
 
     private void serveAll(Run run) {
+      serving = run;
       Object[] parcel = run.next();
       if (parcel == null) {
         serve(run);
@@ -262,13 +275,25 @@ final class SeatRush {
       locked(
           run.strand(),
           new Order((Integer) parcel[1], ((Handle) parcel[2]).id(), (Integer) parcel[3]));
+      if (parcel[1].equals(spoiler)) { // As if its caller had missed every change to the map.
+        run.strand()
+            .reads
+            .servedWrites
+            .unseen
+            .add(new Premises.Unseen(map, Premises.ALL_SLOTS, 1, List.of()));
+      }
       run(() -> run.answer(0));
       run(() -> serveAll(run));
     }
 
     @Override
     public void failed(HeapException failure, long sinceNanos) {
-      throw failure;
+      Run run = serving;
+      if (run == null) {
+        throw failure;
+      }
+      run.undo(); // The run before it was refused.
+      serveAll(run);
     }
   }
 }

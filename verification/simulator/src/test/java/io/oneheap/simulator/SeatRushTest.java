@@ -76,6 +76,16 @@ class SeatRushTest {
     assertThat(countInTwoSeconds("answered")).isGreaterThan(1000);
   }
 
+  @Test
+  void oneCallThatFailsItsRunsSendsFewOthersToTheLock() {
+    begin(60, 8);
+    rush.speculates = false;
+    sim.world.runFor(SECOND);
+    rush.spoilNextStep();
+
+    assertThat(countInTwoSeconds("grant")).isBetween(1L, 3L);
+  }
+
   /** Counts a message, and checks that the rush goes on. */
   private long countInTwoSeconds(String message) {
     long before = sim.trace.count(message);

@@ -265,6 +265,7 @@ final class NodeAssembly {
       gcReporter.tick();
       revalidation.tick();
       calls.tick();
+      offers.tick();
       executors.tick();
       grants.tick();
       occupants.tick();

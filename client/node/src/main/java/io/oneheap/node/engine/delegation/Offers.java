@@ -50,6 +50,9 @@ public final class Offers {
    */
   private static final int PROMPT_WEIGHT = MAX_DECLINES / 2;
 
+  /** Across stripes a run is large, and a lock slow to move. See {@link OfferPauses}. */
+  private static final int STRIPED_PROMPT_WEIGHT = MAX_DECLINES / 4;
+
   private static final long LATE_NANOS = 500_000_000;
 
   /**
@@ -73,9 +76,11 @@ public final class Offers {
   private final NewObjects newObjects;
   private final CallNeeds needs;
   private final Footprints footprints = new Footprints();
+  private final OfferPauses pauses = new OfferPauses();
   private final Output drafts = new Output();
 
   private long shipped;
+  private long pausesBegun;
 
   public Offers(
       Memberships memberships,
@@ -100,6 +105,10 @@ public final class Offers {
     this.needs = needs;
   }
 
+  public void tick() {
+    pauses.tick();
+  }
+
   public long shipped() {
     return shipped;
   }
@@ -108,6 +117,11 @@ public final class Offers {
   public @Nullable Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
     Calls.Call call = calls.of(strand);
     if (call == null) {
+      if (pauses.has(strand)) {
+        checks.throwIfFailed(strand);
+        checks.finish(strand, false);
+        return null;
+      }
       Boolean created = newObjects.areSavedFor(strand);
       if (created == null) {
         return null;
@@ -130,12 +144,17 @@ public final class Offers {
       return null;
     }
     long ageNanos = calls.ageNanos(call);
-    int declines = strand.section.declines + (ageNanos < LATE_NANOS ? PROMPT_WEIGHT : 1);
+    boolean isPrompt = ageNanos < LATE_NANOS;
+    int promptWeight = memberships.isStriped() ? STRIPED_PROMPT_WEIGHT : PROMPT_WEIGHT;
+    int declines = strand.section.declines + (isPrompt ? promptWeight : 1);
     boolean timedOut = ageNanos >= TIMED_OUT_NANOS && !call.outlivedConnection && !call.isQueued;
     boolean again = answer.length == 0 && !call.isQueued && !timedOut && declines < MAX_DECLINES;
     strand.section.declines = again ? declines : 0;
     lock.isShipped = answer.length > 0;
     if (answer.length == 0) {
+      if (again && isPrompt && memberships.isStriped() && !call.outlivedConnection) {
+        pauses.begin(strand, declines / promptWeight, call.owner.id() + ++pausesBegun);
+      }
       return again ? offer(strand, lock, parcel) : DECLINED;
     } else if (answer[0] instanceof Composite receipt) {
       takeIn(strand, call, new Receipt(receipt));
