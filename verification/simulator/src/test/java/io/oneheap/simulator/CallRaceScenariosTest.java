@@ -16,10 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The promise {@code counted}. A thread of {@code a} adds one to a counter, with its read or its
- * write shipped to {@code b}. Another thread's change comes in between, so it must be refused.
+ * write shipped to {@code b}. It must be refused if another thread's change comes in between, and
+ * only then.
  */
 class CallRaceScenariosTest extends StripesStory {
   // All but the last are on the counter's stripe.
@@ -103,6 +106,47 @@ class CallRaceScenariosTest extends StripesStory {
     neighbour.finish();
 
     isRefused(caller.finish());
+  }
+
+  enum EarlierCall {
+    NONE,
+    BEFORE_THE_SECTION,
+    IN_THE_SECTION
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aShippedWriteMayReplaceABatchThatItsThreadTookTheLockBehind(EarlierCall earlier) {
+    Adder caller = new Adder(a);
+    heatTheLockOnB(caller).serve(null);
+    if (earlier == EarlierCall.BEFORE_THE_SECTION) {
+      caller.call(GET).finish();
+    }
+    readBehindANeighbour(caller);
+    if (earlier == EarlierCall.IN_THE_SECTION) {
+      caller.call(GET).finish();
+    }
+    long shipped = a.core.statistics().sectionsShipped();
+
+    caller.call(51).unlock(OWN).finish();
+
+    assertThat(caller.failures).isEmpty();
+    assertThat(a.core.statistics().sectionsShipped()).isEqualTo(shipped + 1);
+    assertThat(new Adder(join("d")).readCounter().finish().seen).isEqualTo(51);
+  }
+
+  /** The moment shows the neighbour's batch, and keeps a stamp from before it. */
+  private void readBehindANeighbour(Adder caller) {
+    Adder neighbour = new Adder(a).lock(OWN).set(50).finish();
+    Runnable save = holdSaves(0);
+    neighbour.unlock(OWN);
+    caller.lock(OWN).finish();
+    boolean[] inMoment = caller.strand.readView().enterCall();
+    assertThat(caller.readCounter().finish().seen).isEqualTo(50);
+    save.run();
+    neighbour.finish();
+    caller.readCounter().finish();
+    inMoment[0] = false;
   }
 
   private void isRefused(Adder caller) {

@@ -24,8 +24,10 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,9 @@ public final class CallCheck {
         ReadList.Read read = Objects.requireNonNull(strand.reads.own.first(id));
         long stamp = stampOf(strand, read, id);
         List<Long> locks = excusing(strand, id, stamp, hold -> hold.takenAt > read.seen().time());
+        if (handle == null || !handle.hasGoodCopy() || handle.stamp > stamp) {
+          stamp = listEarlierHolders(strand, id, stamp, locks, reads);
+        }
         list(strand, id, stamp, locks, reads);
       }
     }
@@ -98,6 +103,26 @@ public final class CallCheck {
   private void list(Strand strand, long id, long stamp, List<Long> locks, List<Read> reads) {
     OwnChanges.of(strand, id, recent)
         .ask(stamp, locks, (after, excusing) -> reads.add(new Read(id, after, excusing)));
+  }
+
+  /**
+   * A read under a lock has seen the batches of its earlier holders, which may get later stamps
+   * than the read has. So up to those the lock excuses a change. Returns the stamp where that ends.
+   */
+  private long listEarlierHolders(
+      Strand strand, long id, long stamp, List<Long> locks, List<Read> reads) {
+    Set<Long> excusing = new LinkedHashSet<>(locks);
+    long last = stamp;
+    for (HeldLock lock = strand.holds.writeLocks(); lock != null; lock = lock.outer()) {
+      long handedOn = Math.max(lock.before().stamp(), lock.before().batches().stamp());
+      if (handedOn > stamp && excusing.add(lock.id())) {
+        last = Math.max(last, handedOn);
+      }
+    }
+    if (last > stamp) {
+      list(strand, id, stamp, List.copyOf(excusing), reads);
+    }
+    return last;
   }
 
   /** A lock from before the read excuses only the section's own changes. */
