@@ -51,6 +51,7 @@ The second column names the part of an entry that later work has replaced.
 | [Outlining sections, and guarding them](decisions/outlining-and-guards.md) | That a log line traps, by [shipping-sections-that-log.md](decisions/shipping-sections-that-log.md) |
 | [Shipping a section: the node and the stripe](decisions/shipping.md) | |
 | [Hot locks: across stripes, and on their holder](decisions/hot-locks.md) | |
+| [A change that a caller had seen refused its run](bugs/seen-change-refuses-run.md) | |
 | [Shipping sections that log](decisions/shipping-sections-that-log.md) | |
 | [The seat step: shipping, and running it without its lock](decisions/speculation.md) | That several stripes only ship, by [speculation-across-stripes.md](decisions/speculation-across-stripes.md) |
 | [What a speculation's read set does not cover](decisions/speculation-unchecked.md) | |

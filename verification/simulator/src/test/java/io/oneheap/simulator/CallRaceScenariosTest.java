@@ -135,6 +135,16 @@ class CallRaceScenariosTest extends StripesStory {
     assertThat(new Adder(join("d")).readCounter().finish().seen).isEqualTo(51);
   }
 
+  @Test
+  void butNotALaterChangeUnderAnotherLock() {
+    Adder caller = new Adder(a);
+    heatTheLockOnB(caller).serve(null);
+    readBehindANeighbour(caller);
+    new Adder(join("c")).lock(RIVALS).set(100).unlock(RIVALS).finish();
+
+    isRefused(caller.call(51).finish());
+  }
+
   /** The moment shows the neighbour's batch, and keeps a stamp from before it. */
   private void readBehindANeighbour(Adder caller) {
     Adder neighbour = new Adder(a).lock(OWN).set(50).finish();

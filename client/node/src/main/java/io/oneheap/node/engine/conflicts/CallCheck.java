@@ -24,10 +24,8 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +54,8 @@ public final class CallCheck {
       return CallersReads.NONE;
     }
     CallersReads everything = new CallersReads(List.of(), strand.reads.startStamp());
-    if (strand.reads.own.size() + strand.reads.shippedReads.all().size()
-        > CallersReads.MAX_LISTED) {
+    if (strand.reads.own.size() + strand.reads.shippedReads.all().size() > CallersReads.MAX_LISTED
+        || strand.holds.count() > Shipment.MAX_IDS) {
       return everything;
     }
     LongSet ids = new LongLinkedOpenHashSet();
@@ -111,18 +109,20 @@ public final class CallCheck {
    */
   private long listEarlierHolders(
       Strand strand, long id, long stamp, List<Long> locks, List<Read> reads) {
-    Set<Long> excusing = new LinkedHashSet<>(locks);
-    long last = stamp;
+    List<Long> excusing = new ArrayList<>(locks);
+    long next = Long.MAX_VALUE;
     for (HeldLock lock = strand.holds.writeLocks(); lock != null; lock = lock.outer()) {
       long handedOn = Math.max(lock.before().stamp(), lock.before().batches().stamp());
-      if (handedOn > stamp && excusing.add(lock.id())) {
-        last = Math.max(last, handedOn);
+      if (handedOn > stamp && !locks.contains(lock.id())) {
+        excusing.add(lock.id());
+        next = Math.min(next, handedOn);
       }
     }
-    if (last > stamp) {
-      list(strand, id, stamp, List.copyOf(excusing), reads);
+    if (next == Long.MAX_VALUE) {
+      return stamp;
     }
-    return last;
+    list(strand, id, stamp, excusing, reads);
+    return listEarlierHolders(strand, id, next, locks, reads);
   }
 
   /** A lock from before the read excuses only the section's own changes. */
