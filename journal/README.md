@@ -2,6 +2,7 @@
 
 Why OneHeap is built as it is: each problem, the options that were tried, their numbers, and the wrong guesses.
 An entry describes the code of its time. Where it differs from [the manual](../docs/README.md), the manual is right.
+[earlier-releases.md](earlier-releases.md) has the notes of the releases up to 0.1.0.
 
 ## Decisions
 
@@ -51,7 +52,6 @@ The second column names the part of an entry that later work has replaced.
 | [Outlining sections, and guarding them](decisions/outlining-and-guards.md) | That a log line traps, by [shipping-sections-that-log.md](decisions/shipping-sections-that-log.md) |
 | [Shipping a section: the node and the stripe](decisions/shipping.md) | |
 | [Hot locks: across stripes, and on their holder](decisions/hot-locks.md) | |
-| [A change that a caller had seen refused its run](bugs/seen-change-refuses-run.md) | |
 | [Shipping sections that log](decisions/shipping-sections-that-log.md) | |
 | [The seat step: shipping, and running it without its lock](decisions/speculation.md) | That several stripes only ship, by [speculation-across-stripes.md](decisions/speculation-across-stripes.md) |
 | [What a speculation's read set does not cover](decisions/speculation-unchecked.md) | |
@@ -167,10 +167,11 @@ The second column names the part of an entry that later work has replaced.
 
 ## Measurements
 
-These are all of older commits. [benchmarks.md](../docs/reference/benchmarks.md) has the present figures.
+Each is of the commit that it names. [benchmarks.md](../docs/reference/benchmarks.md) has the present figures.
 
 - [The baseline](measurements/baseline.md)
 - [The benchmarks at earlier commits](measurements/earlier-benchmarks.md)
+- [The customer's size, on many machines](measurements/customers-size.md)
 - [One stripe on real machines](measurements/one-stripe-on-machines.md)
 - [What the fixes for wrong answers cost](measurements/cost-of-right-answers.md)
 - [What the fixes after 61f5d626 cost](measurements/cost-of-format-4-fixes.md)
