@@ -82,7 +82,7 @@ and reproduces in the simulator with one recall that is held for a second.
 | Throw after some tries | A log line would throw with no fault |
 | Run again in the last moment, and fall back on the first output | Chosen. That moment opened under the busy lock, which so owes it nothing. The result is never worse than the first run's, so the judge is unchanged |
 
-**What is left** is the manual's limit: output in a stream, or several locks whose exposed blocks never pause.
+**What is left** is `sealed-rendering-splits`, which takes in `fault-splits-streamed-rendering`: output in a stream, or several locks whose exposed blocks never pause.
 
 ## Half a block under its own lock
 
@@ -91,7 +91,7 @@ and then backdate that block's lock. `ExposedBlocksIT.itShowsNoPartOfALaterBlock
 
 A sealed moment now stays where it opened, and blocks are owed up to that time, not just to the start of the round trip. That costs a fetch for each object that has changed since.
 On the rendering's own node, the later time counts only for a lock whose blocks save in parts. For all locks, it would split every streamed rendering beside a busy writer that logs.
-So a block there that is first exposed during the round trip still comes after the rendering, even if another thread has heard from it and saved something within that same trip.
+So a block there that is first exposed during the round trip still comes after the rendering, even if another thread has heard from it and saved something within that same trip. That is the open `rendering-passes-new-block`.
 
 A first version kept the unsaved batch in view, but not once it was saved, and so showed a new value and then an old one. The scenario caught that.
 

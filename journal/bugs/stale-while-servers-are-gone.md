@@ -19,7 +19,7 @@ The node's state is the same in both, so a read that it answers from the cache i
 | Way | Result |
 |---|---|
 | Every unlocked read asks the stripes first | Built in "Ask the stripes before every unlocked read", and removed in the next commit. The story passed. A cached field took 810 µs, and not 49 ns, on a busy machine. That is no cache, which is far worse than the bug |
-| A write is acknowledged only once every node that caches its object has confirmed the invalidation, or lost its lease | Not built. One frozen node would stall every writer for a lease, and each write would wait for up to 200 nodes. That is the brief's failure by fan-out |
+| A write is acknowledged only once every node that caches its object has confirmed the invalidation, or lost its lease | Not built. One frozen node would stall every writer for a lease, and each write would wait for up to 200 nodes. Writers must not pay for fan-out |
 
 No fix is possible while unlocked reads come from a cache and no writer waits for them, and none is left to try. The value that such a node gives for up to 2 s is one that it could also have given with the servers alive,
-as the brief allows. Locked reads are never stale. `LostLinkScenariosTest.itIsServedUntilTheLeaseLapsesIfTheServersVanishInSilence` shows the limit.
+as the promise `recent` allows. Locked reads are never stale. `LostLinkScenariosTest.itIsServedUntilTheLeaseLapsesIfTheServersVanishInSilence` shows the limit.
