@@ -42,7 +42,7 @@ public final class SimulatedOperator implements Connection.Listener {
     new SimulatedOperator(cluster, "eviction", Request.evict(node.host())).dial(stripe);
   }
 
-  static void edit(SimulatedCluster cluster, String what, StripeList next) {
+  public static void edit(SimulatedCluster cluster, String what, StripeList next) {
     new SimulatedOperator(cluster, what, Request.editStripes(next)).dial(cluster.stripes.get(0));
   }
 
