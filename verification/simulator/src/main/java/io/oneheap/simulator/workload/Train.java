@@ -38,6 +38,9 @@ public final class Train {
 
   private static final int BOOKINGS_A_SECOND = 150;
 
+  /** An invalidation has reached every node after this long, if nothing is wrong. */
+  private static final long NEWS_NANOS = 200 * World.MILLISECOND;
+
   /** One booking, however often its section runs. A cart of 0 is none. */
   public static final class Booking {
     final int number;
@@ -227,6 +230,10 @@ public final class Train {
     open = false;
     travellers.removeIf(traveller -> !traveller.node.isAlive());
     travellers.forEach(traveller -> cluster.await("a traveller", traveller::isIdle));
+    if (takesTips) {
+      // No lock orders a booking after a tip, so a node that has yet to hear of one is refused.
+      cluster.world.runFor(NEWS_NANOS);
+    }
     for (Traveller traveller : travellers) {
       traveller.makeLastBookings();
       cluster.await("a last booking", traveller::isIdle);
