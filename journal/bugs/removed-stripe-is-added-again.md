@@ -3,7 +3,7 @@
 Open. It is a stall: the stripe owns nothing, so nothing is lost.
 
 **How it showed.** At 91740197, the simulator's seed 2022 on two stripes waits in vain for one list of stripes. At the end, stripes 0 and 1 have edition 8, which lists stripe 2 as being removed.
-Stripe 2 has edition 3, which lacks it.
+Stripe 2 has edition 3, which lacks it. Seed 2883800000282 on three stripes ends alike, after its old active was paused.
 
 **The cause.** Stripe 2 was added and removed while its old active was cut off. That server still said that it awaited adding, so the operator added the same id again.
 

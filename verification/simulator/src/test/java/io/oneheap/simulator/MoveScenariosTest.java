@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partition 0, which has group {@code one} and a bucket, moves from stripe 0 to stripe 1. */
 class MoveScenariosTest extends StripesStory {
@@ -102,6 +103,34 @@ class MoveScenariosTest extends StripesStory {
     succeeds(writer);
     sim.finish(follower);
     sees(reader, one.list(), 1);
+  }
+
+  @Test
+  void aNodeThatExpiredAndMissedTheMoveUsesTheTargetWhileTheSourceIsDown() {
+    sim.faults.cutOff(a);
+    returnAfterTheMoveToFindTheSourceDown();
+
+    succeeds(a.thread().increment(two.field()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "missed-move-blocks-target: only the source knows what became of the batch",
+      withExceptions = AssertionError.class)
+  void soItDoesIfItLeftABatchOnTheSource() {
+    try {
+      SimulatedThread writer = ran(a.thread().lock(one.lock()).write(one.field()));
+      sim.faults.cutOff(a);
+      waits(writer.unlock(one.lock()));
+      returnAfterTheMoveToFindTheSourceDown();
+      SimulatedThread bystander = a.thread().increment(two.field());
+      sim.world.runFor(10 * SECOND);
+
+      assertThat(bystander.isIdle()).as("it is served").isTrue();
+      succeeds(bystander);
+    } finally {
+      beginPlainly(); // A story that stops halfway cannot be audited.
+    }
   }
 
   @Test
@@ -221,6 +250,14 @@ class MoveScenariosTest extends StripesStory {
 
     assertThat(stripe(0).active().holdings().move().state()).isEqualTo(State.NO_ROOM);
     succeeds(a.thread().increment(one.field()));
+  }
+
+  private void returnAfterTheMoveToFindTheSourceDown() {
+    sim.world.runFor(4 * SECOND);
+    move();
+    sim.faults.healAll();
+    sim.faults.killStripe(0);
+    until("welcome", a, 1);
   }
 
   private void move() {

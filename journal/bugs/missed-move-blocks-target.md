@@ -1,0 +1,24 @@
+# A node that missed a move cannot use its target while its source is down
+
+Open. It is a stall of one node, which ends when the source is back. Nothing is lost.
+
+**How it showed.** At 91740197, in the simulator's seed 4883800000538 on three stripes, a thread that needs only the healthy stripe 0 gets `HeapUnavailableException`.
+
+1. Node `n3` was cut off with a part on its way to stripe 2, and expired everywhere.
+2. Stripe 2 gave 162 partitions to stripe 0, and then lost two servers.
+3. The node came back, and stripe 0 welcomed it. It got no lease there in the next 5 s, with which the run ended.
+
+**The cause.** The wait is deliberate, and [moves.md](../../docs/internals/moves.md#faults) lists it. The moved objects may already contain the node's unanswered batch, which the node would then show on top of them a second time.
+Only the source knows. So `Handovers.withhold` ends the node's lease on the target until the source has answered. That bars the whole target, though only the objects that those batches wrote are in doubt.
+
+The exception misleads, too. It says that the target's active "has no mirror or cannot save", which is what `StripeLink` says of an active that has given no lease.
+
+These options were reasoned, not tried.
+
+| Fix | Result |
+|---|---|
+| Excuse the wait in the simulator | It would hide that one stripe's outage stops calls that need only another |
+| Send the results of expired nodes along with the partitions | It changes the move's messages and records |
+| Keep the lease, and make only reads, scans and locks of the objects that those batches wrote wait | The one to make. It needs no new message, and the exception would then name the source |
+
+**Tests.** `MoveScenariosTest.soItDoesIfItLeftABatchOnTheSource` is expected to fail. `aNodeThatExpiredAndMissedTheMoveUsesTheTargetWhileTheSourceIsDown` tells the same story without the batch, and passes.
