@@ -64,7 +64,7 @@ public final class SimulatedStripe {
 
   /** Restarts the servers, with a store that may grow by so much. */
   public void restartWithRoom(long spareBytes) {
-    capacityBytes = active().status().contents().storeBytes() + spareBytes;
+    capacityBytes = Math.max(1, active().status().contents().storeBytes() + spareBytes);
     servers.forEach(server -> server.die(FakeProcess.Death.KILL));
     servers.forEach(SimulatedServer::start);
   }
