@@ -205,6 +205,21 @@ class MoveScenariosTest extends StripesStory {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "move-outlasts-short-timeout: any stripe's outage starts the time limit",
+      withExceptions = AssertionError.class)
+  void aLullFailsNoCallThoughItsNodeHasLostAnotherStripe() {
+    begin(plainSetup().withStripes(3).withTimeLimit(200 * MILLISECOND));
+    sim.faults.cutOff(b, 2);
+    sim.world.runFor(4 * SECOND);
+    sim.cues.atNext("holdBatches", a, 0, () -> holdMessagesFrom(a, 0));
+    orderAndRunUntil("propose");
+    until("batchesEnded", b, 0);
+
+    succeeds(b.thread().increment(one.field()));
+  }
+
+  @Test
   void itGetsThroughThoughANodeTakesHalfASecondToAnswer() {
     sim.network.impair(a.host(), SECOND / 2, 0);
     move();
