@@ -96,3 +96,21 @@ So a block there that is first exposed during the round trip still comes after t
 A first version kept the unsaved batch in view, but not once it was saved, and so showed a new value and then an old one. The scenario caught that.
 
 Two short runs of the check followed, with 202 and 79 renderings, and broke nothing. The judge had an excuse for all but 20 of those, so the tests say more.
+
+## Tests for what is left
+
+These are expected to fail. Each fixes the order of its threads, and so rests on no race.
+
+| Bug | Test | What it gets |
+|---|---|---|
+| `rendering-passes-new-block` | `RenderingScenariosTest.soItDoesIfTheBlockIsFirstExposedDuringItsRoundTrip` | `reply 1, block 0` |
+| `sealed-rendering-splits`, with no fault | `ExposedBlocksIT.aStreamedRenderingShowsOneMomentBesideAnExposedBlock` | 100 seats free and 1 sold, of 100 |
+| `repeated-rendering-is-slow` | `ExposedBlocksIT.itRunsNoMoreOftenBesideTwoBusyLocksThanBesideOne` | Five runs, where it allows two |
+
+The first holds up the round trip to one of two stripes. Meanwhile a block enters and is exposed, and another thread saves a reply on the other stripe.
+The rendering reads the reply, and then takes the block's lock. In one JVM that comes after the block, which was inside before the reply was written. A control exposes the block before the trip, and gets `reply 1, block 1`.
+
+**A fix of one line** is for `Seal.stampOwedTo` always to use `chosenAt` for the node's own blocks. `Lock.hasSentPart` could then go. With that, the scenario passes, and so do the other 11 of its class. Nothing else was run on it.
+It can only raise the stamp that a rendering owes, and so trades an output that no JVM prints for one that a JVM can.
+The price, reasoned and not measured, is that every block which is exposed during the trip then ends the moment. Beside a busy writer that logs, more renderings would run again, more streamed ones would split,
+and more that take one lock inside another could throw. It is not applied, since the check of the promises has not run on it, and its judge may need the same rule.

@@ -9,10 +9,12 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rendering's getter takes a lock on stripe 1, which guards a counter on stripe 0. */
 class RenderingScenariosTest extends StripesStory {
@@ -175,6 +177,38 @@ class RenderingScenariosTest extends StripesStory {
     assertThat(getter.seen).isZero();
   }
 
+  @Test
+  void itShowsABlockAlongWithAReplyToIt() {
+    Getter block = new Getter(a).enterExposed().finish();
+    Faults.Fault slow = holdMessagesTo(a, 0);
+    Getter getter = new Getter(a).render();
+    aWhile();
+
+    assertThat(shownAfterAReply(getter, block, slow)).isEqualTo("reply 1, block 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rendering-passes-new-block: the block counts as later, but the moment has the reply",
+      withExceptions = AssertionError.class)
+  void soItDoesIfTheBlockIsFirstExposedDuringItsRoundTrip() {
+    Faults.Fault slow = holdMessagesTo(a, 0);
+    Getter getter = new Getter(a).render();
+    aWhile();
+    Getter block = new Getter(a).enterExposed().finish();
+
+    assertThat(shownAfterAReply(getter, block, slow)).isNotEqualTo("reply 1, block 0");
+  }
+
+  /** A thread that has heard from the block saves a reply, and only then does the trip end. */
+  private String shownAfterAReply(Getter getter, Getter block, Faults.Fault slowTrip) {
+    succeeds(a.thread().lock(two.lock()).write(two.detail()).unlock(two.lock()));
+    slowTrip.heal();
+    int reply = getter.readDetail().finish().seen;
+    block.increment().unlock(LOCK).finish();
+    return "reply " + reply + ", block " + getter.readUnder(LOCK).finish().seen;
+  }
+
   private final class Getter extends TillWorker {
     final List<HeapException> failures = new ArrayList<>();
     int seen;
@@ -210,14 +244,28 @@ class RenderingScenariosTest extends StripesStory {
       return this;
     }
 
+    /** Sees 1 if that cell has been written. */
+    Getter readDetail() {
+      LockedCell cell = two.detail();
+      read(
+          strand,
+          cell.object,
+          it -> seen = cell.contentIn(it).equals(cell.first().content) ? 0 : 1);
+      return this;
+    }
+
     Getter readUnder(long lock) {
       run(() -> strand.readView().seal.bodyOnlyReads = true);
       return lock(lock).readCounter().unlock(lock);
     }
 
-    Getter incrementExposed() {
+    Getter enterExposed() {
       lock(LOCK).run(strand::expose);
-      return increment().unlock(LOCK);
+      return this;
+    }
+
+    Getter incrementExposed() {
+      return enterExposed().increment().unlock(LOCK);
     }
 
     Getter increment() {

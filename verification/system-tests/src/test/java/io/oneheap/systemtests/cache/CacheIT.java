@@ -17,12 +17,14 @@ import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.Serializable;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -34,6 +36,7 @@ import junit.framework.TestSuite;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a program sees of a cache while nothing fails. */
 class CacheIT {
@@ -250,6 +253,43 @@ class CacheIT {
           assertThat(heap.root("loads", AtomicInteger::new).get()).isEqualTo(100);
           assertThat(heap.cache("racing", HOUR, 1000).get(-1)).isEqualTo(400);
         });
+  }
+
+  @Test
+  void aMergeOnAHotKeyOfAConcurrentMapIsShipped() {
+    assertThat(shipsAMerge(heap -> heap.root("hot map", ConcurrentHashMap::new))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cache-merge-never-ships: the cache wraps the function in one of its own",
+      withExceptions = AssertionError.class)
+  void soIsOneOnAHotKeyOfACache() {
+    assertThat(shipsAMerge(heap -> heap.cache("hot cache", HOUR, 10))).isTrue();
+  }
+
+  private interface Counts extends Serializable {
+    ConcurrentMap<String, Integer> in(Heap heap);
+  }
+
+  /** The first node keeps taking the key's lock back, and the second merges in between. */
+  private static boolean shipsAMerge(Counts counts) {
+    long before = second.call(heap -> heap.statistics().sectionsShipped());
+    for (int round = 0; round < 100; round++) {
+      for (int use = 0; use < 3; use++) { // A node hands back a lock that it uses only once.
+        first.run(heap -> counts.in(heap).merge("key", 1, CacheIT::sumInPlace));
+      }
+      second.run(heap -> counts.in(heap).merge("key", 1, Integer::sum));
+      if (second.call(heap -> heap.statistics().sectionsShipped() > before)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int sumInPlace(int old, int more) {
+    Thread.yield(); // This traps.
+    return old + more;
   }
 
   @Test

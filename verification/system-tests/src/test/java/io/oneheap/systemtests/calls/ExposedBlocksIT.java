@@ -11,6 +11,7 @@ import io.oneheap.systemtests.calls.RenderingLocksIT.Plain;
 import io.oneheap.systemtests.calls.RenderingLocksIT.Show;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.Announcer;
+import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sealed rendering shows a sale under its lock only if that block may have set it off. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -85,6 +87,17 @@ class ExposedBlocksIT {
     @Override
     int readSold() {
       return returns.size() + sold.value;
+    }
+  }
+
+  /** A read before each lock opens the moment, so that it is open once the thread queues. */
+  static final class Peeking extends Show {
+    @Override
+    int readSold() {
+      int before = sold.value;
+      synchronized (this) {
+        return sold.value - before;
+      }
     }
   }
 
@@ -347,9 +360,7 @@ class ExposedBlocksIT {
               Job.start(
                   () -> {
                     latch.await();
-                    StringWriter out = new StringWriter();
-                    new ObjectMapper().writeValue(out, show);
-                    return out.toString();
+                    return streamed(show);
                   });
           synchronized (unrelated) {
             unrelated.value++;
@@ -381,6 +392,65 @@ class ExposedBlocksIT {
           assertThat(text.get()).isEqualTo(AFTER_THE_SALE);
           keeper.isOver = true;
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sealed-rendering-splits: what is in a stream cannot be taken back",
+      withExceptions = AssertionError.class)
+  void aStreamedRenderingShowsOneMomentBesideAnExposedBlock() {
+    String text =
+        node.call(
+            heap -> {
+              Show show = fresh(heap, Plain::new);
+              Announcer sale = exposedIn(show, show::sell);
+              Job<String> rendering = Job.start(() -> streamed(show)).awaitIn(".readSold");
+              sale.mayGoOn = true;
+              return rendering.get();
+            });
+
+    assertThat(text).containsAnyOf(BEFORE_THE_SALE, AFTER_THE_SALE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repeated-rendering-is-slow: each lock ends the moment that the other began",
+      withExceptions = AssertionError.class)
+  void itRunsNoMoreOftenBesideTwoBusyLocksThanBesideOne() {
+    int runs = node.call(heap -> runsBesideTwoBusyLocks(fresh(heap, Peeking::new)));
+
+    assertThat(runs).isLessThanOrEqualTo(2);
+  }
+
+  /** Whenever the rendering waits for one lock, an exposed block enters the other. */
+  private static int runsBesideTwoBusyLocks(Show show) throws Exception {
+    Announcer inGate = exposedIn(show.gate, () -> show.free.value--);
+    Job<String> text = Job.start(show::toString);
+    int runs = 0;
+    for (; text.queuesIn(".readFree"); runs++) {
+      Announcer inShow = exposedIn(show, () -> show.sold.value++);
+      inGate.mayGoOn = true;
+      text.queuesIn(".readSold");
+      inGate = exposedIn(show.gate, () -> show.free.value--);
+      inShow.mayGoOn = true;
+    }
+    inGate.mayGoOn = true;
+    text.get();
+    return runs;
+  }
+
+  /** Returns once a block is inside the monitor, where it waits before it makes its change. */
+  private static Announcer exposedIn(Object monitor, Runnable change) {
+    Announcer block = new Announcer();
+    Job.run(() -> block.inMonitor(monitor, change));
+    Job.await(() -> block.isInside);
+    return block;
+  }
+
+  private static String streamed(Show show) throws IOException {
+    StringWriter out = new StringWriter();
+    new ObjectMapper().writeValue(out, show);
+    return out.toString();
   }
 
   private static <T extends Show> T fresh(Heap heap, Supplier<T> maker) {

@@ -32,8 +32,18 @@ record Job<T>(Thread thread, FutureTask<T> result) {
     return result.get();
   }
 
+  /** Waits until the thread queues for a lock in a method, or returns false if it ends first. */
+  boolean queuesIn(String method) {
+    await(() -> result.isDone() || isIn(method, ".sleepForLock"));
+    return !result.isDone();
+  }
+
   Job<T> awaitIn(String method) {
-    await(() -> Arrays.toString(thread.getStackTrace()).contains(method));
+    await(() -> isIn(method));
     return this;
+  }
+
+  private boolean isIn(String... methods) {
+    return Arrays.stream(methods).allMatch(Arrays.toString(thread.getStackTrace())::contains);
   }
 }
