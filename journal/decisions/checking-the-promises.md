@@ -226,3 +226,53 @@ No control shows how much of that was starvation.
 | `LostLinkScenariosTest.norDoesOneThatItsConstructorLeftAtZero` | No: since copies outlast a connection, it met no fetch, and failed for another reason. It now outdates the copy |
 | `StampsTest`, `ReplicaFixture`, `NodeExpectationsTest`, the bound on claimed read grants, `Holders.onlyRead` in `Census` | Each follows a change of design, and checks the same answers |
 | `SabotageTest`, `StripeCallScenariosTest`, `SocketHelpersTest`, `Resizer`, the runner | Yes |
+| `SeatRush` | Slightly less: a refused run is now undone in every test of the class, and used to fail it. The final audit is the same |
+| `Train`, b734f089 | Slightly less: the last bookings wait 200 ms after tips. A write under another lock may be refused, so the old demand was too strong |
+
+## Whole decks at 91740197
+
+Each deck had eight cores. A fault took 31 s with its recovery, mostly in waiting for the rendering of busy cells. So each deck was ended early, and a second run played the rest of it without that loop.
+In no run was a saved change lost or doubled, and no lock had two holders.
+
+| Stripes | Load | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| 1, TLS, JDK 17 and 25 | All, `PACE=200` | 137278502 | 21 of 72 | 466,188 | None |
+| The same | Without `rendering`, `PACE=600` | 234930763 | The other 51 | 407,855 | `moment` 2 and `moment-existed` 2, in two renderings |
+| 4 | All, `PACE=1000` | 118596275 | 20 of 79 | 245,474 | `moment` 1 and `moment-existed` 1, in one rendering |
+| 4 | Without `rendering`, `large` and `seat1`, `PACE=2500` | 641655222 | The other 59 | 296,188 | `moment` 1 and `moment-existed` 1, in one rendering |
+| 1, TLS, on five cores | Reads, writes, bookings, seats and hot sections | 241957187 | 22 | 163,285 | None |
+
+The last was added because nodes of different JDKs do not ship to each other. It shipped 44,875 sections.
+
+| Reached, in each deck's two runs | One stripe | Four |
+|---|---|---|
+| Check-ins that kept copies, and those that had missed changes | 515 and 329 | 582 and 264 |
+| Lists of covers to keep | | 3,457 |
+| Readers held up by a missing node | 1,907 | 876 |
+| Objects that became calm, and changes announced | | 2,091 and 1,539 |
+| Rests from speculation | 526 | 284 |
+| Speculations, and shipped sections | 27,611 and 2,945 | 14,059 and 81,004 |
+| Moves, all of which ended | | 6 |
+| Renderings, and those with no excuse | 3,655 and 2,922 | 3,037 and 2,234 |
+| Renderings that showed two moments, excused by nine exposed blocks | 58 | 14 |
+
+Not reached: a node that cannot keep its copies, and the pacing of frames to 32 nodes or more.
+
+**The four broken renderings.** Each overlapped exposed blocks, and 1.2 to 1.7 s after its start its node lost a stripe for over a lease. The causes come from the code and the times, and were not reproduced.
+At an exposed block a rendering repeats its round trip, and a stripe that is away then breaks the seal, so that it does not run again. And if a further run times out, `RepeatedRenderings` returns the first output.
+The judge of 14d70cb9 excuses all four. The manual did not, and now has the case under `sealed-rendering-splits`. The judge was not loosened.
+
+## A speculation that waits for good
+
+Both runs were at 63392ca7, with seed 421462671, on two stripes and three cores. They had bookings, seats, hot sections, fares and reads.
+
+| Run | Faults | Calls | Broken |
+|---|---|---|---|
+| Beside other tests | 15 | 42,291 | `failover` 13: writes took 8.6 to 19 s, while every node stalled again and again |
+| Its control, on free cores | 5, and it ended there | 33,499 | `recovering` 21. Also `quiet` 16 and `timeout` 16, as the hung threads' nodes exited |
+
+The control never reached the fault at which the first run broke. So starvation is the likely cause of that, but is not shown.
+
+**`speculation-awaits-settled-batch`.** Two threads of one node waited for a save in `Speculations.finish` for 98 s, while every stripe served. Each held an outer lock, and 18 other threads hung too.
+By reading, `awaitObstacle` asks to be woken when an object's newest overlay is settled, though a batch across stripes may be settled already. Nothing then wakes the thread until the next welcome or outage.
+That code is the same at 91740197.
