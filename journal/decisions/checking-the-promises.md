@@ -274,5 +274,5 @@ Both runs were at 63392ca7, with seed 421462671, on two stripes and three cores.
 The control never reached the fault at which the first run broke. So starvation is the likely cause of that, but is not shown.
 
 **`speculation-awaits-settled-batch`.** Two threads of one node waited for a save in `Speculations.finish` for 98 s, while every stripe served. Each held an outer lock, and 18 other threads hung too.
-By reading, `awaitObstacle` asks to be woken when an object's newest overlay is settled, though a batch across stripes may be settled already. Nothing then wakes the thread until the next welcome or outage.
-That code is the same at 91740197.
+`awaitObstacle` asks to be woken when an object's newest overlay is settled, though a batch across stripes may be settled already, by another stripe's word. Nothing then wakes the thread until the next welcome or outage.
+That code is the same at 91740197. A simulated story hangs in that way if the node hears of the commit from one stripe alone, and goes on if `awaitObstacle` skips a settled batch.
