@@ -3,12 +3,14 @@ package io.oneheap.simulator;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.workload.Train;
 import io.oneheap.simulator.workload.Traveller;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Speculations whose train lies on stripe 0, and whose carts lie on stripes 1 and 2. */
 class StripeSpeculationScenariosTest extends StripesStory {
@@ -96,6 +98,38 @@ class StripeSpeculationScenariosTest extends StripesStory {
     assertThat(writer.isIdle()).as("the writer is done").isFalse();
     late.heal();
     finish(reader, writer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "speculation-awaits-settled-batch: nothing wakes the thread",
+      withExceptions = AssertionError.class)
+  void oneThatMeetsASavedBatchsUnansweredPartGoesOn() {
+    openTrain();
+    finish(startBooking(a, OTHER_CART, 1));
+    aWhile();
+    Traveller writer = sim.train.traveller(a);
+    writer.lingers = true;
+    writer.writesFirst = true;
+    writer.book(sim.train.newBooking(CART, 3));
+    aWhile();
+    holdMessagesTo(a, 1); // The node hears of the commit from stripe 0 alone.
+    writer.lingers = false;
+    sim.world.runFor(500 * MILLISECOND);
+    Traveller counter = sim.train.traveller(b);
+    counter.count(Mode.WRITE);
+    finish(counter);
+    Traveller reader = sim.train.traveller(a);
+    reader.alsoReads = CART;
+    reader.book(sim.train.newBooking(OTHER_CART, 2));
+    aWhile();
+
+    sim.faults.healAll();
+    sim.world.runFor(5000 * MILLISECOND);
+
+    boolean isDone = reader.isIdle();
+    beginPlainly(); // A story that stops halfway cannot be audited.
+    assertThat(isDone).as("the reader is done").isTrue();
   }
 
   /** Leaves the lock on no node, and each node with a cart and with copies of the train. */
