@@ -14,7 +14,6 @@ import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rendering's getter takes a lock on stripe 1, which guards a counter on stripe 0. */
 class RenderingScenariosTest extends StripesStory {
@@ -188,9 +187,6 @@ class RenderingScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "rendering-passes-new-block: the block counts as later, but the moment has the reply",
-      withExceptions = AssertionError.class)
   void soItDoesIfTheBlockIsFirstExposedDuringItsRoundTrip() {
     Faults.Fault slow = holdMessagesTo(a, 0);
     Getter getter = new Getter(a).render();

@@ -10,7 +10,6 @@ import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.workload.Train;
 import io.oneheap.simulator.workload.Traveller;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Speculations whose train lies on stripe 0, and whose carts lie on stripes 1 and 2. */
 class StripeSpeculationScenariosTest extends StripesStory {
@@ -101,9 +100,6 @@ class StripeSpeculationScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "speculation-awaits-settled-batch: nothing wakes the thread",
-      withExceptions = AssertionError.class)
   void oneThatMeetsASavedBatchsUnansweredPartGoesOn() {
     openTrain();
     finish(startBooking(a, OTHER_CART, 1));

@@ -154,7 +154,7 @@ public final class Seal {
     return lock.handle.id() == openedUnder
         ? 0
         : Math.max(
-            lock.ownExposures().stampAt(lock.hasSentPart ? chosenAt : beganAt),
+            lock.ownExposures().stampAt(chosenAt),
             lock.grantedExposures.get().stampAt(chosenOn(lock.stripe, time)));
   }
 

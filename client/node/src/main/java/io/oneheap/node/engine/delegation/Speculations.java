@@ -186,7 +186,8 @@ public final class Speculations {
       copies.fetchFor(strand, handle);
     }
     Batch newest = handle.hasOverlays ? copies.overlays(handle).newest() : handle.carrier;
-    Batch unsaved = run.hasAskedForCopy ? null : newest;
+    // One stripe's word settles a batch, while its overlay stays until the object's stripe answers.
+    Batch unsaved = run.hasAskedForCopy || newest == null || newest.isSettled() ? null : newest;
     if (unsaved != null) {
       unsaved.wakeWhenSettled(strand.waiter);
     }
