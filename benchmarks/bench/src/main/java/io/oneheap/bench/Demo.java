@@ -50,8 +50,7 @@ public final class Demo {
 
   private static Settings settings(Path parent, int stripes, boolean plain) {
     // Six JVMs that each ran the optimising compiler would keep two cores busy for the whole demo.
-    Jvm small =
-        Jvm.current().plusOptions("-Xmx384m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+    Jvm small = Jvm.quick().plusOptions("-Xmx384m");
     long seed = ThreadLocalRandom.current().nextInt();
     Scale scale = new Scale(NODES, THREADS, SESSIONS, seed, plain);
     return new Settings(

@@ -48,7 +48,7 @@ public class HeapCluster
 
   /** This JDK, set up to start quickly on a small machine. */
   protected static Jvm smallJvm() {
-    return Jvm.current().plusOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+    return Jvm.quick().plusOptions("-Xmx512m");
   }
 
   /** How servers and nodes are started. */

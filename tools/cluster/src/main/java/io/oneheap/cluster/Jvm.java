@@ -26,6 +26,14 @@ public record Jvm(Path javaHome, List<String> options, @Nullable String cpus) {
     return new Jvm(Path.of(System.getProperty("java.home")), List.of(), null);
   }
 
+  /**
+   * This JVM's JDK, set to start soon. It gets the serial collector only by default, since a JVM
+   * does not start if the environment names a second one.
+   */
+  public static Jvm quick() {
+    return current().plusOptions("-XX:+NeverActAsServerClassMachine", "-XX:TieredStopAtLevel=1");
+  }
+
   public Jvm withJavaHome(Path home) {
     return new Jvm(home, options, cpus);
   }
