@@ -20,10 +20,15 @@ import java.util.stream.IntStream;
  * messages are fit to show.
  */
 public final class Actives implements Closeable {
+  /** A server hangs up on a caller that has been silent for twice as long. */
+  private static final long MAX_IDLE_NANOS = 5_000_000_000L;
+
+  private record UsedLink(OperatorLink link, long usedNanos) {}
+
   private final List<Optional<Address>> addresses;
   private final Security security;
   private final Duration limit;
-  private final Map<Integer, OperatorLink> links = new HashMap<>();
+  private final Map<Integer, UsedLink> links = new HashMap<>();
 
   private final Map<Integer, Partitions> owned = new HashMap<>();
 
@@ -99,16 +104,18 @@ public final class Actives implements Closeable {
   }
 
   private <T> T onLink(int stripe, Work<OperatorLink, T> work) throws IOException {
-    return use(
-        stripe,
-        address -> {
-          OperatorLink link = links.get(stripe);
-          if (link == null) {
-            link = OperatorLink.open(address, security, limit);
-            links.put(stripe, link);
-          }
-          return work.with(link);
-        });
+    return use(stripe, address -> work.with(link(stripe, address)));
+  }
+
+  private OperatorLink link(int stripe, Address address) throws IOException {
+    UsedLink last = links.remove(stripe);
+    if (last != null && System.nanoTime() - last.usedNanos() > MAX_IDLE_NANOS) {
+      last.link().close();
+      last = null;
+    }
+    OperatorLink link = last == null ? OperatorLink.open(address, security, limit) : last.link();
+    links.put(stripe, new UsedLink(link, System.nanoTime()));
+    return link;
   }
 
   /** Does some work on a link of its own, for answers that may come late. */
@@ -143,8 +150,8 @@ public final class Actives implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (OperatorLink link : links.values()) {
-      link.close();
+    for (UsedLink used : links.values()) {
+      used.link().close();
     }
   }
 }
