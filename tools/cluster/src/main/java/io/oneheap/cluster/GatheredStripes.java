@@ -9,7 +9,10 @@ import io.oneheap.stripe.log.Records;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class GatheredStripes {
   private final RecoveryNote note;
   private final long heap;
+  private final Map<Path, Long> editions = new HashMap<>();
   private @Nullable StripeList newest;
 
   /** {@code heap} is the id that any of the directories gives the heap. */
@@ -45,6 +49,12 @@ final class GatheredStripes {
     return paths;
   }
 
+  /** Returns the newest list of stripes, if this survivor was away when that was made. */
+  Optional<StripeList> listMissedBy(Path path) {
+    return Optional.ofNullable(newest)
+        .filter(list -> list.edition() > editions.getOrDefault(path, 0L));
+  }
+
   private void readLists(Path path) throws IOException {
     List<StripeList> lists = new ArrayList<>();
     try (FileDirectory directory = FileDirectory.open(path)) {
@@ -55,6 +65,7 @@ final class GatheredStripes {
     }
     long id = StripeDirectories.idIn(path);
     for (StripeList list : lists) {
+      editions.merge(path, list.edition(), Math::max);
       // It may be from before an earlier recovery.
       boolean isOurs = isOurs(list.heap()) || isOurs(list.recovered(id).heap());
       if (isOurs && (newest == null || list.edition() > newest.edition())) {

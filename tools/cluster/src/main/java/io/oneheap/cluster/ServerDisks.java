@@ -3,6 +3,7 @@ package io.oneheap.cluster;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.replication.backup.RestoredDirectory;
 import io.oneheap.replication.disk.FileDirectory;
@@ -25,9 +26,10 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /** The ways in which a heap begins. All work on the directories of stopped servers. */
@@ -62,7 +64,7 @@ public final class ServerDisks {
       return restartFrom(
               directories(data, stripes),
               stripe -> StripeId.of(random, stripe, stripes),
-              id -> new Input[0])
+              (path, id) -> new Input[0])
           .get(0)
           .newHeap();
     } catch (IOException e) {
@@ -126,7 +128,8 @@ public final class ServerDisks {
     try {
       RecoveryNote note = new RecoveryNote(data);
       long heap = StripeId.heap(idIn(found));
-      List<Path> paths = heap == 0 ? List.of(found) : new GatheredStripes(note, heap).require();
+      GatheredStripes gathered = new GatheredStripes(note, heap);
+      List<Path> paths = heap == 0 ? List.of(found) : gathered.require();
       for (Path path : paths) {
         requireFitToSurvive(path, tokens);
       }
@@ -137,7 +140,11 @@ public final class ServerDisks {
       Instant now = Await.nextSecond();
       IntToLongFunction ids =
           stripe -> StripeId.renewed(StripeDirectories.idIn(paths.get(stripe)), random);
-      List<Survivor> survivors = restartFrom(paths, ids, id -> markOfRecovery(id, now, tokens));
+      List<Survivor> survivors =
+          restartFrom(
+              paths,
+              ids,
+              (path, id) -> recordsOfRecovery(id, gathered.listMissedBy(path), now, tokens));
       note.delete();
       return survivors;
     } catch (IOException e) {
@@ -155,23 +162,33 @@ public final class ServerDisks {
     }
   }
 
-  private static Input[] markOfRecovery(long stripeId, Instant now, LostTokens tokens) {
-    Output mark = new Output();
-    Records.recovered(mark, stripeId, Tokens.eraAt(now), tokens.seenEra());
-    Output used = new Output();
-    Records.tokensUsed(used);
-    return tokens.highest() > 0
-        ? new Input[] {mark.toInput(), used.toInput()}
-        : new Input[] {mark.toInput()};
+  /** A missed list comes first, since a stripe skips lost ids only if it knows of other stripes. */
+  private static Input[] recordsOfRecovery(
+      long stripeId, Optional<StripeList> missed, Instant now, LostTokens tokens) {
+    List<Input> records = new ArrayList<>();
+    missed.ifPresent(list -> records.add(encode(out -> Records.stripes(out, list))));
+    long era = Tokens.eraAt(now);
+    records.add(encode(out -> Records.recovered(out, stripeId, era, tokens.unexplainedEra(era))));
+    if (tokens.highest() > 0) {
+      records.add(encode(Records::tokensUsed));
+    }
+    return records.toArray(Input[]::new);
+  }
+
+  private static Input encode(Consumer<Output> record) {
+    Output out = new Output();
+    record.accept(out);
+    return out.toInput();
   }
 
   private static List<Survivor> restartFrom(
-      List<Path> stripes, IntToLongFunction ids, LongFunction<Input[]> records) throws IOException {
+      List<Path> stripes, IntToLongFunction ids, BiFunction<Path, Long, Input[]> records)
+      throws IOException {
     List<Survivor> survivors = new ArrayList<>();
     for (Path path : stripes) {
       try (FileDirectory directory = FileDirectory.open(path)) {
         long id = ids.applyAsLong(survivors.size());
-        survivors.add(DataDirectory.restartFromSurvivor(directory, id, records.apply(id)));
+        survivors.add(DataDirectory.restartFromSurvivor(directory, id, records.apply(path, id)));
       }
     }
     return survivors;

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.backup;
 
+import io.oneheap.stripe.commit.LostNumbers;
 import io.oneheap.stripe.locks.Tokens;
 import java.io.IOException;
 
@@ -16,8 +17,13 @@ public record LostTokens(boolean areAccountedFor, long highest) {
   /** Leaves room for some 90 million more views. */
   public static final long MAX_TOKEN = 570_000_000_000_000_000L;
 
-  public long seenEra() {
-    return Tokens.eraOf(highest);
+  /**
+   * Returns the highest token's era, or 0 if the calendar alone leads past it. A margin on top of
+   * such a token would put the heap ahead of a later restore that goes by the calendar.
+   */
+  public long unexplainedEra(long calendarEra) {
+    long seen = Tokens.eraOf(highest);
+    return seen < LostNumbers.eraAfter(0, calendarEra, calendarEra, 0) ? 0 : seen;
   }
 
   /** Is called for a heap that has given out tokens. The exception's message is fit to show. */

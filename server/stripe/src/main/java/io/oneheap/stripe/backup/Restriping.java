@@ -135,7 +135,10 @@ public final class Restriping {
     long savedEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
     long tokenEra =
         LostNumbers.eraAfter(
-            savedEra, Tokens.eraAt(head.begun()), Tokens.eraAt(now), tokens.seenEra());
+            savedEra,
+            Tokens.eraAt(head.begun()),
+            Tokens.eraAt(now),
+            tokens.unexplainedEra(Tokens.eraAt(now)));
     int level = sources.stream().mapToInt(SavedState::level).max().orElse(Release.FIRST_LEVEL);
     targets.forEach(target -> target.chunks.accept(SnapshotChunks.levelChunk(level)));
     targets.forEach(
