@@ -49,9 +49,11 @@ final class Cut implements AutoCloseable {
   List<Piece> make() throws IOException {
     for (Server active : stripes) {
       actives.add(open(active));
-      sources.add(open(heap.sources(active).get(0)));
     }
     List<Long> marks = askAll(actives, stripe -> Request.mark());
+    for (Server source : heap.sources(stripes, marks, 0)) {
+      sources.add(open(source));
+    }
     refusalsMayPass = true;
     List<Long> held = askAll(sources, stripe -> Request.hold(marks.get(stripe)));
     List<Pending<Long>> releases = List.of();

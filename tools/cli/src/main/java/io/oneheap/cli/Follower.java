@@ -134,10 +134,12 @@ final class Follower {
     }
     Topology topology = actives.get(0).status().topology();
     heap.alsoAsk(topology.servers(0));
-    for (Server active : actives) {
-      List<Server> sources = heap.sources(active); // In turn, since the last may be at fault.
-      Server source = sources.get(connections % sources.size());
-      feeds.add(new StripeFeed(heap, active, source, archive.follower(), this::patience));
+    List<Long> positions = actives.stream().map(one -> one.status().log().savedPosition()).toList();
+    // In turn, since the last may be at fault.
+    List<Server> sources = heap.sources(actives, positions, connections);
+    for (int i = 0; i < actives.size(); i++) {
+      feeds.add(
+          new StripeFeed(heap, actives.get(i), sources.get(i), archive.follower(), this::patience));
     }
     connections++;
     return new MomentFinder(stamp -> askActives(stamp, topology), InstantSource.system());
@@ -199,7 +201,11 @@ final class Follower {
       }
       dueBytes += end.getValue().position() - position(end.getKey());
     }
-    if (!snapshots.areUnderWay() && !archive.hasRoomForLog(dueBytes)) {
+    boolean fits =
+        snapshots.areUnderWay()
+            ? archive.hasRoomBesideSnapshots(dueBytes)
+            : archive.hasRoomForLog(dueBytes);
+    if (!fits) {
       listener.interrupted("The log does not fit within --max-size, so the heap is copied again.");
       for (Map.Entry<StripeFeed, Point> end : ends.entrySet()) {
         archive.startAt(end.getKey().id, end.getValue());
@@ -211,6 +217,7 @@ final class Follower {
     Function<StripeFeed, Point> end = feed -> Objects.requireNonNull(ends.get(feed));
     List<StripeFeed> behind = new ArrayList<>(feeds);
     long deadlineNanos = System.nanoTime() + patience().toNanos();
+    long checkNanos = deadlineNanos;
     while (true) {
       behind.removeIf(feed -> position(feed) >= end.apply(feed).position());
       if (behind.isEmpty()) {
@@ -227,6 +234,10 @@ final class Follower {
         throw behind.get(0).stalled();
       } else {
         Await.sleep(POLL);
+      }
+      if (System.nanoTime() - checkNanos > 0) {
+        behind.forEach(feed -> feed.requireSourceAt(end.apply(feed).position()));
+        checkNanos = System.nanoTime() + patience().toNanos();
       }
     }
   }

@@ -1,6 +1,8 @@
 package io.oneheap.cli;
 
 import io.oneheap.admin.client.Actives;
+import io.oneheap.admin.client.Aside;
+import io.oneheap.admin.client.MirrorLag;
 import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.cli.StripeSurvey.Answer;
 import io.oneheap.cluster.ClusterException;
@@ -13,10 +15,12 @@ import io.oneheap.server.ClusterOptions;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -111,14 +115,32 @@ final class RunningHeap {
     return actives;
   }
 
-  /** Returns the servers to copy from, best first: mirrors if any, so that callers do not wait. */
-  List<Server> sources(Server active) {
-    List<Server> mirrors =
-        servers(active.status().stripe()).stream()
-            .filter(server -> server.status().isInStep() && !server.status().isActive())
-            .sorted(Comparator.comparingInt(server -> server.status().warnings().size()))
+  /**
+   * Returns a server to copy each of these stripes from. That is a mirror which soon has the log up
+   * to the stripe's position, so that callers do not wait, and failing that the active.
+   *
+   * @param turn which mirror to try first, where 0 is the one with the fewest warnings
+   */
+  List<Server> sources(List<Server> actives, List<Long> positions, int turn) {
+    List<CompletableFuture<Server>> sources =
+        IntStream.range(0, actives.size())
+            .mapToObj(i -> Aside.run(() -> source(actives.get(i), positions.get(i), turn)))
             .toList();
-    return mirrors.isEmpty() ? List.of(active) : mirrors;
+    return sources.stream().map(CompletableFuture::join).toList();
+  }
+
+  private Server source(Server active, long position, int turn) {
+    List<Server> mirrors = new ArrayList<>(servers(active.status().stripe()));
+    mirrors.removeIf(server -> !server.status().isInStep() || server.status().isActive());
+    mirrors.sort(Comparator.comparingInt(server -> server.status().warnings().size()));
+    Collections.rotate(mirrors, turn);
+    return mirrors.stream()
+        .filter(
+            mirror ->
+                mirror.status().log().savedPosition() >= position
+                    || MirrorLag.soonReaches(mirror.address(), position, security))
+        .findFirst()
+        .orElse(active);
   }
 
   /** Returns links to the actives that there are, of which there must be one at least. */

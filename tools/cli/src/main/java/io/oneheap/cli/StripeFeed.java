@@ -57,6 +57,13 @@ final class StripeFeed implements Closeable {
     return send(active, copyLog(from, from));
   }
 
+  /** A source that lags behind its active still sends blocks, and so never seems stalled. */
+  void requireSourceAt(long position) {
+    if (send(source, Request.status()).get().log().savedPosition() < position) {
+      throw new ClusterException(source.address() + " lags behind its active.");
+    }
+  }
+
   ClusterException stalled() {
     return new ClusterException(source.address() + " does not send its log.");
   }

@@ -14,14 +14,12 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -32,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * delete them meanwhile.
  */
 public final class Archive implements Closeable {
-  /** A moment stands for the time after it for this long, unless there is a later one. */
-  private static final Duration COVER = Duration.ofSeconds(2);
-
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** A stretch of time, all of which can be restored. */
@@ -99,48 +94,23 @@ public final class Archive implements Closeable {
   /** Returns the last moment up to a time. Damage to other times does not stand in its way. */
   public Moment at(Instant time) throws IOException {
     requireMoment();
-    Moment[] nearest = new Moment[2]; // The last up to the time, and the first from it.
+    TimeSearch search = new TimeSearch(time);
     ArchiveException damage = null;
     for (long chapter = head.firstChapter(); chapter <= head.lastChapter(); chapter++) {
       try {
-        readChapter(chapter, moment -> noteIfNearer(moment, time, nearest));
+        readChapter(chapter, search::consider);
       } catch (ArchiveException e) {
         damage = e;
       }
     }
-    Moment before = nearest[0];
-    Moment after = nearest[1];
-    if (before != null && after != null && covers(before.time(), time)) {
-      return before;
+    Moment found = search.found();
+    if (found != null) {
+      return found;
+    } else if (damage != null) {
+      throw damage;
     }
-    throw damage != null ? damage : outside(time, before, after);
-  }
-
-  private static void noteIfNearer(Moment moment, Instant time, Moment[] nearest) {
-    // If the follower's clock was set back, a time means its first occurrence.
-    if (nearest[1] == null) {
-      nearest[0] = moment.time().isAfter(time) ? nearest[0] : moment;
-      nearest[1] = moment.time().isBefore(time) ? nearest[1] : moment;
-    }
-  }
-
-  private static boolean covers(Instant moment, Instant later) {
-    return !later.isAfter(moment.plus(COVER));
-  }
-
-  private ArchiveException outside(Instant time, @Nullable Moment before, @Nullable Moment after) {
-    String nearest;
-    if (before == null) {
-      nearest = "Its earliest is " + Objects.requireNonNull(after).time();
-    } else if (after == null) {
-      nearest = "Its latest is " + before.time() + ". Leave out --at to restore that";
-    } else {
-      nearest =
-          "The follower or a stripe was away, and the nearest are %s and %s"
-              .formatted(before.time(), after.time());
-    }
-    return new ArchiveException(
-        "%s is outside the times that %s holds. %s.".formatted(time, directory, nearest));
+    throw new ArchiveException(
+        "%s is outside the times that %s holds. %s.".formatted(time, directory, search.nearest()));
   }
 
   /** Checks every byte that any moment needs, and returns the times that can be restored. */
@@ -160,7 +130,7 @@ public final class Archive implements Closeable {
   }
 
   private static void extend(ArrayDeque<Span> spans, Instant time) {
-    boolean goesOn = !spans.isEmpty() && covers(spans.getLast().to(), time);
+    boolean goesOn = !spans.isEmpty() && TimeSearch.covers(spans.getLast().to(), time);
     spans.add(new Span(goesOn ? spans.removeLast().from() : time, time));
   }
 

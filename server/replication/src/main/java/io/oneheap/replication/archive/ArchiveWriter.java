@@ -39,9 +39,13 @@ public final class ArchiveWriter implements Closeable {
     /** That of the snapshot which moments start from. */
     long base = NONE;
 
+    /** The stripe's size when it was last known, which may have been in an earlier run. */
+    long snapshotBytes;
+
     @Nullable ArchiveFile file;
 
-    Run(long start, Point end) {
+    Run(long start, Point end, long snapshotBytes) {
+      this.snapshotBytes = snapshotBytes;
       this.start = start;
       this.end = end;
     }
@@ -60,7 +64,7 @@ public final class ArchiveWriter implements Closeable {
     this.head = Head.read(directory.path);
     this.chapters = new Chapters(directory.path, head);
     for (Moment.Stripe stripe : latest().map(Moment::stripes).orElse(List.of())) {
-      Run run = new Run(stripe.snapshot(), stripe.end());
+      Run run = new Run(stripe.snapshot(), stripe.end(), directory.bytes(stripe.snapshotFile()));
       run.snapshot = stripe.snapshot();
       run.base = stripe.snapshot();
       runs.put(stripe.id(), run);
@@ -102,12 +106,14 @@ public final class ArchiveWriter implements Closeable {
   }
 
   public synchronized Budget budget() {
-    long heapBytes = 0;
-    for (Map.Entry<Long, Run> run : runs.entrySet()) {
-      var snapshot = new ArchiveFile(Kind.SNAPSHOT, run.getKey(), run.getValue().snapshot);
-      heapBytes += Math.max(directory.bytes(snapshot), directory.bytes(draft(run.getKey())));
-    }
-    return new Budget(head.maxBytes(), heapBytes);
+    long heapBytes = runs.values().stream().mapToLong(run -> run.snapshotBytes).sum();
+    long peakBytes =
+        chapters
+            .lastMoments()
+            .mapToLong(moment -> moment.snapshotFiles().stream().mapToLong(directory::bytes).sum())
+            .max()
+            .orElse(0);
+    return new Budget(head.maxBytes(), heapBytes, peakBytes);
   }
 
   /** Returns where the copy of a stripe's log ends, unless none is being made. */
@@ -118,7 +124,8 @@ public final class ArchiveWriter implements Closeable {
   /** Begins to copy a stripe's log from a point. There is no new moment until it has a snapshot. */
   public synchronized void startAt(long stripe, Point point) throws IOException {
     dropUncommitted(file -> file.stripe() == stripe && file.kind() != Kind.DRAFT);
-    runs.put(stripe, new Run(point.position(), point));
+    long snapshotBytes = runs.containsKey(stripe) ? run(stripe).snapshotBytes : 0;
+    runs.put(stripe, new Run(point.position(), point, snapshotBytes));
   }
 
   /** Returns false, and adds nothing, unless the blocks continue the stripe's log. */
@@ -156,6 +163,18 @@ public final class ArchiveWriter implements Closeable {
     return bytesSinceSnapshots() + bytes <= budget().longestLogBytes();
   }
 
+  /**
+   * The same while those snapshots are being copied. The log may then fill the archive bit by bit,
+   * but a backlog may take only half of what is left, since they may have to be copied again.
+   */
+  public synchronized boolean hasRoomBesideSnapshots(long bytes) {
+    Budget budget = budget();
+    long keptBytes =
+        directory.bytesOf(neededFrom(head.lastChapter()).and(file -> file.kind() != Kind.DRAFT));
+    long leftBytes = budget.limitBytes() - keptBytes - budget.heapBytes();
+    return bytes <= Math.max(budget.logFileBytes(), leftBytes / 2);
+  }
+
   private long bytesSinceSnapshots() {
     return directory.bytes(ArchiveFile.chapter(head.lastChapter())) * (isRenewed() ? 0 : 1)
         + runs.values().stream()
@@ -175,6 +194,9 @@ public final class ArchiveWriter implements Closeable {
   }
 
   public synchronized void reserve(long stripe, long bytes) throws IOException {
+    if (runs.containsKey(stripe)) {
+      run(stripe).snapshotBytes = bytes;
+    }
     makeRoom(bytes);
     directory.reserve(draft(stripe), bytes);
   }

@@ -6,14 +6,17 @@ package io.oneheap.replication.archive;
  *
  * @param maxBytes the operator's bound, or 0 for one that grows with the heap
  * @param heapBytes the size of one snapshot of every stripe
+ * @param peakBytes the largest such size of any moment in the archive. A heap that is emptied by
+ *     mistake must not push out the moments that could undo that.
  */
-public record Budget(long maxBytes, long heapBytes) {
+public record Budget(long maxBytes, long heapBytes, long peakBytes) {
   private static final long LEAST_DEFAULT_BYTES = 1L << 30;
   private static final int DEFAULT_HEAPS = 8;
   private static final long SHORT_LOG_BYTES = 64 << 20;
 
   public long limitBytes() {
-    return maxBytes != 0 ? maxBytes : Math.max(LEAST_DEFAULT_BYTES, DEFAULT_HEAPS * heapBytes);
+    long defaultBytes = DEFAULT_HEAPS * Math.max(heapBytes, peakBytes);
+    return maxBytes != 0 ? maxBytes : Math.max(LEAST_DEFAULT_BYTES, defaultBytes);
   }
 
   /** Returns whether snapshots must be copied far more often than is good, if they fit at all. */

@@ -25,6 +25,10 @@ final class Chapters {
     return Optional.ofNullable(lastMoments.lastEntry()).map(Map.Entry::getValue);
   }
 
+  Stream<Moment> lastMoments() {
+    return lastMoments.values().stream();
+  }
+
   /** Returns the number of the chapter that the next moment belongs in. */
   long placeFor(Moment next) {
     Map.Entry<Long, Moment> last = lastMoments.lastEntry();

@@ -96,7 +96,7 @@ public final class ActiveRole {
   }
 
   int mirrorsInStep() {
-    return (int) streams.stream().filter(s -> isInStep(s) && s.link().report().fit()).count();
+    return (int) streams.stream().filter(stream -> isNear(stream) && stream.keepsUp()).count();
   }
 
   /** Returns whether two mirrors follow in good standing, but one does not hear the other. */
@@ -106,16 +106,18 @@ public final class ActiveRole {
         && streams.stream().anyMatch(stream -> stream.link().report().goodPeers() < 2);
   }
 
-  private boolean isInStep(MirrorStream stream) {
-    return stream.copied()
-        >= Math.max(markerEnd, storage.saved() - context.settings().windowBytes());
+  /** Returns whether a mirror is fit, and all that it lacks is on its way. */
+  private boolean isNear(MirrorStream stream) {
+    return stream.link().report().fit()
+        && stream.copied()
+            >= Math.max(markerEnd, storage.saved() - context.settings().windowBytes());
   }
 
   /** Stops serving in favour of the best acceptable mirror that is ready, and returns its index. */
   OptionalInt handOver(IntPredicate acceptable, boolean hasNodes, boolean slow) {
     for (MirrorStream stream : streams) {
       Link link = stream.link();
-      boolean ready = link.isUp() && isInStep(stream) && link.report().fit();
+      boolean ready = link.isUp() && isNear(stream) && (slow || stream.keepsUp());
       if (ready && (link.report().hasNodes() || !hasNodes) && acceptable.test(link.peer())) {
         builder.flush();
         serving = false;

@@ -27,6 +27,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
@@ -218,6 +219,40 @@ class ArchiveTest {
       assertThat(verify()).singleElement().matches(span -> span.from().isAfter(oldest));
       assertThat(follower.archive.bytes()).isGreaterThan(maxBytes / 2);
     }
+  }
+
+  @Test
+  void momentsAreFoundAndListedAfterTheClockWasAhead() throws IOException {
+    follower.clockError = Duration.ofDays(1);
+    follower.add();
+    follower.clockError = Duration.ofMinutes(1);
+    Moment corrected = follower.add();
+    heap.stripe(0).pass(500);
+    follower.add();
+
+    try (Archive archive = Archive.open(directory)) {
+      assertThat(archive.at(corrected.time().plusMillis(1))).isEqualTo(corrected);
+    }
+    assertThat(verify()).hasSize(3).noneMatch(span -> span.to().isBefore(span.from()));
+  }
+
+  @Test
+  void aGapInTheLogLeavesTheBudgetAsItWas() throws IOException {
+    var before = follower.archive.budget();
+
+    for (Moment.Stripe stripe : follower.archive.latest().orElseThrow().stripes()) {
+      follower.archive.startAt(stripe.id(), stripe.end());
+    }
+
+    assertThat(follower.archive.budget()).isEqualTo(before);
+  }
+
+  @Test
+  void aBacklogDuringACopyMustLeaveRoomForAnotherCopy() throws IOException {
+    restart(1_000_000);
+
+    assertThat(follower.archive.hasRoomBesideSnapshots(300_000)).isTrue();
+    assertThat(follower.archive.hasRoomBesideSnapshots(700_000)).isFalse();
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.oneheap.replication.block.Point;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ import java.util.Queue;
 final class TestFollower implements AutoCloseable {
   final ArchiveWriter archive;
 
+  Duration clockError = Duration.ZERO;
+
   private final TestHeap heap;
   private final Queue<Runnable> beforeAnswers = new ArrayDeque<>();
   private final MomentFinder finder;
@@ -34,7 +37,9 @@ final class TestFollower implements AutoCloseable {
   TestFollower(TestHeap heap, Path directory, long maxBytes) throws IOException {
     this.heap = heap;
     this.archive = ArchiveWriter.open(directory, maxBytes);
-    this.finder = new MomentFinder(this::askActives, () -> Instant.EPOCH.plusNanos(heap.nowNanos));
+    this.finder =
+        new MomentFinder(
+            this::askActives, () -> Instant.EPOCH.plusNanos(heap.nowNanos).plus(clockError));
     if (archive.latest().isEmpty()) {
       startAfresh();
     }

@@ -75,9 +75,20 @@ public enum Probe {
         copies.stream().allMatch(one -> one.status().view() == view)
             && copies.stream()
                 .anyMatch(
-                    one -> one.status().isActive() && one.mirrorsInStep() >= copies.size() - 1);
+                    one -> one.status().isActive() && one.mirrorsInStep() >= copies.size() - 1)
+            && haveAllThatIsSaved(copies, servers, security);
     return new Verdict(
         inStep, inStep ? "The other two servers are in step." : "A mirror is not yet in step.");
+  }
+
+  /** The active's count allows for a short lag, in which a burst may have come. */
+  private static boolean haveAllThatIsSaved(
+      List<Vitals> copies, List<Address> servers, Security security) {
+    List<ServerStatus> all = copies.stream().map(Vitals::status).toList();
+    long saved = all.stream().mapToLong(one -> one.log().savedPosition()).max().orElseThrow();
+    return all.stream()
+        .filter(one -> one.log().lastPosition() < saved)
+        .allMatch(one -> MirrorLag.soonReaches(servers.get(one.self()), saved, security));
   }
 
   /** A full disk goes on saving only until the log's present file ends. */
