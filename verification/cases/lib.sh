@@ -66,6 +66,11 @@ up() {
     { cat "$tmp/up.log"; broken "up failed"; }
 }
 heap() { ./oneheap "$@" --servers "$servers"; }
+status() { heap status --json 2>/dev/null | jq -r ".stripes[0].servers | $1"; }
+in_step() { [[ $(status 'map(.role) | sort | join(" ")') == "active mirror mirror" ]]; }
+# Whether the check.Traffic node of this name is being served now.
+served() { local before; before=$(grep -c '^saved' "$tmp/$1.log"); sleep 1.5; (($(grep -c '^saved' "$tmp/$1.log") > before)); }
+stalls() { grep -E '^(stall|threw)' "$tmp/$1.log" | cut -c1-260 | head -"${2:-8}"; }
 # server INDEX JVM_OPTIONS [OPTION...]: one server of $servers, by hand. Sets $pid.
 server() {
   JDK_JAVA_OPTIONS="-Xmx512m $2" ./oneheap server --servers "$servers" --index "$1" --dir "$tmp/server-$1" "${@:3}" >>"$tmp/server-$1.log" 2>&1 &
