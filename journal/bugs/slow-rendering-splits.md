@@ -91,7 +91,7 @@ and then backdate that block's lock. `ExposedBlocksIT.itShowsNoPartOfALaterBlock
 
 A sealed moment now stays where it opened, and blocks are owed up to that time, not just to the start of the round trip. That costs a fetch for each object that has changed since.
 On the rendering's own node, the later time counts only for a lock whose blocks save in parts. For all locks, it would split every streamed rendering beside a busy writer that logs.
-So a block there that is first exposed during the round trip still comes after the rendering, even if another thread has heard from it and saved something within that same trip. That is the open `rendering-passes-new-block`.
+So a block there that is first exposed during the round trip still comes after the rendering, even if another thread has heard from it and saved something within that same trip. That was [`rendering-passes-new-block`](rendering-passes-new-block.md), since fixed.
 
 A first version kept the unsaved batch in view, but not once it was saved, and so showed a new value and then an old one. The scenario caught that.
 

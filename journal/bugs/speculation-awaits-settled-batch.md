@@ -1,9 +1,8 @@
-# A speculation waits for a batch that is already settled
+# A speculation waits for a batch that is already settled (fixed)
 
-**This is open.** [The check of the promises](../decisions/checking-the-promises.md) found a thread that never returned.
+[The check of the promises](../decisions/checking-the-promises.md) found a thread that never returned.
 
 `Speculations.awaitObstacle` asks to be woken when an object's newest overlay is settled. A batch over several stripes can be settled by one stripe's word,
 while its overlay stays until the object's own stripe answers. Nothing then wakes the thread before the next welcome or outage.
 
-`StripeSpeculationScenariosTest.oneThatMeetsASavedBatchsUnansweredPartGoesOn` shows it. That test passes if `awaitObstacle` ignores a batch for which `isSettled()` holds.
-The change was found after the last check of the promises, and is not applied: it needs random seeds and that check.
+`StripeSpeculationScenariosTest.oneThatMeetsASavedBatchsUnansweredPartGoesOn` shows it. The fix is that `awaitObstacle` ignores a settled batch. It has no known cost.
