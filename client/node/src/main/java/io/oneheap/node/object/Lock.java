@@ -49,9 +49,6 @@ public final class Lock extends LockQueue {
   /** Those of this node's blocks since, by the node's clock. */
   private final Exposures.Log ownExposures = new Exposures.Log();
 
-  /** Whether a block of this node has sent a part of its work to be saved, since the grant. */
-  public boolean hasSentPart;
-
   private long foundTakenAt = Exposures.NEVER;
 
   private byte granted = code(Mode.NONE);
@@ -494,7 +491,6 @@ public final class Lock extends LockQueue {
     if (kept == Mode.NONE) {
       dependencies(Dependencies.NONE);
       ownExposures.set(Exposures.NONE);
-      hasSentPart = false;
     }
   }
 

@@ -218,7 +218,6 @@ public final class Holds {
     for (int i = count - 1; i >= 0 && get(i).partSentAt > now; i--) {
       get(i).partSentAt = now;
       get(i).stepsInPart = steps;
-      get(i).lock.hasSentPart = true;
     }
   }
 
