@@ -90,8 +90,9 @@ final class Sweeper<K, V> {
     boolean isBusy = size != lastSize;
     lastSize = size;
     if (size > most) {
-      sweep(now, newestToEvict(size, most - most / 10, now));
-      return 0;
+      boolean evicts = hasMoreAliveThan(most);
+      sweep(now, evicts ? newestToEvict(size, most - most / 10, now) : Long.MIN_VALUE);
+      return evicts ? 0 : BUSY_NANOS;
     } else if (size > 0
         && now - state.sweptNanos() >= Math.max(state.lifeNanos() / 2, IDLE_NANOS)) {
       sweep(now, Long.MIN_VALUE);
@@ -108,6 +109,19 @@ final class Sweeper<K, V> {
     boolean has = mayHave && state.takeTurn(self, now, now + TURN_NANOS);
     renewedNanos = has ? now : 0;
     return has;
+  }
+
+  /** The map's own size counts expired entries too. */
+  private boolean hasMoreAliveThan(long most) {
+    long alive = 0;
+    for (Iterator<Cached<V>> all = entries.values().iterator(); alive <= most && all.hasNext(); ) {
+      long now = HeapClock.nanos();
+      if (!hasTurn(now)) {
+        return false;
+      }
+      alive += all.next().hasExpired(now) ? 0 : 1;
+    }
+    return alive > most;
   }
 
   /** Returns when the newest of the entries was written that must go, for so many to remain. */

@@ -1,5 +1,7 @@
 package io.oneheap.runtime.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.runtime.stored.Cached;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
@@ -13,6 +15,7 @@ import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A cache's keys, values and entries. They are weakly consistent, so a stream knows no size. */
@@ -29,6 +32,18 @@ final class Views<K, V> {
   Views(ConcurrentMap<K, V> cache, ConcurrentMap<K, Cached<V>> entries) {
     this.cache = cache;
     this.entries = entries;
+  }
+
+  /** Removes only the write that the filter saw, where an iterator would remove any later one. */
+  private <E> boolean removeWhere(BiFunction<K, V, E> element, Predicate<? super E> filter) {
+    requireNonNull(filter);
+    return entries
+        .entrySet()
+        .removeIf(
+            entry -> {
+              V value = SharedCache.live(entry.getValue());
+              return value != null && filter.test(element.apply(entry.getKey(), value));
+            });
   }
 
   /** An entry that {@code hasNext} has found alive is the next, however late that is asked for. */
@@ -119,6 +134,11 @@ final class Views<K, V> {
     }
 
     @Override
+    public boolean removeIf(Predicate<? super Map.Entry<K, V>> filter) {
+      return removeWhere(Pair::new, filter);
+    }
+
+    @Override
     public boolean contains(@Nullable Object pair) {
       return pair instanceof Map.Entry<?, ?> entry
           && entry.getKey() != null
@@ -151,6 +171,11 @@ final class Views<K, V> {
     @Override
     public Iterator<V> iterator() {
       return new Walk<>((key, value) -> value);
+    }
+
+    @Override
+    public boolean removeIf(Predicate<? super V> filter) {
+      return removeWhere((key, value) -> value, filter);
     }
 
     @Override

@@ -197,6 +197,34 @@ class CacheIT {
   }
 
   @Test
+  void aFilterLeavesAWriteThatItHasNotSeen() {
+    first.run(
+        heap -> {
+          Map<Integer, Integer> cache = heap.cache("filtered", HOUR, 10);
+          cache.put(0, 1);
+          cache.values().removeIf(value -> value.equals(cache.put(0, 2)));
+          assertThat(cache.get(0)).isEqualTo(2);
+          cache.entrySet().removeIf(entry -> entry.getValue().equals(cache.put(0, 3)));
+          assertThat(cache.get(0)).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void expiredEntriesDoNotCountTowardsTheLimit() {
+    first.run(
+        heap -> {
+          Map<Integer, Integer> stillborn = heap.cache("nearly full", Duration.ofNanos(1), 100);
+          Map<Integer, Integer> cache = heap.cache("nearly full", HOUR, 100);
+          Object state = heap.root("oneheap/cache/nearly full", Object::new);
+          Map<?, ?> stored = (Map<?, ?>) state.getClass().getMethod("entries").invoke(state);
+          cache.putAll(numbers(0, 98));
+          stillborn.putAll(numbers(100, 150));
+          until(() -> stored.size() <= 98);
+          assertThat(cache).containsAllEntriesOf(numbers(0, 98));
+        });
+  }
+
+  @Test
   void theOldestGoFromASmallCache() {
     first.run(
         heap -> {
