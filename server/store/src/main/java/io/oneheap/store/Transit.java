@@ -33,7 +33,6 @@ public final class Transit {
   public void hide(Partitions partitions) {
     hidden = partitions;
     maps.hide(partitions);
-    store.past().hide(partitions);
   }
 
   /** Returns a partition's share of {@link ObjectStore#usedBytes}, hidden or not. */

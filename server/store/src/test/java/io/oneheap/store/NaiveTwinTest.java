@@ -87,7 +87,7 @@ class NaiveTwinTest {
       Stream.concat(twin.objects.keySet().stream(), twinAtMoment.objects.keySet().stream())
           .forEach(id -> assertSame(store.past().read(id, moment), twinAtMoment.get(id)));
       for (long map = 1; map <= MAPS; map++) {
-        long gained = store.past().entriesGained(map, moment, new LongRBTreeSet());
+        long gained = store.past().entriesGained(map, moment, id -> true, new LongRBTreeSet());
         assertThat(store.entries(map) - gained).isEqualTo(twinAtMoment.entries(map).size());
       }
     }

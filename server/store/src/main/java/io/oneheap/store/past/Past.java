@@ -3,7 +3,6 @@ package io.oneheap.store.past;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
-import io.oneheap.protocol.Partitions;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.Slabs;
@@ -11,6 +10,7 @@ import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,6 @@ public final class Past {
   private long stamp;
 
   private boolean started;
-  private Partitions hidden = Partitions.NONE;
 
   private long oldestRead = Long.MAX_VALUE;
 
@@ -58,26 +57,23 @@ public final class Past {
   /**
    * Returns how many entries a map has gained since a stamp that this reaches, which may be less
    * than none. It adds the buckets that have lost one to {@code shrunk}.
+   *
+   * @param counts tells which buckets count. After a move, both stripes have some of their past
    */
-  public long entriesGained(long map, long moment, LongSortedSet shrunk) {
+  public long entriesGained(long map, long moment, LongPredicate counts, LongSortedSet shrunk) {
     long[] gained = {0};
     ring.forEachSince(
         keyOfMap(map),
         moment,
         change -> {
           long bucket = change.readVar();
-          long gain = hidden.hold(bucket) ? 0 : change.readSigned();
+          long gain = counts.test(bucket) ? change.readSigned() : 0;
           gained[0] += gain;
           if (gain < 0) {
             shrunk.add(bucket);
           }
         });
     return gained[0];
-  }
-
-  /** Leaves these partitions' buckets, and no others, out of {@link #entriesGained}. */
-  public void hide(Partitions partitions) {
-    hidden = partitions;
   }
 
   /** Returns the oldest stamp that was read at since the last call, or the greatest number. */

@@ -134,7 +134,8 @@ public final class PastReader {
     LongSortedSet candidates = new LongRBTreeSet();
     long entries;
     if (isKept(stamp)) {
-      entries = store.entries(map) - store.past().entriesGained(map, stamp, candidates);
+      long gained = store.past().entriesGained(map, stamp, saved.partitions()::owns, candidates);
+      entries = store.entries(map) - gained;
     } else if (snapshots.has(stamp)) {
       entries = limit == 0 ? snapshots.entries(map, stamp) : 0; // Counting reads many buckets.
       snapshots.changedBuckets(map, stamp, afterBucket).limit(limit + 1L).forEach(candidates::add);

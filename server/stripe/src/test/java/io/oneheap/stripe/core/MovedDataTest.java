@@ -104,6 +104,25 @@ class MovedDataTest {
   }
 
   @Test
+  void aSourceThatHasErasedItsCopyCountsNoneOfItInAnOlderMoment() {
+    TestNode node = source.node();
+    node.save(edits().create(1, "map"));
+    long moment = node.through;
+    node.save(edits().set(Ids.bucket(Ids.of(2, 2)), Edits.ref(1), 1, "added"));
+    node.say(ToStripe::leave);
+    long staying = 1;
+    order();
+    heap.await(() -> objectsOn(source) <= staying);
+
+    TestNode reader = source.node();
+    reader.say(s -> s.scanAt(1, moment, 1, Edits.id(1), 0, 0));
+
+    assertThat(reader.heard())
+        .filteredOn(line -> line.startsWith("page") || line.startsWith("lost"))
+        .containsExactly("page [] of 0");
+  }
+
+  @Test
   void aSourceOnOldDirectoriesErasesNothing() throws IOException {
     MemoryDirectory older = TestStripe.copyOf(source.active().directory);
     move();
