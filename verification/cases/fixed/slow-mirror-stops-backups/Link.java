@@ -1,8 +1,11 @@
 package check;
 
-import java.io.*;
-import java.net.*;
-import java.nio.file.*;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Passes a port on to another. While a file exists, it carries only 300 KB a second. */
 public class Link {
@@ -28,7 +31,9 @@ public class Link {
       byte[] bytes = new byte[6000];
       for (int size; (size = from.getInputStream().read(bytes)) > 0; ) {
         to.getOutputStream().write(bytes, 0, size);
-        if (Files.exists(slow)) Thread.sleep(size / 300);
+        if (Files.exists(slow)) {
+          Thread.sleep(size / 300);
+        }
       }
     } catch (IOException | InterruptedException closed) {
       // Both ends close.

@@ -15,7 +15,9 @@ public class Chain {
     Chain history = Heap.connect().root("history", Chain::new);
     for (int batch = 0; batch < Integer.parseInt(args[0]) / 1000; batch++) {
       synchronized (history) {
-        for (int i = 0; i < 1000; i++) history.last = new Event(history.last);
+        for (int i = 0; i < 1000; i++) {
+          history.last = new Event(history.last);
+        }
       }
     }
   }
