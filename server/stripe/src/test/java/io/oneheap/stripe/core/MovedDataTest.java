@@ -114,7 +114,9 @@ class MovedDataTest {
     order();
     heap.await(() -> objectsOn(source) <= staying);
 
-    TestNode reader = source.node();
+    TestNode reader = source.stranger();
+    reader.believed = holdings(source).tenures();
+    reader.checkIn(s -> {});
     reader.say(s -> s.scanAt(1, moment, 1, Edits.id(1), 0, 0));
 
     assertThat(reader.heard())

@@ -55,6 +55,7 @@ final class TestNode implements Connection.Listener, ToNode {
   boolean withholdsReport;
   boolean owesReport;
   Pipe pipe;
+  Tenures believed = Tenures.FIRST;
   long connections;
   long highestStamp;
   long lastChange;
@@ -90,6 +91,9 @@ final class TestNode implements Connection.Listener, ToNode {
   void beginCheckIn() {
     connect(stripe.active());
     long view = roles.get(roles.size() - 1).view();
+    if (believed.hasMoves()) {
+      say(s -> s.believes(believed));
+    }
     say(
         s ->
             s.checkIn(
