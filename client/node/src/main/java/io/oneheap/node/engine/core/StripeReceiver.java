@@ -144,7 +144,7 @@ final class StripeReceiver implements ToNode {
     node.unfollowAll(membership);
     window.onRemoved();
     node.calls.onRemoved(membership);
-    node.scans.onRemoved(membership);
+    node.scans.onMoved(); // The others may have answered before they got its buckets.
     node.moments.onRemoved(membership);
     node.gcReporter.onCheckIn(membership);
     node.revalidation.onRemoved(membership);

@@ -210,12 +210,6 @@ public final class Scans {
     scan.strand.wake();
   }
 
-  /** A stripe that is removed has no buckets. */
-  public void onRemoved(Membership stripe) {
-    List.copyOf(unanswered.keySet())
-        .forEach(request -> onPage(stripe, request, 0, new long[0], false));
-  }
-
   public void onLost(Membership from, long number) {
     for (Scan scan : unanswered.values()) {
       if (scan.moment != null && scan.moment.number == number) {
