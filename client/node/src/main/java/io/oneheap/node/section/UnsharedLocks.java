@@ -1,5 +1,6 @@
 package io.oneheap.node.section;
 
+import io.oneheap.node.object.ThreadIds;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -54,7 +55,9 @@ public final class UnsharedLocks {
   /** What to run, once, when the thread has left them all. Any thread may set it. */
   public volatile @Nullable Runnable whenLeft;
 
-  private final Thread owner = Thread.currentThread();
+  /** Not the thread itself, which this may outlive, and would keep from being collected. */
+  private final long ownerId = ThreadIds.current();
+
   private int count;
   private @Nullable Chain others;
   private final IdentityHashMap<Object, Chain> byLock = new IdentityHashMap<>(2);
@@ -192,7 +195,7 @@ public final class UnsharedLocks {
 
   /** Counts up to two. */
   private int countOthers() {
-    if (Thread.currentThread() == owner) {
+    if (ThreadIds.current() == ownerId) {
       dropLeft();
     }
     int held = 0;
