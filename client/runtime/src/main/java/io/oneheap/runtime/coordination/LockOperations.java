@@ -69,7 +69,7 @@ public final class LockOperations {
     return node.blocks.atomically(
         strand,
         first,
-        gates.isEmpty()
+        gates.isEmpty() || strand.isInSnapshot() // Which takes no locks.
             ? undoable
             : () -> node.blocks.atomically(strand, List.copyOf(gates.keySet()), behindGates));
   }
