@@ -19,6 +19,9 @@ public final class Hold {
   /** The strand's count of {@link Writes} when it took the lock. */
   public long writesBefore;
 
+  /** Whether the program took it as a monitor or an explicit lock, and not the runtime. */
+  public boolean isPrograms;
+
   /** What had been published under a write lock when the strand took it. */
   public Horizon horizon = Horizon.NONE;
 

@@ -121,10 +121,15 @@ public final class Strand {
     return hold != null && hold.depth == 1 && !isAtomic() && hasDrafts() && hasWrittenUnder(hold);
   }
 
-  /** The last lock answers for all the drafts, whenever it was taken. */
+  /**
+   * The last write lock answers for all the drafts, whenever it was taken. A read lock counts only
+   * if it is the program's, whose next writer must see what was written under it.
+   */
   public boolean hasWrittenUnder(Hold hold) {
+    boolean wrote = writes.count() != hold.writesBefore;
     return hold.mode == Mode.WRITE
-        && (writes.count() != hold.writesBefore || holds.writeCount() == 1);
+        ? wrote || holds.writeCount() == 1
+        : wrote && hold.isPrograms && holds.writeCount() > 0 && hasDrafts() && !isAtomic();
   }
 
   public boolean holds(Handle handle) {

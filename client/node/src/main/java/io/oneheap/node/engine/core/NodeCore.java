@@ -243,9 +243,9 @@ public final class NodeCore {
   }
 
   /**
-   * Leaves a lock, and hands it on at once. Leaving a write lock publishes all the strand's drafts
-   * if it has written since it took that lock, and completes when all that it has published or
-   * depends on is saved. The lock is let go even if this throws.
+   * Leaves a lock, and hands it on at once. Leaving a write lock, or the program's read lock,
+   * publishes all the strand's drafts if it has written since it took that lock, and completes when
+   * all that it has published or depends on is saved. The lock is let go even if this throws.
    */
   public boolean release(Strand strand, Handle handle) {
     return release(strand, handle, true, null);

@@ -95,6 +95,7 @@ public final class Locks {
     strand.drafts.forgetLast(); // Its next write must start from what this lock shows it.
     Hold hold = new Hold(lock, mode, occupants.tickedAtNanos);
     hold.writesBefore = strand.writes().count();
+    hold.isPrograms = strand.mayOnlyRead;
     hold.takenAt = changes.now();
     hold.monitorsOutside = strand.reads.early.locks.monitors();
     if (mode == Mode.WRITE) {
@@ -207,6 +208,7 @@ public final class Locks {
   /** Lets readers in, on every node, while the strand keeps writers out. */
   public void downgrade(Strand strand, Hold hold) {
     strand.holds.downgrade(hold);
+    hold.writesBefore = strand.writes().count();
     hold.lock.downgrade();
     hold.lock.raiseStamp(Mode.WRITE, strand.readView().floor());
     handOn(strand, hold);

@@ -164,9 +164,12 @@ public final class Sections {
     return awaitResult(strand);
   }
 
-  /** An enclosing lock's release vouches for what was read under a read lock. */
+  /**
+   * An enclosing lock's release vouches for what was read under a read lock that publishes nothing.
+   */
   private static boolean vouches(Strand strand, Hold hold, boolean mayHaveWritten) {
-    return (mayHaveWritten && hold.mode == Mode.WRITE) || strand.holds.count() == 1;
+    return (mayHaveWritten && (hold.mode == Mode.WRITE || strand.hasWrittenUnder(hold)))
+        || strand.holds.count() == 1;
   }
 
   /**

@@ -1,0 +1,8 @@
+# Leaving an inner read lock saved nothing
+
+- **Found** by an independent, model-run test of the node. A buyer wrote under a read lock inside a monitor. The read lock's next writer, on another node, missed the write, and the buyer's death then lost it.
+- **Cause:** only the release of a write lock published.
+- **Fix:** leaving one of the program's read locks publishes too, if the thread wrote under it. Writers already wait for the batches that a reader depends on. The runtime's own read locks publish nothing, as before.
+- **Test:** the case `verification/cases/fixed/read-unlock-saves-nothing`.
+- **Cost:** such a release waits for a save, and splits its outer block as an inner write lock does.
+- **Left:** in `heap.atomically` and in a shipped section, such a read lock is still left before the batch is saved. That was read in the code, and not run. An atomic body that kept the read lock could not go on to take the write lock.
