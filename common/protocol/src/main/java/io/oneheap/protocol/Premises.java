@@ -45,11 +45,16 @@ public record Premises(
 
     private static final Scope[] ALL = values();
 
+    /** A set relies on the slots from this one to its own. */
+    public int firstBehind(int slot) {
+      return this == ENTRIES ? Math.max(0, slot - 1) : slot;
+    }
+
     /** Returns the slots that these sets rely on, in order and each once. */
     public int[] slotsBehind(int[] written) {
       int[] slots = Arrays.copyOf(written, written.length * (this == ENTRIES ? 2 : 1));
       for (int i = written.length; i < slots.length; i++) {
-        slots[i] = Math.max(0, written[i - written.length] - 1);
+        slots[i] = firstBehind(written[i - written.length]);
       }
       Arrays.sort(slots);
       int count = 0;
@@ -91,9 +96,21 @@ public record Premises(
    * each slot as a {@link Body} has it. A slot past the end counts as null or zero.
    */
   public static int digest(Output seen) {
-    CRC32C crc = new CRC32C();
-    crc.update(seen.array(), 0, seen.size());
-    return (int) crc.getValue();
+    return new Digest().add(seen).value();
+  }
+
+  /** Works out a {@link #digest} piece by piece. */
+  public static final class Digest {
+    private final CRC32C crc = new CRC32C();
+
+    public Digest add(Output seen) {
+      crc.update(seen.array(), 0, seen.size());
+      return this;
+    }
+
+    public int value() {
+      return (int) crc.getValue();
+    }
   }
 
   public Output write(Output out) {

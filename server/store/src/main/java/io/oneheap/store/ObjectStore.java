@@ -97,7 +97,7 @@ public final class ObjectStore {
     Slabs slabs = new Slabs(allocator);
     cells = new Cells(slabs);
     snapshot = new ObjectSnapshot(cells, slabs);
-    planner = new Planner(cells, slotOffsets);
+    planner = new Planner(cells, slotOffsets, slabs);
     overwrites = new Overwrites(cells, slotOffsets);
     verdict = new Verdict(cells, snapshot, this::remove);
     marking = new Marking(cells, maps, slabs);

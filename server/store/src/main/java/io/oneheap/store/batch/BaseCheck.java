@@ -8,7 +8,8 @@ import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -19,7 +20,10 @@ public final class BaseCheck implements Changes.Visitor {
   private final Cells cells;
   private final SlotOffsets slotOffsets;
   private final Long2ObjectMap<Base> bases = new Long2ObjectOpenHashMap<>();
-  private final IntArrayList written = new IntArrayList();
+
+  /** The slots that the present object's sets rely on, with a bit for each, 64 to an entry. */
+  private final Int2LongRBTreeMap reliedOn = new Int2LongRBTreeMap();
+
   private @Nullable Base base;
   private boolean holds = true;
 
@@ -39,7 +43,7 @@ public final class BaseCheck implements Changes.Visitor {
   @Override
   public void begin(long id) {
     base = holds ? bases.get(id) : null;
-    written.clear();
+    reliedOn.clear();
   }
 
   @Override
@@ -48,7 +52,9 @@ public final class BaseCheck implements Changes.Visitor {
   @Override
   public void set(int slot, Input value) {
     if (base != null) {
-      written.add(slot);
+      for (int each = base.scope().firstBehind(slot); each <= slot; each++) {
+        reliedOn.put(each / Long.SIZE, reliedOn.get(each / Long.SIZE) | 1L << (each % Long.SIZE));
+      }
     }
   }
 
@@ -70,9 +76,14 @@ public final class BaseCheck implements Changes.Visitor {
     if (scope != Scope.FIELDS) {
       present.writeVar(slots.length());
     }
-    for (int slot : scope.slotsBehind(written.toIntArray())) {
-      slots.copySlot(slot, present);
+    Premises.Digest digest = new Premises.Digest();
+    for (Int2LongMap.Entry group : reliedOn.int2LongEntrySet()) {
+      digest.add(present);
+      present.clear();
+      for (long bits = group.getLongValue(); bits != 0; bits &= bits - 1) {
+        slots.copySlot(group.getIntKey() * Long.SIZE + Long.numberOfTrailingZeros(bits), present);
+      }
     }
-    return Premises.digest(present);
+    return digest.add(present).value();
   }
 }

@@ -37,7 +37,8 @@ public final class BatchPlan {
   }
 
   private boolean measure(Rewrite rewrite) {
-    plannedBytes += REWRITE_BYTES + rewrite.freshBytes();
+    plannedBytes +=
+        REWRITE_BYTES + (rewrite.restsOnScratch() ? MAX_KEPT_BYTES : rewrite.javaBytes());
     if (plannedBytes <= MAX_KEPT_BYTES) {
       kept.add(rewrite);
     }

@@ -8,6 +8,8 @@ import io.oneheap.protocol.Output;
 import io.oneheap.store.memory.BodySource;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
+import io.oneheap.store.memory.ScratchBody;
+import io.oneheap.store.memory.Slabs;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,12 @@ public final class Planner {
   private final Cells cells;
   private final SlotOffsets slotOffsets;
   private final Output buffer = new Output();
+  private final ScratchBody scratch;
+  private final ScratchBody otherScratch;
 
-  public Planner(Cells cells, SlotOffsets slotOffsets) {
+  public Planner(Cells cells, SlotOffsets slotOffsets, Slabs slabs) {
+    this.scratch = new ScratchBody(slabs);
+    this.otherScratch = new ScratchBody(slabs);
     this.cells = cells;
     this.slotOffsets = slotOffsets;
   }
@@ -30,10 +36,11 @@ public final class Planner {
   boolean plan(Input changes, Predicate<Rewrite> accepts) {
     Pass pass = new Pass(changes.array(), accepts);
     Changes.reread(changes, pass);
+    buffer.clear();
+    scratch.reset(0);
+    otherScratch.reset(0);
     return !pass.stopped;
   }
-
-  private record Draft(int type, int hash, BodySource origin, SlotFinder slots, StepFolder steps) {}
 
   private final class Pass implements Changes.Visitor {
     private final byte[] batch;
@@ -83,8 +90,7 @@ public final class Planner {
     @Override
     public void end() {
       if (draft != null && !stopped) {
-        Rewrite rewrite =
-            new Rewrite(id, draft.type, draft.hash, draft.origin, draft.slots, draft.steps, batch);
+        Rewrite rewrite = new Rewrite(draft);
         stopped = rewrite.size() > Limits.OBJECT_BYTES || !accepts.test(rewrite);
       }
     }
@@ -98,20 +104,20 @@ public final class Planner {
         start(stored.type(), stored.hash(), stored).slots.use(slotOffsets, id);
       } else if (draft == null && Ids.isBucket(id)) {
         start(0, 0, BodySource.of(BodySource.emptyBody()));
+      } else if (draft != null) {
+        draft.makeRoomForStep(scratch, otherScratch);
       }
       return draft;
     }
 
     private Draft start(int type, int hash, BodySource origin) {
-      SlotFinder slots = new SlotFinder(origin, buffer);
-      draft = new Draft(type, hash, origin, slots, new StepFolder(slots.length()));
+      draft = new Draft(id, type, hash, origin, batch, buffer);
       return draft;
     }
 
     /** Checking after every step keeps lengths within an int, and padding within memory. */
     private void checkLength(Draft current) {
-      long leastBytes = (long) current.steps.length() * Math.max(1, current.slots.width());
-      stopped = leastBytes > Limits.OBJECT_BYTES;
+      stopped = current.leastBytes() > Limits.OBJECT_BYTES;
     }
   }
 }

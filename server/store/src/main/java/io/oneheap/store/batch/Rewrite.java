@@ -8,10 +8,10 @@ import io.oneheap.protocol.Values;
 import io.oneheap.store.memory.BodySource;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
+import io.oneheap.store.memory.ScratchBody;
 import io.oneheap.store.past.Past;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  * between them. Its size is known without copying those runs.
  */
 public final class Rewrite {
+  private static final int PIECE_BYTES = 64 << 10;
+
+  /** Where a body is written, piece by piece. */
+  interface Target {
+    void write(int at, Input bytes);
+  }
+
   private final long id;
   private final int type;
   private final int hash;
@@ -28,10 +35,7 @@ public final class Rewrite {
   private final BodySource origin;
   private final boolean stored;
   private final int oldSize;
-
-  /** Where the old body's values start. A packed body has none, so this is its end. */
   private final int oldValuesOffset;
-
   private final int length;
 
   /**
@@ -52,28 +56,19 @@ public final class Rewrite {
 
   private int keptBytes;
 
-  /**
-   * Turns steps into bytes.
-   *
-   * @param batch the array that holds the steps' values
-   */
-  Rewrite(
-      long id,
-      int type,
-      int hash,
-      BodySource origin,
-      SlotFinder slots,
-      StepFolder steps,
-      byte[] batch) {
-    EditScript script = steps.finish();
-    this.id = id;
-    this.type = type;
-    this.hash = hash;
-    this.hasSteps = steps.hasSteps();
-    this.origin = origin;
-    this.stored = origin instanceof Cell;
-    this.oldSize = origin.size();
-    this.oldValuesOffset = slots.width() == Body.VALUES ? slots.offsetOf(0) : oldSize;
+  /** Turns a draft's steps into bytes. */
+  Rewrite(Draft draft) {
+    EditScript script = draft.steps.finish();
+    SlotFinder slots = draft.slots;
+    byte[] batch = draft.batch;
+    this.id = draft.id;
+    this.type = draft.type;
+    this.hash = draft.hash;
+    this.hasSteps = draft.steps.count() > 0;
+    this.origin = draft.origin;
+    this.stored = draft.isStored;
+    this.oldSize = draft.oldSize;
+    this.oldValuesOffset = draft.oldValuesOffset;
     this.length = script.length();
     Body.writeHeader(written, slots.width(), length);
     int slot = 0;
@@ -121,8 +116,7 @@ public final class Rewrite {
     for (int i = 0; i < blanks.size(); i += 2) {
       all.writeBytes(written.array(), taken, blanks.getInt(i) - taken);
       taken = blanks.getInt(i);
-      int start = all.reserve(blanks.getInt(i + 1));
-      Arrays.fill(all.array(), start, all.size(), (byte) Values.NULL);
+      BodySource.BLANKS.copy(0, blanks.getInt(i + 1), all);
     }
     return all.writeBytes(written.array(), taken, written.size() - taken);
   }
@@ -162,7 +156,22 @@ public final class Rewrite {
     return freshBytes() + keptBytes;
   }
 
-  int freshBytes() {
+  /** If so, it keeps nothing of the stored body, and is good only until the next is worked out. */
+  boolean restsOnScratch() {
+    return origin instanceof ScratchBody;
+  }
+
+  /** Returns about how much Java heap its contents take. */
+  long javaBytes() {
+    return written.size()
+        + (long) Integer.BYTES * (blanks.size() + runs.size() + steadyRuns.size());
+  }
+
+  private IntList keptRuns() {
+    return restsOnScratch() ? IntList.of() : runs;
+  }
+
+  private int freshBytes() {
     return written.size() + blankBytes;
   }
 
@@ -171,7 +180,7 @@ public final class Rewrite {
   }
 
   public IntList steadyRuns() {
-    return steadyRuns;
+    return restsOnScratch() ? IntList.of() : steadyRuns;
   }
 
   int bodyGrowthBytes() {
@@ -185,9 +194,10 @@ public final class Rewrite {
 
   /** Reports each id in the slots of {@code old} that the new body does not keep. */
   public void droppedReferences(Cell old, Output buffer, LongConsumer to) {
+    IntList kept = keptRuns();
     int from = oldValuesOffset;
-    for (int i = 0; i <= runs.size(); i += 3) {
-      int until = i < runs.size() ? runs.getInt(i + 1) : oldSize;
+    for (int i = 0; i <= kept.size(); i += 3) {
+      int until = i < kept.size() ? kept.getInt(i + 1) : oldSize;
       if (until > from) {
         buffer.clear();
         old.copy(from, until - from, buffer);
@@ -195,8 +205,9 @@ public final class Rewrite {
           Values.skip(dropped, to);
         }
       }
-      from = i < runs.size() ? Math.max(from, until + runs.getInt(i + 2)) : from;
+      from = i < kept.size() ? Math.max(from, until + kept.getInt(i + 2)) : from;
     }
+    buffer.clear();
   }
 
   /** Notes the parts of {@code old} that the new body does not keep. */
@@ -206,14 +217,16 @@ public final class Rewrite {
       return;
     }
     past.begin(old);
+    IntList kept = keptRuns();
     int from = 0;
     int freshTaken = 0;
-    for (int i = 0; i < runs.size(); i += 3) {
-      past.replacing(old, from, runs.getInt(i + 1) - from, runs.getInt(i) - freshTaken);
-      freshTaken = runs.getInt(i);
-      from = runs.getInt(i + 1) + runs.getInt(i + 2);
+    for (int i = 0; i < kept.size(); i += 3) {
+      past.replacing(old, from, kept.getInt(i + 1) - from, kept.getInt(i) - freshTaken);
+      freshTaken = kept.getInt(i);
+      from = kept.getInt(i + 1) + kept.getInt(i + 2);
     }
-    past.replacing(old, from, oldSize - from, freshBytes() - freshTaken);
+    int lastBytes = restsOnScratch() ? size() : freshBytes() - freshTaken;
+    past.replacing(old, from, oldSize - from, lastBytes);
     past.end(old);
   }
 
@@ -225,7 +238,11 @@ public final class Rewrite {
    * @param tail a buffer for the part of the body that is written anew
    */
   public Cell writeOver(@Nullable Cell old, Cells cells, Output tail) {
-    BodySource source = old == null ? origin : old;
+    if (old == null || restsOnScratch()) {
+      Cell cell = old == null ? cells.add(id, size()) : cells.resize(old, size(), 0);
+      writeAll(cell::write, tail);
+      return cell;
+    }
     Output fresh = withBlanks();
     int settled = 0;
     int freshTaken = 0;
@@ -235,17 +252,57 @@ public final class Rewrite {
       freshTaken = runs.getInt(i);
       int offset = runs.getInt(i + 1);
       int bytes = runs.getInt(i + 2);
-      if (old != null && settled + tail.size() == offset) {
+      if (settled + tail.size() == offset) {
         old.write(settled, tail.toInput());
         tail.clear();
         settled = offset + bytes;
       } else {
-        source.copy(offset, bytes, tail);
+        old.copy(offset, bytes, tail);
       }
     }
     tail.writeBytes(fresh.array(), freshTaken, fresh.size() - freshTaken);
-    Cell cell = old == null ? cells.add(id, size()) : cells.resize(old, size(), settled);
+    Cell cell = cells.resize(old, size(), settled);
     cell.write(settled, tail.toInput());
+    tail.clear();
     return cell;
+  }
+
+  /** Writes the whole body to a place apart from its origin. */
+  void writeAll(Target target, Output buffer) {
+    int at = 0;
+    int freshTaken = 0;
+    int writtenTaken = 0;
+    int run = 0;
+    int blank = 0;
+    while (at < size()) {
+      int beforeRun = run < runs.size() ? runs.getInt(run) - freshTaken : Integer.MAX_VALUE;
+      int beforeBlanks =
+          (blank < blanks.size() ? blanks.getInt(blank) : written.size()) - writtenTaken;
+      int bytes = Math.min(beforeRun, beforeBlanks);
+      if (beforeRun == 0) {
+        bytes = runs.getInt(run + 2);
+        pour(origin, runs.getInt(run + 1), bytes, target, at, buffer);
+        run += 3;
+      } else if (beforeBlanks == 0) {
+        bytes = blanks.getInt(blank + 1);
+        pour(BodySource.BLANKS, 0, bytes, target, at, buffer);
+        blank += 2;
+        freshTaken += bytes;
+      } else {
+        target.write(at, new Input(written.array(), writtenTaken, bytes));
+        writtenTaken += bytes;
+        freshTaken += bytes;
+      }
+      at += bytes;
+    }
+  }
+
+  private static void pour(
+      BodySource source, int from, int bytes, Target target, int at, Output buffer) {
+    for (int done = 0; done < bytes; done += PIECE_BYTES) {
+      buffer.clear();
+      source.copy(from + done, Math.min(PIECE_BYTES, bytes - done), buffer);
+      target.write(at + done, buffer.toInput());
+    }
   }
 }

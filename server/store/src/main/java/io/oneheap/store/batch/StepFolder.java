@@ -20,7 +20,7 @@ final class StepFolder {
   private int consumed;
 
   private int length;
-  private boolean hasSteps;
+  private int count;
 
   StepFolder(int length) {
     this.length = length;
@@ -31,8 +31,9 @@ final class StepFolder {
     return length;
   }
 
-  boolean hasSteps() {
-    return hasSteps;
+  /** Returns how many steps there have been. Padding counts as one. */
+  int count() {
+    return count;
   }
 
   void set(int slot, int valuePosition) {
@@ -56,7 +57,7 @@ final class StepFolder {
   }
 
   private void replace(int index, int removed, int inserted, int origin) {
-    hasSteps = true;
+    count++;
     if (index < open.length()) {
       startAnother();
     }

@@ -26,6 +26,9 @@ public final class Past {
   /** The stamp of the batch that is being applied, or was last. */
   private long stamp;
 
+  /** Whether the present note is too long for the ring. */
+  private boolean overflows;
+
   private boolean started;
 
   private long oldestRead = Long.MAX_VALUE;
@@ -110,12 +113,21 @@ public final class Past {
 
   /** Notes that {@code newBytes} will stand for a range of the old body. Ranges come in order. */
   public void replacing(Cell old, int offset, int oldBytes, int newBytes) {
-    note.writeVar(offset).writeVar(newBytes).writeVar(oldBytes);
-    old.copy(offset, oldBytes, note);
+    overflows |= !ring.hasRoomFor((long) note.size() + oldBytes);
+    if (!overflows) {
+      note.writeVar(offset).writeVar(newBytes).writeVar(oldBytes);
+      old.copy(offset, oldBytes, note);
+    }
   }
 
   public void end(Cell old) {
-    ring.add(old.id(), stamp, note);
+    if (overflows) {
+      ring.forgetThrough(stamp);
+    } else {
+      ring.add(old.id(), stamp, note);
+    }
+    overflows = false;
+    note.clear();
   }
 
   /** Notes all of a bucket that is about to go. Its id may come into use again. */
@@ -153,6 +165,7 @@ public final class Past {
 
   /** A copy of an object, taken back one change at a time. */
   private static final class Rewind {
+    private final Output moved = new Output(0);
     byte[] body;
     int size;
     long stamp;
@@ -176,23 +189,34 @@ public final class Past {
     void undo(Input change) {
       stamp = change.readVar();
       type = (int) change.readVar();
+      Input rest = null; // What has yet to follow, once a range has changed its size.
       while (change.hasRemaining()) {
         int offset = (int) change.readVar();
-        int newBytes = (int) Math.min(change.readVar(), size - offset);
-        int oldBytes = (int) change.readVar();
-        if (oldBytes != newBytes) {
-          resize(offset + newBytes, oldBytes - newBytes);
+        int newBytes = (int) change.readVar();
+        Input old = change.readSized();
+        if (rest == null && old.remaining() == newBytes) {
+          System.arraycopy(old.array(), old.position(), body, offset, newBytes);
+          continue;
+        } else if (rest == null) {
+          moved.restartIn(moved.array());
+          rest = moved.writeBytes(body, offset, size - offset).toInput();
+          size = offset;
         }
-        System.arraycopy(change.array(), change.skip(oldBytes), body, offset, oldBytes);
+        append(rest, offset - size);
+        rest.skip(Math.min(newBytes, rest.remaining()));
+        append(old, old.remaining());
+      }
+      if (rest != null) {
+        append(rest, rest.remaining());
       }
     }
 
-    private void resize(int from, int growth) {
-      if (size + growth > body.length) {
-        body = Arrays.copyOf(body, size + growth + size / 2);
+    private void append(Input from, int bytes) {
+      if (size + bytes > body.length) {
+        body = Arrays.copyOf(body, size + bytes + size / 2);
       }
-      System.arraycopy(body, from, body, from + growth, size - from);
-      size += growth;
+      System.arraycopy(from.array(), from.skip(bytes), body, size, bytes);
+      size += bytes;
     }
   }
 }

@@ -67,23 +67,37 @@ final class UndoRing {
     warmed = sum;
   }
 
+  boolean hasRoomFor(long noteBytes) {
+    return noteBytes + MAX_HEADER_BYTES <= capacity - Slabs.BYTES;
+  }
+
+  /** Stands for a note that there is no room for. */
+  void forgetThrough(long stamp) {
+    restart(Math.max(highest, stamp));
+  }
+
   void add(long key, long stamp, Output note) {
-    highest = Math.max(highest, stamp);
-    if (note.size() + MAX_HEADER_BYTES > capacity - Slabs.BYTES) {
-      restart(highest);
+    if (!hasRoomFor(note.size())) {
+      forgetThrough(stamp);
       return;
     }
+    highest = Math.max(highest, stamp);
     int chain = chainOf(key);
     buffer.clear();
     buffer.writeVar(end - newest[chain]).writeFixed(key).writeVar(highest);
-    buffer.writeVar(highest - stamp).writeVar(note.size()).writeBytes(note.array(), 0, note.size());
-    makeRoom(buffer.size());
+    buffer.writeVar(highest - stamp).writeVar(note.size());
+    makeRoom(buffer.size() + note.size());
     newest[chain] = end;
     lastStamps.set(slabAt(end), highest);
-    int first = bytesBeforeWrap(end, buffer.size());
-    region.write(end % capacity, buffer.array(), 0, first);
-    region.write(0, buffer.array(), first, buffer.size() - first);
-    end += buffer.size();
+    append(buffer);
+    append(note);
+  }
+
+  private void append(Output bytes) {
+    int first = bytesBeforeWrap(end, bytes.size());
+    region.write(end % capacity, bytes.array(), 0, first);
+    region.write(0, bytes.array(), first, bytes.size() - first);
+    end += bytes.size();
   }
 
   /** Reports the key's notes that are later than a stamp, newest first. */
