@@ -2,8 +2,10 @@ package io.oneheap.protocol;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
@@ -26,6 +28,7 @@ public record Premises(
   /** Stands for all of an object's slots. It is above the number of any one. */
   public static final int ALL_SLOTS = (1 << 27) - 1;
 
+  private static final int FEW_LOCKS = 16;
   private static final int MAX_SLOT_CODE = 2 * ALL_SLOTS + 1;
 
   public Premises(List<Long> dependencies, List<Base> bases) {
@@ -83,8 +86,13 @@ public record Premises(
   public record Unseen(long id, int slot, long afterStamp, List<Long> locks) {}
 
   /** Returns whether a batch with the first locks was made under one of the second. */
-  public static boolean shareALock(List<Long> ofBatch, List<Long> held) {
-    return !Collections.disjoint(ofBatch, held);
+  public static boolean shareALock(Collection<Long> ofBatch, List<Long> held) {
+    return held.stream().anyMatch((held.size() > FEW_LOCKS ? indexed(ofBatch) : ofBatch)::contains);
+  }
+
+  /** Returns the same locks in a form that is quick to search many times. */
+  public static Collection<Long> indexed(Collection<Long> locks) {
+    return locks.size() <= FEW_LOCKS || locks instanceof Set ? locks : new HashSet<>(locks);
   }
 
   public Premises withUnseen(List<Unseen> changes) {

@@ -25,6 +25,7 @@ import io.oneheap.store.garbage.Marking;
 import io.oneheap.store.garbage.MentionedIds;
 import io.oneheap.store.garbage.Verdict;
 import io.oneheap.store.index.MapIndex;
+import io.oneheap.store.memory.BatchLocks;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.CommonLocks;
@@ -177,14 +178,16 @@ public final class ObjectStore {
     past.beginBatch(stamp);
     Cell[] targets = overwrites.plan(changes, room);
     if (targets != null) {
-      return overwrite(targets, stamp, locks);
+      return overwrite(targets, stamp, new BatchLocks(locks));
     }
     if (!mentions.areAllThere(changes)) {
       return Outcome.refused(Refusal.COLLECTED);
     }
     BatchPlan plan = new BatchPlan(changes, planner, room);
     Refusal refusal = plan.refusal();
-    return refusal == null ? carryOut(plan, changes, stamp, locks) : Outcome.refused(refusal);
+    return refusal == null
+        ? carryOut(plan, changes, stamp, new BatchLocks(locks))
+        : Outcome.refused(refusal);
   }
 
   /** Finds out what {@link #apply} would make of a batch, and changes no object. */
@@ -205,11 +208,12 @@ public final class ObjectStore {
     past.beginBatch(stamp);
     Cell[] targets = overwrites.plan(changes, Room.FREE);
     return targets != null
-        ? overwrite(targets, stamp, locks)
-        : carryOut(new BatchPlan(changes, planner, Room.FREE), changes, stamp, locks);
+        ? overwrite(targets, stamp, new BatchLocks(locks))
+        : carryOut(
+            new BatchPlan(changes, planner, Room.FREE), changes, stamp, new BatchLocks(locks));
   }
 
-  private Outcome carryOut(BatchPlan plan, Input changes, long stamp, List<Long> locks) {
+  private Outcome carryOut(BatchPlan plan, Input changes, long stamp, BatchLocks locks) {
     Outcome outcome =
         new Outcome(null, new LongArrayList(), new LongArrayList(), new LongArrayList());
     marking.keepMentioned(changes);
@@ -227,7 +231,7 @@ public final class ObjectStore {
     return ReadCheck.changesNow(reads, changes, cells, slotOffsets);
   }
 
-  private Outcome overwrite(Cell[] targets, long stamp, List<Long> locks) {
+  private Outcome overwrite(Cell[] targets, long stamp, BatchLocks locks) {
     LongList changed = new LongArrayList(targets.length);
     LongList previousStamps = new LongArrayList(targets.length);
     overwrites.noteIn(past, targets);
@@ -248,7 +252,7 @@ public final class ObjectStore {
     return new Outcome(null, changed, LongList.of(), previousStamps);
   }
 
-  private void commit(Rewrite rewrite, long stamp, List<Long> locks, Outcome outcome) {
+  private void commit(Rewrite rewrite, long stamp, BatchLocks locks, Outcome outcome) {
     long id = rewrite.id();
     Cell old = cells.find(id);
     if (old == null && rewrite.vanishes()) {

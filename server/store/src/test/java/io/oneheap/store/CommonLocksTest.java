@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class CommonLocksTest {
   private static final long ROW = Ids.of(1_000_000, 3);
@@ -78,6 +80,20 @@ class CommonLocksTest {
       }
     }
     assertThat(claims).isGreaterThan(changes.size());
+  }
+
+  /** Searching all the locks for each object would take many minutes. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void eachObjectFindsItsOwnAmongVeryManyLocks() {
+    List<Long> rows = LongStream.range(0, 500_000).mapToObj(n -> ROW + Ids.of(n, 0)).toList();
+    TestBatch batch = new TestBatch();
+    rows.forEach(row -> batch.on(row).create(1, values(0)).set(0, 1));
+    apply(batch, rows);
+    apply(batch, rows);
+
+    assertThat(rows).allMatch(row -> store.locks(row).cover(row, 0, List.of(row)));
+    assertThat(covers(0, TABLE)).isFalse();
   }
 
   private static TestBatch creation() {

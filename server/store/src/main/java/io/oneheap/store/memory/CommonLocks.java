@@ -37,43 +37,24 @@ public record CommonLocks(long since, long inner, int near) {
   /**
    * Returns what is known after one more change, which takes the object from one stamp to the next.
    *
-   * @param locks those of its batch, innermost first
+   * @param locks those of its batch
    */
-  public CommonLocks after(long id, long fromStamp, long toStamp, List<Long> locks) {
-    boolean keepsInner = isAmong(inner, locks);
-    boolean keepsNear = isAmong(nearLock(id), locks);
+  public CommonLocks after(long id, long fromStamp, long toStamp, BatchLocks locks) {
+    boolean keepsInner = locks.has(inner);
+    boolean keepsNear = locks.has(nearLock(id));
     if (keepsInner || keepsNear) {
       return new CommonLocks(since, keepsInner ? inner : 0, keepsNear ? near : NO_NEAR);
-    } else if (locks.isEmpty()) {
+    } else if (locks.innermost == 0) {
       return unknownThrough(toStamp);
     }
-    return new CommonLocks(equals(UNCHANGED) ? 0 : fromStamp, locks.get(0), nearest(id, locks));
+    return new CommonLocks(equals(UNCHANGED) ? 0 : fromStamp, locks.innermost, locks.nearest(id));
   }
 
   private long nearLock(long id) {
     return near == NO_NEAR ? 0 : Ids.of(Ids.serial(id) + near, Ids.partition(id));
   }
 
-  private static int nearest(long id, List<Long> locks) {
-    long nearest = NO_NEAR;
-    for (long lock : locks.subList(1, locks.size())) {
-      long distance = Ids.serial(lock) - Ids.serial(id);
-      if (!Ids.isBucket(lock)
-          && Ids.partition(lock) == Ids.partition(id)
-          && Math.abs(distance) < Math.abs(nearest)) {
-        nearest = distance;
-      }
-    }
-    return (int) nearest;
-  }
-
-  /** Unlike {@code contains}, this boxes nothing. It runs for every change. */
   private static boolean isAmong(long lock, List<Long> locks) {
-    for (int i = 0; lock != 0 && i < locks.size(); i++) {
-      if (locks.get(i) == lock) {
-        return true;
-      }
-    }
-    return false;
+    return lock != 0 && locks.contains(lock);
   }
 }

@@ -22,9 +22,6 @@ final class Inquiry {
   /** Whether no older change can matter. */
   boolean isClosed;
 
-  /** Whether the object has changed at all. */
-  boolean hasChanged;
-
   Inquiry(Unseen unseen, boolean isFixedInSize) {
     this.unseen = unseen;
     this.needsOneChange = isFixedInSize && unseen.slot() != Premises.ALL_SLOTS;
@@ -32,10 +29,7 @@ final class Inquiry {
 
   /** Hears of a {@link ChangedSlots group} that was changed after the stamp in question. */
   void hear(long group, boolean underRightLock) {
-    hasChanged = true;
-    if (isClosed) {
-      return;
-    } else if (group == ChangedSlots.UNLISTED) {
+    if (group == ChangedSlots.UNLISTED) {
       // It may have changed any slot or not, so it can condemn, and cannot excuse.
       isGuilty = !underRightLock;
       isClosed = isGuilty;

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -126,39 +127,42 @@ final class LockHistory {
             .filter(change -> stampOf.applyAsLong(change.id()) > change.afterStamp())
             .map(change -> new Inquiry(change, fixedInSize.contains(change.id())))
             .toList();
-    Long2ObjectMap<List<Inquiry>> byObject = new Long2ObjectOpenHashMap<>();
+    Long2ObjectMap<ObjectInquiries> byObject = new Long2ObjectOpenHashMap<>();
     long after = Long.MAX_VALUE;
     for (Inquiry inquiry : all) {
-      byObject.computeIfAbsent(inquiry.unseen.id(), first -> new ArrayList<>()).add(inquiry);
+      byObject.computeIfAbsent(inquiry.unseen.id(), first -> new ObjectInquiries()).add(inquiry);
       after = Math.min(after, inquiry.unseen.afterStamp());
     }
     kept.finishAbsorbing();
     for (LockLog log : List.of(coming, newer, older, kept.log)) {
       tell(byObject, log, after);
     }
-    return all.stream().filter(each -> !isExcused(each, locksOf)).map(each -> each.unseen).toList();
+    return all.stream()
+        .filter(each -> !isExcused(each, byObject.get(each.unseen.id()).lastChange, locksOf))
+        .map(each -> each.unseen)
+        .toList();
   }
 
-  private boolean isExcused(Inquiry inquiry, LongFunction<CommonLocks> locksOf) {
+  private boolean isExcused(Inquiry inquiry, long lastChange, LongFunction<CommonLocks> locksOf) {
     long id = inquiry.unseen.id();
     long after = inquiry.unseen.afterStamp();
     if (inquiry.isClosed) {
       return !inquiry.isGuilty;
     }
     boolean hasHeardAll = after >= forgottenThrough || kept.isComplete(id, after);
-    return (hasHeardAll && inquiry.hasChanged)
+    return (hasHeardAll && lastChange > after)
         || locksOf.apply(id).cover(id, after, inquiry.unseen.locks());
   }
 
-  private static void tell(Long2ObjectMap<List<Inquiry>> byObject, LockLog log, long after) {
+  private static void tell(Long2ObjectMap<ObjectInquiries> byObject, LockLog log, long after) {
     for (int end = log.size(); log.highestBefore(end) > after; ) {
       LockLog.Entry batch = log.endingAt(end);
+      Collection<Long> locks = null;
       for (int at = batch.pairsAt; at < batch.pairsEnd; at += 2) {
-        for (Inquiry inquiry : byObject.getOrDefault(batch.idAt(at), List.of())) {
-          if (batch.stamp() > inquiry.unseen.afterStamp()) {
-            inquiry.hear(
-                batch.groupAt(at), Premises.shareALock(batch.locks(), inquiry.unseen.locks()));
-          }
+        ObjectInquiries inquiries = byObject.get(batch.idAt(at));
+        if (inquiries != null) {
+          locks = locks == null ? Premises.indexed(batch.locks()) : locks;
+          inquiries.hear(batch.stamp(), batch.groupAt(at), locks);
         }
       }
       end = batch.locksAt;

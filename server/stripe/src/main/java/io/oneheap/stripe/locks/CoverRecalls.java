@@ -1,5 +1,6 @@
 package io.oneheap.stripe.locks;
 
+import io.oneheap.protocol.Premises;
 import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.commit.CoverCheck;
 import io.oneheap.stripe.copies.CopyTracker;
@@ -11,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +55,11 @@ public final class CoverRecalls implements CoverCheck {
     if (copies.covers.isEmpty()) {
       return CLEAR;
     }
+    Collection<Long> held = Premises.indexed(locks);
     Recall recall = null;
     for (int i = 0; i < ids.size(); i++) {
       long lock = copies.covers.lockOf(ids.getLong(i));
-      if (lock != Covers.NO_LOCK && !locks.contains(lock)) {
+      if (lock != Covers.NO_LOCK && !held.contains(lock)) {
         if (recall == null) {
           recall = new Recall(++lastTicket, nowNanos, new LongArrayList(), new LinkedHashMap<>());
         }

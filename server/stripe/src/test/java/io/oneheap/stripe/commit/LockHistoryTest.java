@@ -9,12 +9,15 @@ import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Values;
+import io.oneheap.store.memory.BatchLocks;
 import io.oneheap.store.memory.CommonLocks;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LockHistoryTest {
   private static final long SHOW = 7;
@@ -284,6 +287,27 @@ class LockHistoryTest {
     assertThat(written(chunks)).isEqualTo(before);
   }
 
+  /** Asking each change about each slot, and searching its locks for that, would take hours. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void manyUnseenSlotsAreJudgedAgainstABatchOfManyLocks() {
+    Output changes = new Output();
+    Changes.begin(changes, SHOW);
+    List<Unseen> unseen = new ArrayList<>();
+    for (int slot = 0; slot < 300_000; slot++) {
+      Changes.set(changes, slot);
+      Values.write(changes, 1);
+      unseen.add(new Unseen(SHOW, slot, 0, List.of(LOCK + slot)));
+    }
+    Changes.end(changes);
+    Base base = new Base(SHOW, 0, Scope.ELEMENTS, 0);
+    add(1, base, changes, LongStream.range(LOCK + 1, LOCK + 300_000).boxed().toList());
+
+    Premises premises = new Premises(List.of(), List.of(base)).withUnseen(unseen);
+    assertThat(history.underOtherLocks(premises, new LockLog(0), id -> showStamp, id -> common))
+        .containsExactly(unseen.get(0));
+  }
+
   private static byte[] written(List<Consumer<Output>> chunks) {
     Output out = new Output();
     chunks.forEach(chunk -> chunk.accept(out));
@@ -326,7 +350,7 @@ class LockHistoryTest {
 
   private void add(long stamp, Base base, Output changes, List<Long> locks) {
     if (base.id() == SHOW) {
-      common = common.after(SHOW, showStamp, stamp, locks);
+      common = common.after(SHOW, showStamp, stamp, new BatchLocks(locks));
       showStamp = stamp;
     }
     history.add(stamp, new Premises(List.of(), List.of(base), locks, List.of()), changes.toInput());
