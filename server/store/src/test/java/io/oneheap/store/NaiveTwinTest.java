@@ -11,7 +11,6 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.store.batch.Room;
 import io.oneheap.store.batch.SlotOffsets;
 import io.oneheap.store.memory.StoredVersion;
-import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,7 +86,7 @@ class NaiveTwinTest {
       Stream.concat(twin.objects.keySet().stream(), twinAtMoment.objects.keySet().stream())
           .forEach(id -> assertSame(store.past().read(id, moment), twinAtMoment.get(id)));
       for (long map = 1; map <= MAPS; map++) {
-        long gained = store.past().entriesGained(map, moment, id -> true, new LongRBTreeSet());
+        long gained = store.past().entryChanges(map, moment, id -> true).catchUp().gained();
         assertThat(store.entries(map) - gained).isEqualTo(twinAtMoment.entries(map).size());
       }
     }

@@ -8,7 +8,6 @@ import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.Slabs;
 import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -58,25 +57,12 @@ public final class Past {
   }
 
   /**
-   * Returns how many entries a map has gained since a stamp that this reaches, which may be less
-   * than none. It adds the buckets that have lost one to {@code shrunk}.
+   * Starts to sum up a map's changes since a stamp.
    *
    * @param counts tells which buckets count. After a move, both stripes have some of their past
    */
-  public long entriesGained(long map, long moment, LongPredicate counts, LongSortedSet shrunk) {
-    long[] gained = {0};
-    ring.forEachSince(
-        keyOfMap(map),
-        moment,
-        change -> {
-          long bucket = change.readVar();
-          long gain = counts.test(bucket) ? change.readSigned() : 0;
-          gained[0] += gain;
-          if (gain < 0) {
-            shrunk.add(bucket);
-          }
-        });
-    return gained[0];
+  public EntryChanges entryChanges(long map, long moment, LongPredicate counts) {
+    return new EntryChanges(ring, keyOfMap(map), moment, counts);
   }
 
   /** Returns the oldest stamp that was read at since the last call, or the greatest number. */

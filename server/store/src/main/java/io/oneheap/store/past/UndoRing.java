@@ -67,6 +67,11 @@ final class UndoRing {
     warmed = sum;
   }
 
+  /** Returns where the next note will be. */
+  long end() {
+    return end;
+  }
+
   boolean hasRoomFor(long noteBytes) {
     return noteBytes + MAX_HEADER_BYTES <= capacity - Slabs.BYTES;
   }
@@ -102,7 +107,12 @@ final class UndoRing {
 
   /** Reports the key's notes that are later than a stamp, newest first. */
   void forEachSince(long key, long stamp, Consumer<Input> action) {
-    for (long at = newest[chainOf(key)]; at >= start; ) {
+    forEachSince(key, stamp, 0, action);
+  }
+
+  /** Reports only those that were added once the ring had reached some {@link #end()}. */
+  void forEachSince(long key, long stamp, long from, Consumer<Input> action) {
+    for (long at = newest[chainOf(key)]; at >= Math.max(start, from); ) {
       Input header = read(at, (int) Math.min(MAX_HEADER_BYTES, end - at));
       long previous = at - header.readVar();
       long found = header.readFixed();

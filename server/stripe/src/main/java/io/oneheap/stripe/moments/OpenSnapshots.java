@@ -13,6 +13,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeSet;
@@ -43,6 +45,9 @@ public final class OpenSnapshots {
   /** A version that was current until just before a stamp. */
   private record Kept(long id, long untilStamp, StoredVersion version) {}
 
+  /** A kept version of a bucket has an entry of this map. */
+  private record OldEntry(long map, long bucket, long untilStamp) {}
+
   private final ObjectStore store;
 
   /** The open snapshots, oldest first. */
@@ -50,9 +55,13 @@ public final class OpenSnapshots {
 
   private final ArrayDeque<Kept> kept = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<ArrayDeque<Kept>> keptById = new Long2ObjectOpenHashMap<>();
-  private final TreeSet<Long> changedBuckets = new TreeSet<>();
+  private final TreeSet<OldEntry> oldEntries =
+      new TreeSet<>(
+          Comparator.comparingLong(OldEntry::map)
+              .thenComparingLong(OldEntry::bucket)
+              .thenComparingLong(OldEntry::untilStamp));
   private final boolean isOnlyStripe;
-  private final long maxBytes;
+  final long maxBytes;
   private long oldestStamp = Long.MAX_VALUE;
   private long newestStamp;
   private long keptBytes;
@@ -114,8 +123,13 @@ public final class OpenSnapshots {
     kept.add(new Kept(id, untilStamp, now.withBody(body)));
     keptById.computeIfAbsent(id, unused -> new ArrayDeque<>(1)).add(kept.getLast());
     keptBytes += ENTRY_BYTES + body.remaining();
-    if (Ids.isBucket(id)) {
-      changedBuckets.add(id);
+    forEachEntry(kept.getLast(), oldEntries::add);
+  }
+
+  private static void forEachEntry(Kept old, Consumer<OldEntry> action) {
+    if (Ids.isBucket(old.id)) {
+      MapIndex.mapsOf(old.version.body().duplicate())
+          .forEach((long map) -> action.accept(new OldEntry(map, old.id, old.untilStamp)));
     }
   }
 
@@ -151,18 +165,27 @@ public final class OpenSnapshots {
 
   /** Returns, in order, the buckets that held an entry of a map at a stamp and have changed. */
   LongStream changedBuckets(long map, long stamp, long afterBucket) {
-    return changedBuckets.tailSet(afterBucket, false).stream()
-        .mapToLong(Long::longValue)
+    return oldEntries.tailSet(new OldEntry(map, afterBucket, Long.MAX_VALUE), false).stream()
+        .takeWhile(entry -> entry.map == map)
+        .mapToLong(OldEntry::bucket)
+        .distinct()
         .filter(bucket -> entriesIn(read(bucket, stamp), map) > 0);
   }
 
+  /** Reads the map's own buckets, or all that have changed, whichever are fewer. */
   long entries(long map, long stamp) {
-    long entries = store.entries(map);
-    for (long bucket : changedBuckets) {
-      entries += entriesIn(read(bucket, stamp), map);
-      entries -= entriesIn(store.read(bucket), map);
-    }
-    return entries;
+    long now = store.entries(map);
+    LongStream mayDiffer =
+        now < keptById.size()
+            ? LongStream.concat(
+                    Arrays.stream(store.buckets(map, 0, (int) now)).filter(keptById::containsKey),
+                    changedBuckets(map, stamp, 0))
+                .distinct()
+            : keptById.keySet().longStream().filter(Ids::isBucket);
+    return now
+        + mayDiffer
+            .map(id -> entriesIn(read(id, stamp), map) - entriesIn(store.read(id), map))
+            .sum();
   }
 
   private static long entriesIn(StoredVersion bucket, long map) {
@@ -207,7 +230,7 @@ public final class OpenSnapshots {
     versions.removeFirst();
     if (versions.isEmpty()) {
       keptById.remove(oldest.id());
-      changedBuckets.remove(oldest.id());
     }
+    forEachEntry(oldest, oldEntries::remove);
   }
 }

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Want;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.store.past.EntryChanges;
 import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
@@ -32,6 +33,7 @@ public final class PastReader {
   private final CopyTracker copies;
   private final PartWaits waits;
   private final OpenSnapshots snapshots;
+  private final RecentWalks walks;
 
   /** Gives a stamp at or above all that was saved one lease before so many nanoseconds ago. */
   private final LongUnaryOperator oneLeaseBefore;
@@ -47,6 +49,7 @@ public final class PastReader {
       OpenSnapshots snapshots,
       LongUnaryOperator oneLeaseBefore,
       LongPredicate isAboutToGo) {
+    this.walks = new RecentWalks(saved, snapshots.maxBytes / 4);
     this.isAboutToGo = isAboutToGo;
     this.oneLeaseBefore = oneLeaseBefore;
     this.waits = waits;
@@ -134,8 +137,9 @@ public final class PastReader {
     LongSortedSet candidates = new LongRBTreeSet();
     long entries;
     if (isKept(stamp)) {
-      long gained = store.past().entriesGained(map, stamp, saved.partitions()::owns, candidates);
-      entries = store.entries(map) - gained;
+      EntryChanges changes = walks.changesSince(map, stamp);
+      entries = store.entries(map) - changes.gained();
+      Arrays.stream(changes.shrunkBuckets(afterBucket, limit + 1)).forEach(candidates::add);
     } else if (snapshots.has(stamp)) {
       entries = limit == 0 ? snapshots.entries(map, stamp) : 0; // Counting reads many buckets.
       snapshots.changedBuckets(map, stamp, afterBucket).limit(limit + 1L).forEach(candidates::add);

@@ -204,7 +204,7 @@ class JavaHeapTest {
     return connection;
   }
 
-  private static long bytesAllocatedBy(Runnable action) {
+  static long bytesAllocatedBy(Runnable action) {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 

@@ -11,6 +11,8 @@ import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.moments.OpenSnapshots;
 import io.oneheap.stripe.settings.GarbageSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MomentsTest {
   private static final int PAST_BYTES = 2 << 20;
@@ -168,6 +170,43 @@ class MomentsTest {
     reader.hears("lost 1");
     fetchAt(recent);
     reader.hears("at 1:", "copy #1");
+  }
+
+  /** Reading a change makes garbage, so that counts the work without timing it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPageDoesNotReadEveryChangeSinceItsMoment(boolean isPastOverrun) {
+    TestNode node = new TestStripe(1, 60 << 20, ReplicaSettings.DEFAULTS).node();
+    Edits fill = edits().create(1, "x".repeat(16 << 20)).set(bucket(1), ref(8), 1, "stays");
+    Edits purge = edits();
+    for (int key = 10; key < 50_010; key++) {
+      fill.set(bucket(key), ref(9), key, key);
+      purge.empty(bucket(key));
+    }
+    node.save(fill);
+    node.say(s -> s.openMoment(1));
+    node.hears("opened 1");
+    long moment = node.through;
+    node.save(isPastOverrun ? purge.empty(id(1)) : purge);
+    node.say(s -> s.scanAt(1, moment, 1, id(9), 0, 0));
+    node.hears("page [] of 50000, more");
+    node.save(edits().set(bucket(2), ref(9), 2, "new"));
+
+    long bytes =
+        JavaHeapTest.bytesAllocatedBy(
+            () -> {
+              node.say(s -> s.scanAt(1, moment, 2, id(9), bucket(20), 2));
+              node.say(s -> s.scanAt(1, moment, 3, id(8), 0, 0));
+              node.say(s -> s.scanAt(1, moment, 4, id(8), 0, 2));
+            });
+
+    assertThat(bytes).isLessThan(2 << 20);
+    assertThat(node.heard())
+        .filteredOn(line -> line.startsWith("page"))
+        .containsExactly(
+            "page [bucket21, bucket22] of " + (isPastOverrun ? 0 : 50_000) + ", more",
+            "page [] of 1, more",
+            "page [bucket1] of " + (isPastOverrun ? 0 : 1));
   }
 
   private void overrunThePast() {

@@ -1,0 +1,57 @@
+package io.oneheap.store.past;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.store.index.SortedIds;
+import java.util.function.LongPredicate;
+
+/**
+ * What a map has gained and lost since a moment. It reads each note once, however often it is
+ * asked. It is right for as long as the {@link Past} reaches back to that moment.
+ */
+public final class EntryChanges {
+  private final UndoRing ring;
+  private final long key;
+  private final long moment;
+  private final LongPredicate counts;
+  private final SortedIds shrunk = new SortedIds();
+  private long readUpTo;
+  private long gained;
+  private int shrunkCount;
+
+  EntryChanges(UndoRing ring, long key, long moment, LongPredicate counts) {
+    this.ring = ring;
+    this.key = key;
+    this.moment = moment;
+    this.counts = counts;
+  }
+
+  /** Takes in the latest changes. The other methods answer as of this call. */
+  public EntryChanges catchUp() {
+    ring.forEachSince(key, moment, readUpTo, this::count);
+    readUpTo = ring.end();
+    return this;
+  }
+
+  private void count(Input note) {
+    long bucket = note.readVar();
+    long gain = counts.test(bucket) ? note.readSigned() : 0;
+    gained += gain;
+    if (gain < 0 && shrunk.add(bucket)) {
+      shrunkCount++;
+    }
+  }
+
+  /** Returns how many entries the map has gained, which may be less than none. */
+  public long gained() {
+    return gained;
+  }
+
+  /** Returns, in order, some of the buckets that have lost an entry. */
+  public long[] shrunkBuckets(long afterBucket, int limit) {
+    return shrunk.above(afterBucket, limit);
+  }
+
+  public int shrunkCount() {
+    return shrunkCount;
+  }
+}
