@@ -18,9 +18,11 @@ import org.springframework.boot.context.properties.source.ConfigurationPropertyN
 import org.springframework.boot.health.autoconfigure.contributor.ConditionalOnEnabledHealthIndicator;
 import org.springframework.boot.health.contributor.Health;
 import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.ApplicationEventPublisher;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.core.env.Environment;
 
 /** Supplies the {@link Heap}, its health indicator and its metrics. */
@@ -32,6 +34,12 @@ public final class OneHeapAutoConfiguration {
   Heap heap(Environment environment) {
     nodeSettings(environment).forEach(System::setProperty);
     return Heap.connect();
+  }
+
+  @Bean
+  @Lazy(false)
+  StopNotice oneheapStopNotice(Heap heap, ApplicationContext context) {
+    return new StopNotice(heap, context);
   }
 
   @Bean

@@ -19,6 +19,7 @@ public final class Failures {
   private static final String REPEAT = " Take the lock again and repeat the work.";
   private static final String DROPPED = " The thread's changes are dropped." + REPEAT;
   private static final String LOOK = " Take the lock again and look before repeating the work.";
+  private static final String STORE_FULL = "The servers' store is full";
 
   private static final String PARTLY_SAVED =
       " An inner release, a wait, a write to something atomic or concurrent, or a delegated call"
@@ -130,7 +131,8 @@ public final class Failures {
     return refusal(
         switch (reason) {
           case STORE_FULL ->
-              "The servers' store is full. Remove data, or restart the servers one at a time with a"
+              STORE_FULL
+                  + ". Remove data, or restart the servers one at a time with a"
                   + " larger capacity or Java heap. `oneheap status` says which.";
           case OBJECT_TOO_LARGE ->
               "An object, array or collection would pass "
@@ -152,7 +154,8 @@ public final class Failures {
   /** Removing data would not help, since no cycle of garbage runs without every stripe. */
   public static Supplier<HeapException> fullWhileAway(int stripe) {
     return refusal(
-        ("The servers' store is full, and stripe %d is down or unreachable. No stripe frees garbage"
+        (STORE_FULL
+                + ", and stripe %d is down or unreachable. No stripe frees garbage"
                 + " until it is back. `oneheap status` shows its servers.")
             .formatted(stripe));
   }
@@ -194,8 +197,22 @@ public final class Failures {
                 + " the annotation. The thread's unpublished changes are dropped.");
   }
 
+  /** For an outage alone, since tasks and watches repeat this with no limit. */
   public static Supplier<HeapException> unavailable(String cause) {
     return () -> new HeapUnavailableException(cause + DROPPED);
+  }
+
+  /**
+   * Tells whether a failure lasts only until the servers serve again, or have room. Other failures
+   * share these classes, so it goes by the message, which every copy of a failure keeps.
+   */
+  public static boolean isFault(Throwable failure) {
+    if (failure instanceof HeapUnavailableException) {
+      return String.valueOf(failure.getMessage()).contains(DROPPED);
+    } else if (failure instanceof BatchRefusedException) {
+      return String.valueOf(failure.getMessage()).contains(STORE_FULL);
+    }
+    return failure instanceof LeaseExpiredException || failure instanceof OutcomeUnknownException;
   }
 
   public static Supplier<HeapException> outcomeUnknown(String cause) {

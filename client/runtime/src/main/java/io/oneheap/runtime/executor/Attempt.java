@@ -3,7 +3,6 @@ package io.oneheap.runtime.executor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.oneheap.BatchRefusedException;
 import io.oneheap.CollectedException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
@@ -40,8 +39,8 @@ final class Attempt {
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(10);
   private static final int MOST_DOUBLINGS = 8;
 
-  /** A refusal may be over a conflict or a full store, which pass, or over a limit. */
-  private static final int MOST_REFUSALS = 12;
+  /** How often a run is repeated for what may be {@link Blame#CHANCE}. */
+  private static final int MOST_MISHAPS = 12;
 
   final Run run;
   private final Node node = Shared.node();
@@ -93,6 +92,8 @@ final class Attempt {
         return PATIENCE_NANOS;
       } else if (!isAwaitedOnceSaved(strand)) {
         return OVER;
+      } else if (failures.hasJustLeft(run)) {
+        return LEAVE;
       } else if (!node.acquireUnlessUsed(strand, runLock, Mode.WRITE)) {
         return LAST_PATIENCE_NANOS; // It is running elsewhere.
       }
@@ -130,12 +131,12 @@ final class Attempt {
     }
     if (failure == null || isAbandoned) {
       return 0; // The next try finds out whether it was cancelled.
-    } else if (Failures.isOutage(failure)) {
-      return pause(run.faults++);
-    } else if (Failures.has(failure, BatchRefusedException.class) && run.refusals < MOST_REFUSALS) {
-      return pause(run.refusals++);
-    } else if (Failures.lacksClass(failure)) {
-      failures.cannotRunHere(failure);
+    }
+    Blame blame = Blame.of(failure);
+    if (blame == Blame.FAULT || (blame == Blame.CHANCE && run.mishaps < MOST_MISHAPS)) {
+      failures.repeats(task, failure.toString());
+      return pause(blame == Blame.FAULT ? run.faults++ : run.mishaps++);
+    } else if (failures.leave(run, task, failure)) {
       return LEAVE;
     }
     return saveFailure(task, failure, runLock);
@@ -175,7 +176,7 @@ final class Attempt {
 
   private long saveFailure(@Nullable Object task, Throwable failure, Handle runLock) {
     try {
-      atomically(runLock, () -> end(() -> Failures.store(failure, job)));
+      store(failure, runLock);
     } catch (Undo cancelledOrBusy) {
       return 0;
     }
@@ -183,9 +184,25 @@ final class Attempt {
     return OVER;
   }
 
+  /** An exception may be too large to save, or throw when it is asked for its text. */
+  private void store(Throwable failure, Handle runLock) {
+    try {
+      atomically(runLock, () -> end(() -> Failures.store(failure, job)));
+    } catch (RuntimeException | StackOverflowError e) {
+      if (e instanceof Undo || Blame.of(e) == Blame.FAULT) {
+        throw e;
+      }
+      String text =
+          "The task threw a %s, which could not be saved: %s"
+              .formatted(failure.getClass().getName(), e);
+      atomically(runLock, () -> end(() -> job.threw(new RuntimeException(text))));
+    }
+  }
+
   private void end(Runnable change) {
     Strand strand = node.strand();
     if (!node.lookUps.acquireUnlessKept(strand, job.handle(), Mode.WRITE, LAST_PATIENCE_NANOS)) {
+      failures.repeats(job.task(), "Another thread kept its future locked.");
       throw new Undo(null);
     }
     try {

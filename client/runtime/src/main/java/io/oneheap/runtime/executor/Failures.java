@@ -2,17 +2,17 @@ package io.oneheap.runtime.executor;
 
 import static java.lang.System.Logger.Level.WARNING;
 
-import io.oneheap.HeapUnavailableException;
-import io.oneheap.LeaseExpiredException;
-import io.oneheap.OutcomeUnknownException;
+import io.oneheap.BatchRefusedException;
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.coordination.Stopping;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.stored.Job;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts, stores and logs what goes wrong in one executor. Thread-safe. */
+/** Remembers, stores and logs what goes wrong in one executor. Thread-safe. */
 final class Failures {
   private static final System.Logger LOG = System.getLogger(Failures.class.getName());
 
@@ -22,33 +22,45 @@ final class Failures {
   private static final long QUIET_NANOS = 60_000_000_000L;
 
   private final String executor;
+  private final Leftovers leftovers = new Leftovers(System::nanoTime);
+  private final WeakIdentityMap<Boolean> scheduledHere = new WeakIdentityMap<>(gone -> {});
   private long warnedNanos = System.nanoTime() - QUIET_NANOS;
 
   Failures(String name) {
     executor = "executor \"" + name + "\"";
   }
 
-  /** Tells whether the heap failed the call, which says nothing about the task. */
-  static boolean isOutage(Throwable failure) {
-    return has(failure, LeaseExpiredException.class)
-        || has(failure, HeapUnavailableException.class)
-        || has(failure, OutcomeUnknownException.class);
+  void scheduledHere(Job<?> job) {
+    scheduledHere.put(job, true);
   }
 
-  /** Tells whether the heap holds a class that this node lacks, as in a rolling deploy. */
-  static boolean lacksClass(Throwable failure) {
-    return causes(failure).stream()
-        .anyMatch(
-            each ->
-                each instanceof UnshareableException
-                    && each.getCause() instanceof ClassNotFoundException);
+  /** Tells whether this node has just left the run to others. */
+  boolean hasJustLeft(Run run) {
+    return leftovers.isResting(run.key());
   }
 
-  static boolean has(Throwable failure, Class<? extends Throwable> type) {
-    return causes(failure).stream().anyMatch(type::isInstance);
+  /** Leaves a run to other nodes, and returns true, if its failure may be this node's alone. */
+  boolean leave(Run run, @Nullable Object task, Throwable failure) {
+    Blame blame = Blame.of(failure);
+    boolean isStopping = Stopping.hasBegun();
+    // The node that scheduled a task has the code that it was meant for.
+    boolean isOtherVersion =
+        blame == Blame.UNREADABLE_DATA
+            || (blame == Blame.MISSING_CODE && scheduledHere.get(run.job) == null);
+    if (!(isStopping || isOtherVersion) || (!leftovers.leave(run.key()) && !isStopping)) {
+      return false;
+    } else if (isStopping) {
+      Stopping.leave(run.job.handle().id(), failure);
+    }
+    String why =
+        isStopping
+            ? " threw while this node was stopping"
+            : " needs another version of the program";
+    LOG.log(WARNING, describe(task) + why + ". This node leaves it to others.", failure);
+    return true;
   }
 
-  private static List<Throwable> causes(Throwable failure) {
+  static List<Throwable> causes(Throwable failure) {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
         .limit(MOST_CAUSES)
         .toList();
@@ -71,17 +83,24 @@ final class Failures {
 
   /** Logs it, since the node that had the future may be long gone. */
   void ofTask(@Nullable Object task, Throwable failure) {
-    String type = task == null ? "task" : task.getClass().getName();
-    LOG.log(WARNING, "A " + type + " of " + executor + " threw, and will not run again.", failure);
+    LOG.log(WARNING, describe(task) + " threw, and will not run again.", failure);
+  }
+
+  void repeats(@Nullable Object task, String why) {
+    LOG.log(WARNING, describe(task) + " was undone, and will run again. " + why);
+  }
+
+  private String describe(@Nullable Object task) {
+    return "A " + (task == null ? "task" : task.getClass().getName()) + " of " + executor;
   }
 
   void cannotRunHere(Throwable cause) {
     warn("This node cannot read a task of " + executor + ", and leaves it to others.", cause);
   }
 
-  /** The node itself reports an outage. */
+  /** The node itself reports an outage, but not a full store. */
   void whileDispatching(Throwable failure) {
-    if (!isOutage(failure)) {
+    if (Blame.of(failure) != Blame.FAULT || failure instanceof BatchRefusedException) {
       warn("The " + executor + " failed at its own work, and will try again.", failure);
     }
   }

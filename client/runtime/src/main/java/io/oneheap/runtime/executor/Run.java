@@ -17,7 +17,7 @@ final class Run {
   long number;
 
   int faults;
-  int refusals;
+  int mishaps;
   boolean hasWaitedForOthers;
 
   Run(Sheet sheet, Job<?> job, long dueNanos) {
@@ -25,5 +25,9 @@ final class Run {
     this.job = job;
     this.dueNanos = dueNanos;
     atNanos = dueNanos;
+  }
+
+  Leftovers.Key key() {
+    return new Leftovers.Key(job.handle().id(), dueNanos);
   }
 }

@@ -146,6 +146,7 @@ final class SharedExecutor implements ScheduledExecutorService {
             ? Ids.partition(strand.holds.all().get(0).lock.handle.id())
             : ThreadLocalRandom.current().nextInt(Ids.PARTITIONS);
     Shared.encode(job, partition, toString());
+    failures.scheduledHere(job);
     file(job);
     return job;
   }

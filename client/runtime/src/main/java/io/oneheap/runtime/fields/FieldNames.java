@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.protocol.TypeTableFormat;
+import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.JdkState;
@@ -133,7 +134,7 @@ final class FieldNames {
   }
 
   private static UnshareableException doubt(String flaw, String remedy) {
-    return new UnshareableException(
+    return OtherVersion.refusal(
         "Cannot match this version's fields with the heap's: %s. %s in %s."
             .formatted(flaw, remedy, Renames.FILE));
   }

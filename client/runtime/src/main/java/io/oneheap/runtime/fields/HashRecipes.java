@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.LCONST_1;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.protocol.TypeTableFormat;
+import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
@@ -97,7 +98,7 @@ final class HashRecipes {
     try {
       JoinedHeap.get().types().register("hashCode of " + Kinds.heapNameOf(type), List.of(field));
     } catch (UnshareableException e) {
-      throw new UnshareableException(
+      throw OtherVersion.refusal(
           ("The hashCode of %s has changed since a shared ConcurrentHashMap first had it in a key,"
                   + " so this node would miss the entries. Restore it, or use a new class.")
               .formatted(type.getName()));

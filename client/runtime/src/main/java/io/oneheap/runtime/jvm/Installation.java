@@ -146,7 +146,7 @@ public final class Installation {
   private @Nullable Class<?> findSole(String heapName, List<String> names) {
     List<Class<?>> found = names.stream().flatMap(this::find).toList();
     if (found.size() > 1) {
-      throw new UnshareableException(
+      throw OtherVersion.refusal(
           ("Both %s and %s have the name %s in the heap. In %s, give the one that is new a name"
                   + " that no class has had, as in %3$s = %3$s2.")
               .formatted(found.get(0).getName(), found.get(1).getName(), heapName, Renames.FILE));

@@ -2,8 +2,8 @@ package io.oneheap.runtime.sharing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.ValueKind;
@@ -135,7 +135,7 @@ public final class Constants implements ValueKind, Catalog {
     Class<?> declarer = Installation.get().load((String) requireNonNull(parts[0]));
     Object value = DECLARED.get(declarer).get(parts[1]);
     if (value == null) {
-      throw new UnshareableException(
+      throw OtherVersion.refusal(
           "The heap holds the constant %s.%s, which this node lacks. Add its package to the agent's packages= option, or deploy the version that has it."
               .formatted(parts[0], parts[1]));
     }

@@ -6,6 +6,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Composite;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.jvm.WeakValueMap;
@@ -298,7 +299,7 @@ public final class StaticConstants implements ValueKind, Catalog {
   private static Object requireFound(List<String> name) {
     Object own = find(name);
     if (own == null) {
-      throw new UnshareableException(
+      throw OtherVersion.refusal(
           ("The heap holds the constant %s.%s, which this node lacks. Put it back or, if it has"
                   + " been renamed, list it in %s.")
               .formatted(name.get(0), name.get(1), Renames.FILE));

@@ -8,6 +8,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.coordination.Stopping;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
@@ -31,6 +32,9 @@ public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>
     CANCELLED,
     INTERRUPTED
   }
+
+  /** A waiter looks this often, since neither a dropped batch nor a stop changes the job. */
+  private static final long LOOK_NANOS = 1_000_000_000;
 
   /** As in the JDK: 0 for one run, positive for a fixed rate and negative for a fixed delay. */
   private final long periodNanos;
@@ -139,7 +143,8 @@ public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>
   @SuppressWarnings("try")
   private State latestState() {
     try (Hold reading = Hold.toReadUnlessKept(handle())) {
-      return state;
+      // Without the lock, the batch that files it may still be open.
+      return reading == null && state == State.UNFILED ? State.WAITING : state;
     }
   }
 
@@ -161,7 +166,6 @@ public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>
   /** Returns whether the job was done in time. Waiting writes nothing. */
   public boolean await(long limitNanos) throws InterruptedException {
     long start = System.nanoTime();
-    Node node = Shared.node();
     while (!isDone()) {
       long leftNanos = limitNanos - (System.nanoTime() - start);
       if (Thread.interrupted()) {
@@ -170,13 +174,26 @@ public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>
         return false;
       }
       Waiters.requireAbleToWait();
-      Strand watcher = node.newStrand();
-      Slots seen = node.read(watcher, handle());
-      if (!isDone()) {
-        node.awaitChange(watcher, handle(), seen, leftNanos);
-      }
+      awaitChange(leftNanos);
     }
     return true;
+  }
+
+  private void awaitChange(long limitNanos) throws InterruptedException {
+    long start = System.nanoTime();
+    Node node = Shared.node();
+    Strand watcher = node.newStrand();
+    Slots seen = node.read(watcher, handle());
+    if (isDone()) {
+      return;
+    }
+    boolean isFiled = state != State.UNFILED;
+    for (long left = limitNanos; left > 0; left = limitNanos - (System.nanoTime() - start)) {
+      Stopping.requireNotLeft(handle().id());
+      if (node.awaitChange(watcher, handle(), seen, Math.min(left, LOOK_NANOS)) || !isFiled) {
+        return;
+      }
+    }
   }
 
   @SuppressWarnings({"unchecked", "NullAway"}) // It is what a task of this type gave.

@@ -2,8 +2,8 @@ package io.oneheap.runtime.types;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.ValueKind;
@@ -47,7 +47,7 @@ public record EnumKind(Class<?> type, Map<String, String> heapNames) implements 
         return constant;
       }
     }
-    throw new UnshareableException(
+    throw OtherVersion.refusal(
         ("The heap holds %s.%s, but this node's version of the enum has no such constant. Deploy"
                 + " a new constant to every node before any stores it, and list a renamed one in %s.")
             .formatted(name(), parts[0], Renames.FILE));

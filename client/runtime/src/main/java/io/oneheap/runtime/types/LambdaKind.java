@@ -2,6 +2,7 @@ package io.oneheap.runtime.types;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.ExecutorThread;
@@ -66,7 +67,7 @@ public record LambdaKind(String name, Method maker) implements ValueKind {
   }
 
   private static UnshareableException changed(Class<?> top, String fingerprint) {
-    return new UnshareableException(
+    return OtherVersion.refusal(
         ("The heap holds a lambda (%s) of %s, but this node's version of that class has none with"
                 + " the same code, and other code could sort differently. Keep the old lambda"
                 + " anywhere in the class, or replace what holds it: a sorted collection can still"

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.FrameworkHooks.SessionTypes;
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.spi.ValueKind;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -71,7 +72,7 @@ public final class SessionValues implements ValueKind {
     }
     throw refusal != null
         ? refusal
-        : new UnshareableException(
+        : OtherVersion.refusal(
             "The heap holds a library's value, which only a node with web sessions can read.");
   }
 }

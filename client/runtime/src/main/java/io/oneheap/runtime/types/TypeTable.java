@@ -5,7 +5,6 @@ import static io.oneheap.protocol.TypeTableFormat.nameSlot;
 import static io.oneheap.protocol.TypeTableFormat.ownerSlot;
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
@@ -15,6 +14,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.protocol.TypeTableGaps;
+import io.oneheap.runtime.jvm.OtherVersion;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,7 @@ public final class TypeTable {
   private static List<Field> fieldsOf(Slots table, int type) {
     Object fields = table.get(fieldsSlot(type));
     if (TypeTableFormat.isNewer(fields)) {
-      throw new UnshareableException(
+      throw OtherVersion.refusal(
           "A newer OneHeap agent has described "
               + table.get(nameSlot(type))
               + " to the heap. Upgrade this node's agent.");
@@ -137,7 +137,7 @@ public final class TypeTable {
     for (Field mine : wanted) {
       for (Field theirs : known) {
         if (mine.name().equals(theirs.name()) && !mine.type().equals(theirs.type())) {
-          throw new UnshareableException(
+          throw OtherVersion.refusal(
               ("The field %s.%s has the type %s on this node, but %s in the heap. A shared field"
                       + " keeps its type for good: give the new field another name.")
                   .formatted(className, mine.name(), mine.type(), theirs.type()));

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.node.engine.moments.MomentFailures;
 import io.oneheap.node.object.NodeThread;
+import io.oneheap.node.section.Failures;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -24,6 +26,9 @@ final class Turns {
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(20);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
 
+  /** How often in a row a run that loses its moment is repeated. */
+  private static final int MOST_REPEATS = 12;
+
   /** Work that runs with its maker's context class loader. */
   static final class Job {
     private final Runnable work;
@@ -35,6 +40,7 @@ final class Turns {
 
     private boolean wasSlow;
     private boolean hasFailed;
+    private int repeats;
 
     /** When it started, or began to await a retry. */
     private long sinceNanos;
@@ -113,15 +119,31 @@ final class Turns {
       job.work.run();
       job.hasFailed = false;
     } catch (HeapUnavailableException | LeaseExpiredException e) {
-      isCutShort = !Shared.node().health().hasLeft();
+      isCutShort = !Shared.node().health().hasLeft() && mayRepeat(job, e);
     } catch (Throwable e) {
-      if (!job.hasFailed) { // A busy object would fill the log.
-        job.hasFailed = true;
-        LOG.log(System.Logger.Level.WARNING, "A watch's call has failed. The watch goes on.", e);
-      }
+      logFailure(job, e);
     } finally {
       Thread.currentThread().setContextClassLoader(null);
       end(job, isCutShort);
+    }
+  }
+
+  private static boolean mayRepeat(Job job, RuntimeException failure) {
+    if (Failures.isFault(failure) || !Shared.node().health().isServed()) {
+      return true; // The node itself reports an outage.
+    } else if (MomentFailures.isTooOld(failure) || job.repeats++ == MOST_REPEATS) {
+      logFailure(job, failure);
+      return false;
+    }
+    LOG.log(System.Logger.Level.WARNING, "A watch's call will be made again. " + failure);
+    return true;
+  }
+
+  private static void logFailure(Job job, Throwable failure) {
+    if (!job.hasFailed) { // A busy object would fill the log.
+      job.hasFailed = true;
+      LOG.log(
+          System.Logger.Level.WARNING, "A watch's call has failed. The watch goes on.", failure);
     }
   }
 
@@ -130,6 +152,7 @@ final class Turns {
     running--;
     justStarted.remove(job);
     job.wasSlow = now - job.sinceNanos >= SLOW_NANOS;
+    job.repeats = isCutShort ? job.repeats : 0;
     if (isCutShort) {
       job.sinceNanos = now;
       toRetry.add(job);

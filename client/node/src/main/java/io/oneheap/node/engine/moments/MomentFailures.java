@@ -5,7 +5,16 @@ import io.oneheap.HeapUnavailableException;
 
 /** What a call or a rendering throws when it cannot go on in one moment. */
 public final class MomentFailures {
+  private static final String TOO_OLD =
+      "This call on a shared object has read one moment for over ";
+
   private MomentFailures() {}
+
+  /** Tells whether a call failed for its length, as a repeat would too. */
+  public static boolean isTooOld(Throwable failure) {
+    return failure instanceof HeapUnavailableException
+        && String.valueOf(failure.getMessage()).startsWith(TOO_OLD);
+  }
 
   static HeapException lost() {
     return new HeapUnavailableException(
@@ -37,7 +46,7 @@ public final class MomentFailures {
 
   static HeapException tooOld(long seconds) {
     return new HeapUnavailableException(
-        "This call on a shared object has read one moment for over "
+        TOO_OLD
             + seconds
             + " s, and the object that it now reads is out of date. If it is a loop that should see"
             + " changes, have each round sleep, take a lock or read a volatile field. If it is one"
