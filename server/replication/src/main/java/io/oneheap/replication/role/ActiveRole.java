@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ActiveRole {
   private static final long APART_NANOS = 10_000_000_000L;
+  private static final long SAMPLE_NANOS = 1_000_000_000;
 
   /** A block gathers records for about this long at most, however slow this server's disk is. */
   private static final long LONGEST_BLOCK_NANOS = 700_000;
@@ -56,6 +57,11 @@ public final class ActiveRole {
   /** Whether blocks have lately been saved within the time for which the next may gather. */
   private boolean areSavesPrompt;
 
+  /** What was saved one to two seconds ago. A mirror that lacks any of it lags. */
+  private long savedEarlier;
+
+  private long savedAtSample;
+  private long sampledNanos;
   private long followedNanos;
   private long reachedNanos;
   private long togetherNanos;
@@ -80,6 +86,7 @@ public final class ActiveRole {
     this.followedNanos = context.timing().nowNanos();
     this.reachedNanos = followedNanos;
     this.togetherNanos = followedNanos;
+    this.sampledNanos = followedNanos;
   }
 
   boolean isServing() {
@@ -96,7 +103,7 @@ public final class ActiveRole {
   }
 
   int mirrorsInStep() {
-    return (int) streams.stream().filter(stream -> isNear(stream) && stream.keepsUp()).count();
+    return (int) streams.stream().filter(this::isInStep).count();
   }
 
   /** Returns whether two mirrors follow in good standing, but one does not hear the other. */
@@ -113,11 +120,16 @@ public final class ActiveRole {
             >= Math.max(markerEnd, storage.saved() - context.settings().windowBytes());
   }
 
+  /** Goes by time too, since a slow link or disk can take minutes over a few megabytes. */
+  private boolean isInStep(MirrorStream stream) {
+    return isNear(stream) && stream.copied() >= savedEarlier;
+  }
+
   /** Stops serving in favour of the best acceptable mirror that is ready, and returns its index. */
   OptionalInt handOver(IntPredicate acceptable, boolean hasNodes, boolean slow) {
     for (MirrorStream stream : streams) {
       Link link = stream.link();
-      boolean ready = link.isUp() && isNear(stream) && (slow || stream.keepsUp());
+      boolean ready = link.isUp() && (slow ? isNear(stream) : isInStep(stream));
       if (ready && (link.report().hasNodes() || !hasNodes) && acceptable.test(link.peer())) {
         builder.flush();
         serving = false;
@@ -264,6 +276,11 @@ public final class ActiveRole {
       return "its successor did not take over";
     }
     Timing timing = context.timing();
+    if (timing.since(sampledNanos) >= SAMPLE_NANOS) {
+      savedEarlier = savedAtSample;
+      savedAtSample = storage.saved();
+      sampledNanos = timing.nowNanos();
+    }
     if (context.isAlone() || streams.stream().anyMatch(MirrorStream::isFollowed)) {
       followedNanos = timing.nowNanos();
     }

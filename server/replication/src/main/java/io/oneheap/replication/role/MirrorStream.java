@@ -41,9 +41,6 @@ final class MirrorStream {
   /** Applying more at once would keep that mirror from stepping in for the other. */
   private static final int GATHER_BYTES = 32 << 10;
 
-  /** A mirror keeps up while it is known to have all that was saved this long ago. */
-  private static final long MAX_AGE_NANOS = 2_000_000_000L;
-
   private final ReplicaContext context;
   private final ReplicaStorage storage;
   private final Link link;
@@ -57,14 +54,6 @@ final class MirrorStream {
   private boolean good;
   private long startNanos;
   private long progressNanos;
-
-  /** What was saved at {@link #goalNanos}. A new goal is set once the mirror has reached it. */
-  private long goal;
-
-  private long goalNanos;
-
-  /** The mirror has all that was saved at this time. */
-  private long currentNanos;
 
   /** When it last had nothing to send, or sent. */
   private long sentNanos;
@@ -80,9 +69,6 @@ final class MirrorStream {
     this.storage = storage;
     this.link = link;
     this.view = view;
-    this.goal = storage.saved();
-    this.goalNanos = context.timing().nowNanos();
-    this.currentNanos = goalNanos - MAX_AGE_NANOS;
   }
 
   Link link() {
@@ -96,11 +82,6 @@ final class MirrorStream {
   /** Returns how much of the log the mirror counts as a copy of. */
   long copied() {
     return good ? forced : 0;
-  }
-
-  /** Goes by time, since a slow link or disk can take minutes over a few megabytes. */
-  boolean keepsUp() {
-    return copied() >= storage.saved() || context.timing().since(currentNanos) < MAX_AGE_NANOS;
   }
 
   /** Returns where a mirror that follows needs the log from. */
@@ -207,11 +188,6 @@ final class MirrorStream {
 
   void tick() {
     Timing timing = context.timing();
-    if (copied() >= goal) {
-      currentNanos = goalNanos;
-      goal = storage.saved();
-      goalNanos = timing.nowNanos();
-    }
     if (sent() > forced && timing.since(progressNanos) > STALL_TIMEOUTS * timing.patienceNanos()) {
       link.drop("its disk makes no progress");
     } else if (isFollowed() && storage.saved() - needsFrom() > MAX_LAGS * storage.lagBytes()) {
