@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class SectionGarbageIT {
   private static final int SECTIONS = 100;
   private static final int MAX_READ_BYTES = 224;
-  private static final int MAX_CHANGE_BYTES = 2000;
+  private static final int MAX_CHANGE_BYTES = 2600;
 
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
   private static TestNode node;
@@ -57,34 +58,38 @@ class SectionGarbageIT {
 
   @Test
   void aSectionThatOnlyReads() {
-    long bytes = node.call(heap -> leastBytes(heap.root("read", Account::new)::balance));
+    long bytes = node.call(heap -> usualBytes(heap.root("read", Account::new)::balance));
 
     assertThat(bytes).isLessThan(MAX_READ_BYTES);
   }
 
   @Test
   void oneUnderAnExplicitLock() {
-    long bytes = node.call(heap -> leastBytes(heap.root("locked", Account::new)::balanceUnderLock));
+    long bytes = node.call(heap -> usualBytes(heap.root("locked", Account::new)::balanceUnderLock));
 
     assertThat(bytes).isLessThan(MAX_READ_BYTES);
   }
 
   @Test
   void aChangeOfThreeFields() {
-    long bytes = node.call(heap -> leastBytes(heap.root("paid", Account::new)::pay));
+    long bytes = node.call(heap -> usualBytes(heap.root("paid", Account::new)::pay));
 
     assertThat(bytes).isLessThan(MAX_CHANGE_BYTES);
   }
 
-  /** The first sections fetch, link and list. So this takes the cheapest of many. */
-  private static long leastBytes(Runnable section) {
+  /**
+   * The first sections fetch, link and list. And now and then another thread, which has the
+   * engine's mutex, does a release for this one. So this takes the median.
+   */
+  private static long usualBytes(Runnable section) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long least = Long.MAX_VALUE;
+    long[] bytes = new long[SECTIONS];
     for (int i = 0; i < SECTIONS; i++) {
       long before = threads.getCurrentThreadAllocatedBytes();
       section.run();
-      least = Math.min(least, threads.getCurrentThreadAllocatedBytes() - before);
+      bytes[i] = threads.getCurrentThreadAllocatedBytes() - before;
     }
-    return least;
+    Arrays.sort(bytes);
+    return bytes[SECTIONS / 2];
   }
 }
