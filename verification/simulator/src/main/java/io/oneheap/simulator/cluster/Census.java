@@ -49,6 +49,7 @@ public final class Census {
           "OtherStripes.listeners",
           "OtherStripes.servers",
           "Shelf.byId",
+          "RecentWalks.walks",
           "Subscriptions.paces",
           "CallExecutors.flows",
           "Footprints.types",
