@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,12 +38,12 @@ public final class FileDirectory implements Directory, Closeable {
   private final Map<String, FileChannel> channels = new HashMap<>(); // Guarded by this.
 
   /** The files that have been opened, by their present names. Changed under this, as they open. */
-  private final Set<String> expected = ConcurrentHashMap.newKeySet();
+  private final Map<String, FileSamples> expected = new ConcurrentHashMap<>();
 
-  /** Renames and deletions share it, so that the search for missing files meets none halfway. */
+  /** Renames and deletions share it, so that the search for lost files meets none halfway. */
   private final ReadWriteLock names = new ReentrantReadWriteLock();
 
-  /** A file that somebody else has deleted. Writes to it would still succeed, and reach no disk. */
+  /** A file that somebody else has deleted or replaced. Writes to it would still succeed. */
   private volatile @Nullable String lost;
 
   /** Only one caller hears of a failed sync, so no other may sync until that is noted. */
@@ -154,11 +155,13 @@ public final class FileDirectory implements Directory, Closeable {
 
   @Override
   public void write(String file, long offset, ByteBuffer source) throws IOException {
-    FileChannel channel = channel(file);
-    long base = offset - source.position();
-    while (source.hasRemaining()) {
-      channel.write(source, base + source.position());
+    FileChannel channel;
+    FileSamples samples;
+    synchronized (this) {
+      channel = channel(file);
+      samples = expected.getOrDefault(file, new FileSamples());
     }
+    samples.write(channel, offset, source);
   }
 
   @Override
@@ -173,8 +176,7 @@ public final class FileDirectory implements Directory, Closeable {
     try {
       Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
       synchronized (this) {
-        expected.remove(from);
-        expected.add(to);
+        expected.put(to, Objects.requireNonNullElseGet(expected.remove(from), FileSamples::new));
       }
     } finally {
       names.readLock().unlock();
@@ -214,17 +216,18 @@ public final class FileDirectory implements Directory, Closeable {
 
   @Override
   public long freeBytes() throws IOException {
-    lookForMissingFiles();
+    lookForLostFiles();
     requireWhole();
     return path.toFile().getUsableSpace(); // A FileStore would need a spare file descriptor.
   }
 
-  private void lookForMissingFiles() {
+  private void lookForLostFiles() {
     if (lost == null && names.writeLock().tryLock()) {
       try {
         lost =
-            expected.stream()
-                .filter(file -> Files.notExists(path.resolve(file)))
+            expected.entrySet().stream()
+                .filter(file -> !file.getValue().areIn(path.resolve(file.getKey())))
+                .map(Map.Entry::getKey)
                 .findAny()
                 .orElse(null);
       } finally {
@@ -271,7 +274,7 @@ public final class FileDirectory implements Directory, Closeable {
       PrivateFiles.restrict(path.resolve(file));
       channel = FileChannel.open(path.resolve(file), READ, WRITE);
       channels.put(file, channel);
-      expected.add(file);
+      expected.putIfAbsent(file, new FileSamples());
     }
     return channel;
   }

@@ -13,7 +13,7 @@ public final class LostFileException extends IOException {
   LostFileException(Path file) {
     super(
         file
-            + " was deleted or moved while the server ran, so this server saves nothing more. Put back what was moved and restart it. It copies the rest from the other servers.");
+            + " was deleted, moved or overwritten while the server ran, so this server saves nothing more. Put back what was moved and restart it. It copies the rest from the other servers.");
   }
 
   LostFileException(Path directory, IOException failedSync) {

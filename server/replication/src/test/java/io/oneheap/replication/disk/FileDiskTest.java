@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDiskTest {
   private final BlockingQueue<Runnable> owner = new LinkedBlockingQueue<>();
@@ -122,6 +125,32 @@ class FileDiskTest {
 
       assertThatThrownBy(directory::freeBytes).hasMessageContaining("snapshot was deleted");
       assertThatThrownBy(() -> directory.force("log")).hasMessageContaining("snapshot was deleted");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norOnceAnOldCopyHasTakenAFilesPlace(boolean keepsInode, @TempDir Path elsewhere)
+      throws IOException {
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      Path log = path.resolve("log");
+      directory.create("log");
+      directory.write("log", 0, ByteBuffer.wrap(new byte[] {1}));
+      Path copy = Files.copy(log, elsewhere.resolve("log"));
+      directory.write("log", 1, ByteBuffer.wrap(new byte[] {2}));
+      assertThat(directory.freeBytes()).isPositive();
+      directory.write("log", 1, ByteBuffer.wrap(new byte[] {3})); // Its own change is no loss.
+      assertThat(directory.freeBytes()).isPositive();
+
+      if (keepsInode) {
+        Files.write(log, Files.readAllBytes(copy));
+      } else {
+        Files.move(copy, log, StandardCopyOption.REPLACE_EXISTING);
+      }
+      directory.write("log", 2, ByteBuffer.wrap(new byte[] {4}));
+
+      assertThatThrownBy(directory::freeBytes).hasMessageContaining("overwritten");
+      assertThatThrownBy(() -> directory.force("log")).hasMessageContaining("overwritten");
     }
   }
 
