@@ -3,6 +3,7 @@ package io.oneheap.runtime.fields;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.MonitorLocks;
 import io.oneheap.runtime.sharing.StandIns;
 import io.oneheap.runtime.sharing.Unwoven;
 import java.lang.invoke.MethodHandle;
@@ -95,9 +96,10 @@ public final class Invocations {
       Object monitor = Modifier.isStatic(callee.getModifiers()) ? arguments[0] : receiver;
       String call = nameOf(callee) + " by reflection. Call it directly, or by a method handle";
       Unwoven.refuse(monitor, call);
-      if (monitor != null && StandIns.monitorOf(monitor) != monitor) {
+      if (monitor != null
+          && (StandIns.monitorOf(monitor) != monitor || MonitorLocks.of(monitor) != null)) {
         throw new UnshareableException(
-            "Equal boxed numbers or times, and the copies of a string or a constant, share one monitor, which is out of reach of "
+            "Equal boxed numbers or times, and the copies of a stored value or a constant, share one monitor, which is out of reach of "
                 + call
                 + ".");
       }

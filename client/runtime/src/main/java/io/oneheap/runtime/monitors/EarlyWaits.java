@@ -6,7 +6,7 @@ import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.InheritedMonitor;
-import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.MonitorLocks;
 
 /**
  * {@code wait} for a thread that entered an object's real monitor before the object was shared.
@@ -22,7 +22,7 @@ final class EarlyWaits {
     // The sharer sets the handle and then reads this note. So it wakes us, or we see the handle.
     held.awaiting(object);
     try {
-      if (Shared.handleOf(object) == null) {
+      if (MonitorLocks.of(object) == null) {
         object.wait(millis, nanos);
       }
     } finally {

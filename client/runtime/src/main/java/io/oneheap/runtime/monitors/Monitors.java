@@ -6,10 +6,13 @@ import io.oneheap.node.host.StackRoom;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.MonitorBlock;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.HeldMonitors;
+import io.oneheap.runtime.sharing.InheritedMonitor;
+import io.oneheap.runtime.sharing.MonitorLocks;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StandIns;
 import java.util.concurrent.TimeUnit;
@@ -56,19 +59,24 @@ public final class Monitors {
   private Monitors() {}
 
   /** Returns the object to lock. If this throws, nothing is held. */
-  public static @Nullable Object monitorFor(@Nullable Object object) {
-    Handle handle = Shared.handleOf(object);
+  public static @Nullable Object monitorFor(@Nullable Object locked) {
+    Object object = locked == null ? null : StandIns.monitorOf(locked);
+    Handle handle = object == null ? null : MonitorLocks.of(object);
     if (object == null || handle == null || HeldMonitors.current().contains(object)) {
       StackRoom.forStep(); // So that entered() and exited() both fit.
       Additions.save();
       if (object != null && handle != null) {
         confirmHold(object, handle);
       }
-      return object == null ? null : StandIns.monitorOf(object);
+      return object;
     }
     Node node = Shared.node();
     StandIn standIn = new StandIn(node, node.strand(), handle);
-    if (node.hotLocks().isSought(handle) && standIn.strand().body() == null) {
+    if (isOfValue(handle)) {
+      if (!standIn.strand().holds(handle)) {
+        InheritedMonitor.wakeAll(object); // Also waits for those that entered before it was stored.
+      }
+    } else if (node.hotLocks().isSought(handle) && standIn.strand().body() == null) {
       HotLockAdvice.give(node, object);
     }
     node.skippedReleases().beforeBlock(standIn.strand());
@@ -76,6 +84,19 @@ public final class Monitors {
     node.acquireMonitor(standIn.strand(), handle);
     standIn.open();
     return standIn;
+  }
+
+  private static boolean isOfValue(Handle lock) {
+    return Ids.isNamed(lock.id());
+  }
+
+  /** Returns a monitor's shared lock. A thread that entered before a value was stored takes it. */
+  private static @Nullable Handle lockFromInside(Object monitor) {
+    Handle handle = MonitorLocks.of(monitor);
+    if (handle != null && isOfValue(handle)) {
+      HeldMonitors.current().inheritIfShared(monitor);
+    }
+    return handle;
   }
 
   /** Follows {@code monitorenter}. {@link #exited} is called even if this throws. */
@@ -107,11 +128,11 @@ public final class Monitors {
     }
   }
 
-  public static boolean holdsLock(Object object) {
-    Handle handle = Shared.handleOf(object);
+  public static boolean holdsLock(Object locked) {
+    Object object = StandIns.monitorOf(locked);
+    Handle handle = MonitorLocks.of(object);
     boolean holds =
-        Thread.holdsLock(StandIns.monitorOf(object))
-            || (handle != null && Shared.node().strand().holds(handle));
+        Thread.holdsLock(object) || (handle != null && Shared.node().strand().holds(handle));
     if (holds && handle != null) {
       confirmHold(object, handle);
     }
@@ -132,11 +153,12 @@ public final class Monitors {
     await(object, millis, 0);
   }
 
-  public static void await(Object object, long millis, int nanos) throws InterruptedException {
+  public static void await(Object locked, long millis, int nanos) throws InterruptedException {
     StackRoom.forOperation();
-    Handle handle = Shared.handleOf(object);
+    Object object = StandIns.monitorOf(locked);
+    Handle handle = lockFromInside(object);
     if (handle == null) {
-      EarlyWaits.awaitUnshared(StandIns.monitorOf(object), millis, nanos);
+      EarlyWaits.awaitUnshared(object, millis, nanos);
       return;
     } else if (millis < 0 || nanos < 0 || nanos >= NANOS_PER_MILLI) {
       throw new IllegalArgumentException("Not a time-out: " + millis + " ms, " + nanos + " ns");
@@ -174,8 +196,9 @@ public final class Monitors {
     }
   }
 
-  private static boolean signalIfShared(Object object) {
-    Handle handle = Shared.handleOf(object);
+  private static boolean signalIfShared(Object locked) {
+    Object object = StandIns.monitorOf(locked);
+    Handle handle = lockFromInside(object);
     if (handle == null) {
       return false;
     }

@@ -109,7 +109,7 @@ public final class HeldMonitors {
 
   /** Takes the shared lock of a monitor that was shared while this thread waited for it. */
   public void inheritIfShared(Object monitor) {
-    Handle handle = Shared.handleOf(monitor);
+    Handle handle = MonitorLocks.of(monitor);
     if (handle != null && contains(monitor) && inheritedOf(monitor) == null) {
       InheritedMonitor.take(monitor, handle);
     }

@@ -144,7 +144,7 @@ public final class InheritedMonitor {
   }
 
   /** Wakes those in a real {@code wait}, which no other node could notify. Java allows it. */
-  private static void wakeWaiters(List<Object> everLocked) {
+  static void wakeWaiters(List<Object> everLocked) {
     Set<Object> awaited = Collections.newSetFromMap(new IdentityHashMap<>());
     HeldMonitors.forEachAwaited(awaited::add);
     everLocked.stream()

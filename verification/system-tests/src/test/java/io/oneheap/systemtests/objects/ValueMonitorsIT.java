@@ -1,0 +1,157 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
+import java.io.File;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The monitor of a stored value keeps out the threads of every node. */
+class ValueMonitorsIT extends TwoNodes {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final int ENTRIES = 100;
+
+  @TempDir File directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uuid", "string", "small box", "large box", "decimal", "date"})
+  void noTwoThreadsAreInsideAtOnce(String kind) {
+    assertThat(meetingsUnder(kind)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "constant-monitor-is-local: a constant is a static, and each node has its own",
+      withExceptions = AssertionError.class)
+  void norAreTheyInAStoredConstant() {
+    assertThat(meetingsUnder("constant")).isZero();
+  }
+
+  @Test
+  void aThreadThatWaitsSinceBeforeTheStoreIsNotifiedByAnotherNode() {
+    Pending<Void> waiting =
+        alice.start(
+            heap -> {
+              UUID id = UUID.randomUUID();
+              AtomicBoolean paid = heap.root("paid", AtomicBoolean::new);
+              AtomicBoolean isInside = new AtomicBoolean();
+              FutureTask<Boolean> waiter =
+                  MonitorsIT.inThread(() -> awaitPayment(id, paid, isInside));
+              assertThat(Await.within(LIMIT, isInside::get)).isTrue();
+              synchronized (id) {
+                order(heap).set(id);
+              }
+              assertThat(waiter.get(LIMIT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+            });
+    bob.run(
+        heap -> {
+          assertThat(Await.within(LIMIT, () -> order(heap).get() != null)).isTrue();
+          UUID id = order(heap).get();
+          synchronized (id) {
+            heap.root("paid", AtomicBoolean::new).set(true);
+            id.notifyAll();
+          }
+        });
+    waiting.get();
+  }
+
+  @Test
+  void aThreadThatStoresWhatItHasLockedKeepsOtherNodesOut() {
+    File flag = new File(directory, "left");
+    Pending<Void> storing =
+        alice.start(
+            heap -> {
+              String id = UUID.randomUUID().toString();
+              synchronized (id) {
+                heap.root("id", AtomicReference<String>::new).set(id);
+                AtomicBoolean isAtDoor = heap.root("at the door", AtomicBoolean::new);
+                assertThat(Await.within(LIMIT, isAtDoor::get)).isTrue();
+                Thread.sleep(300); // Time for the other node to get in, if it could.
+                Files.createFile(flag.toPath());
+              }
+            });
+    bob.run(
+        heap -> {
+          AtomicReference<String> id = heap.root("id", AtomicReference::new);
+          assertThat(Await.within(LIMIT, () -> id.get() != null)).isTrue();
+          heap.root("at the door", AtomicBoolean::new).set(true);
+          synchronized (id.get()) {
+            assertThat(flag).exists();
+          }
+        });
+    storing.get();
+  }
+
+  private static AtomicReference<UUID> order(Heap heap) {
+    return heap.root("order", AtomicReference::new);
+  }
+
+  private static boolean awaitPayment(UUID id, AtomicBoolean paid, AtomicBoolean isInside)
+      throws InterruptedException {
+    synchronized (id) {
+      isInside.set(true);
+      while (!paid.get()) {
+        id.wait();
+      }
+      return Thread.holdsLock(id);
+    }
+  }
+
+  private int meetingsUnder(String kind) {
+    File flag = new File(directory, "inside");
+    List<Pending<Integer>> runs =
+        Stream.of(alice, alice, bob)
+            .map(node -> node.submit(heap -> enterOften(heap, kind, flag)))
+            .toList();
+    return runs.stream().mapToInt(Pending::get).sum();
+  }
+
+  /** Returns how often the file showed that another thread was inside too. */
+  private static int enterOften(Heap heap, String kind, File flag)
+      throws IOException, InterruptedException {
+    Object value = heap.root(kind, () -> new AtomicReference<>(valueOf(kind))).get();
+    AtomicInteger ready = heap.root(kind + " is ready", AtomicInteger::new);
+    ready.incrementAndGet();
+    assertThat(Await.within(LIMIT, () -> ready.get() == 3)).isTrue();
+    int meetings = 0;
+    for (int entry = 0; entry < ENTRIES; entry++) {
+      synchronized (value) {
+        meetings += flag.createNewFile() ? 0 : 1;
+        Thread.sleep(5);
+        Files.deleteIfExists(flag.toPath());
+      }
+    }
+    return meetings;
+  }
+
+  private static Object valueOf(String kind) {
+    return switch (kind) {
+      case "uuid" -> UUID.randomUUID();
+      case "string" -> UUID.randomUUID().toString();
+      case "small box" -> 7L;
+      case "large box" -> 70_000L;
+      case "decimal" -> new BigDecimal("12.50");
+      case "date" -> LocalDate.of(2030, 1, 1);
+      default -> TimeUnit.DAYS;
+    };
+  }
+}
