@@ -5,9 +5,11 @@ import io.oneheap.node.engine.delegation.Outcome;
 import io.oneheap.node.engine.delegation.Speculations;
 import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.OutputTurn;
 import io.oneheap.node.section.Speculation;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The blocking calls by which a thread has a section done without taking its lock. */
@@ -30,6 +32,25 @@ public final class ShippingCalls {
   public Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
     strand.noteRequest(Mode.WRITE);
     return runner.blockForAnswer(() -> runner.core().offer(strand, lock, parcel), strand);
+  }
+
+  /** Precedes the offer of a section that may log or print. {@link #endOutput} must follow. */
+  public void expectOutput(Strand strand) {
+    strand.waiter.mayPrint = true;
+  }
+
+  /** Waits until the lock's earlier sections have printed their lines on this node. */
+  public void awaitTurnToPrint(Strand strand) {
+    runner.leave(strand, Objects.requireNonNull(strand.waiter.outputTurn)::isDue);
+  }
+
+  public void endOutput(Strand strand) {
+    OutputTurn turn = strand.waiter.outputTurn;
+    strand.waiter.mayPrint = false;
+    if (turn != null) {
+      strand.waiter.outputTurn = null;
+      runner.run(turn::end);
+    }
   }
 
   /** See {@link Speculations#arePromising}. */

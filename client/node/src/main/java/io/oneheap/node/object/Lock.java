@@ -239,6 +239,7 @@ public final class Lock extends LockQueue {
         && !isRecalled()
         && !isPinned()
         && !isKept()
+        && tables.firstPrinterOf(handle) == null
         && !passesOn
         && !isExpected
         && !(cameEmpty && granted() == Mode.WRITE)
@@ -320,7 +321,11 @@ public final class Lock extends LockQueue {
         hasQueue = true;
       }
       waiter.queuedFor = mode;
-      queue().add(waiter);
+      if (waiter == tables.firstPrinterOf(handle)) {
+        queue().addFirst(waiter); // The others wait for it.
+      } else {
+        queue().add(waiter);
+      }
       probed |= waiter.probes;
     }
   }
@@ -363,7 +368,7 @@ public final class Lock extends LockQueue {
 
   public boolean mayEnter(Waiter waiter, Mode mode) {
     boolean closed = mode == Mode.WRITE ? holders() != 0 || isPinned() : holders() < 0 || pins > 0;
-    if (closed || !granted().covers(mode)) {
+    if (closed || !granted().covers(mode) || isBehindPrinter(waiter)) {
       return false;
     } else if (isKeptBy(waiter) && isRecalled()) {
       return true; // The grant stays for this thread alone.
@@ -372,6 +377,12 @@ public final class Lock extends LockQueue {
     }
     return (!hasQueue || waiter == next() || bypasses < MAX_BYPASSES)
         && (!isRecalled() || isAmongFirst(turnEntries, waiter));
+  }
+
+  /** An executor may pass, since its sections' lines join the same line. */
+  private boolean isBehindPrinter(Waiter waiter) {
+    Waiter first = tables.firstPrinterOf(handle);
+    return first != null && first != waiter && !waiter.servesCalls;
   }
 
   /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */

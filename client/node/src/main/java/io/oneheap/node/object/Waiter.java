@@ -14,6 +14,12 @@ public final class Waiter {
 
   public boolean servesCalls;
 
+  /** Whether its thread has offered a section that may log or print, and is not done with it. */
+  public boolean mayPrint;
+
+  /** Set once that section's answer has come. */
+  public @Nullable OutputTurn outputTurn;
+
   /** Whether it has been woken ahead of its place in a turn. */
   public boolean roused;
 

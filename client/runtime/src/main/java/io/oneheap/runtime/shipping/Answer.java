@@ -58,6 +58,9 @@ final class Answer {
     try {
       return open(parcel, site, Arrays.copyOfRange(answer, values.nextIndex(), answer.length));
     } finally {
+      if (recorded.prints()) {
+        Shared.node().shipping.awaitTurnToPrint(Shared.node().strand());
+      }
       recorded.make();
     }
   }

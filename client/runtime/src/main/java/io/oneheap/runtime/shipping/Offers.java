@@ -65,8 +65,9 @@ public final class Offers {
     if (lock.isIdleHere() || !enabled) {
       return false;
     }
+    Strand strand = Shared.node().strand();
     // A monitor that is shared meanwhile would be held with no shared lock to show for it.
-    return Shared.node().strand().mayOffer(lock) && !HeldMonitors.current().any();
+    return strand.mayOffer(lock) && !strand.waiter.mayPrint && !HeldMonitors.current().any();
   }
 
   /** Returns null if a marked method is to run as a plain one does. */
@@ -128,11 +129,20 @@ public final class Offers {
       return null;
     }
     Node node = Shared.node();
-    Outcome outcome = node.shipping.offer(node.strand(), lock, message);
-    if (outcome.values() != null) {
-      site.offers.succeeded();
-      return Answer.openShipped(parcel, site, ChangedCollections.takeFrom(outcome.values()));
-    } else if (outcome.cause() != null) {
+    if (site.mayPrint()) {
+      node.shipping.expectOutput(node.strand());
+    }
+    Outcome outcome;
+    try {
+      outcome = node.shipping.offer(node.strand(), lock, message);
+      if (outcome.values() != null) {
+        site.offers.succeeded();
+        return Answer.openShipped(parcel, site, ChangedCollections.takeFrom(outcome.values()));
+      }
+    } finally {
+      node.shipping.endOutput(node.strand());
+    }
+    if (outcome.cause() != null && !outcome.cause().equals(Serving.PRINTS_HERE)) {
       learn(site, outcome.cause());
       if (site.lessons() > lessons) { // Perhaps from another thread's offer.
         return ship(lock, site, inputs);

@@ -69,6 +69,11 @@ public enum OutletType {
     };
   }
 
+  /** Tells whether the order of its calls shows. A meter only adds them up. */
+  boolean prints() {
+    return this != COUNTER && this != TIMER && this != SUMMARY;
+  }
+
   boolean isJdks() {
     return internalName.startsWith("java/");
   }

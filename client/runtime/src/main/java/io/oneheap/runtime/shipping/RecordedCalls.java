@@ -22,11 +22,18 @@ final class RecordedCalls {
   private record Statement(Object outlet, List<OutletCall> chain) {}
 
   private final List<Statement> statements = new ArrayList<>(0);
+  private boolean prints;
 
-  void add(Object outlet, List<OutletCall> chain) {
+  void add(OutletType type, Object outlet, List<OutletCall> chain) {
     if (!chain.isEmpty()) {
+      prints |= type.prints();
       statements.add(new Statement(outlet, chain));
     }
+  }
+
+  /** Tells whether any of them {@linkplain OutletType#prints prints}. */
+  boolean prints() {
+    return prints;
   }
 
   /** Removes a chain if it is the latest, and returns whether it was. */
@@ -61,7 +68,7 @@ final class RecordedCalls {
         chain.add(call);
         type = call.method().getReturnType();
       }
-      add(outlet.value(), chain);
+      add(outlet.field().type, outlet.value(), chain);
     }
   }
 

@@ -15,6 +15,9 @@ public final class Serving {
   private static final String OTHER_CODE =
       "would meet other code, or another locale, time zone or Java version";
 
+  /** Its node's threads could take the lock, and print, before the answer had come back. */
+  static final String PRINTS_HERE = "prints on the node that has its lock";
+
   private Serving() {}
 
   public static void serve(Run run) {
@@ -52,6 +55,8 @@ public final class Serving {
     }
     if (answer == null) {
       run.sendBack(requireNonNull(body.cause()));
+    } else if (body.recorded.prints() && run.isOwnCall()) {
+      run.sendBack(PRINTS_HERE);
     } else if (LoadedClasses.count() != loaded && caller.digest() != CodeDigest.current()) {
       run.sendBack(OTHER_CODE); // The section itself has loaded it.
     } else {

@@ -149,6 +149,11 @@ public final class Site {
     return description;
   }
 
+  /** Tells whether the section has been found to call a logger or a stream. */
+  boolean mayPrint() {
+    return !outlets.isEmpty() && outlets.stream().anyMatch(outlet -> outlet.type.prints());
+  }
+
   /** Counts what this node has learnt of the section's needs. */
   int lessons() {
     return constants.size() + outlets.size() + storedClasses.size();

@@ -99,7 +99,10 @@ final class Speculating {
     }
   }
 
-  /** Returns null after a trap or any exception, since old copies may be what has caused that. */
+  /**
+   * Returns null after a trap or any exception, since old copies may be what has caused that. So it
+   * does if the section prints, since only a lock puts lines in order.
+   */
   private static @Nullable Locals run(
       Speculation run, Body body, List<Object> objects, Site site, Locals inputs) {
     ExplicitHolds callers = null;
@@ -108,7 +111,7 @@ final class Speculating {
       ExecutorThread.guard(body);
       objects.forEach(body::reaching);
       Locals outputs = site.invoke(inputs.values);
-      return body.cause() == null ? outputs : null;
+      return body.cause() == null && !body.recorded.prints() ? outputs : null;
     } catch (Throwable e) {
       return null;
     } finally {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
+import java.util.stream.Stream;
 import org.apache.logging.log4j.LogManager;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,8 @@ class LoggingIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
 
   private static final int ROUNDS = 8;
-  private static final int TICKETS = 1000;
+  private static final int TICKETS = 250;
+  private static final int CLERKS = 4;
   private static final ByteArrayOutputStream PRINTED = new ByteArrayOutputStream();
 
   private static TestNode holder;
@@ -142,6 +144,13 @@ class LoggingIT {
       }
     }
 
+    void ticketInPlace(Till till) {
+      synchronized (till) {
+        till.fetchLock();
+        ticket(till);
+      }
+    }
+
     /** Returns all that a section has printed, counted and changed. */
     String outcomeOf(String section, Till till) {
       PRINTED.reset();
@@ -232,37 +241,56 @@ class LoggingIT {
     holder.run(heap -> assertThat(PRINTED.toString(UTF_8)).isEmpty());
   }
 
-  /** Every section reads the counter, so speculations are refused too. */
+  /** Some sections of each node are shipped, and one in fifty runs in place between them. */
   @Test
-  void eachTicketIsLoggedOnceHoweverOftenItsSectionRan() {
+  void eachTicketIsLoggedOnce_andInTheLocksOrder() {
     List<TestNode> nodes = List.of(holder, caller);
-    List<String> lines = new ArrayList<>();
+    List<Integer> logged = new ArrayList<>();
     Await.within(
         Duration.ofMinutes(1),
         () -> {
-          List<Pending<Void>> sales = new ArrayList<>();
-          nodes.forEach(node -> sales.add(node.start(heap -> sellTickets(heap))));
-          sales.forEach(Pending::get);
-          long speculated = 0;
+          List<Pending<Long>> sales =
+              nodes.stream().map(node -> node.submit(LoggingIT::sellTickets)).toList();
+          long shipped = sales.stream().mapToLong(Pending::get).sum();
           for (TestNode node : nodes) {
-            String text = node.call(heap -> PRINTED.toString(UTF_8));
-            text.lines()
-                .filter(line -> line.contains("- ticket "))
-                .forEach(line -> lines.add(line.substring(line.indexOf("ticket "))));
-            speculated += node.<Long>call(heap -> heap.statistics().sectionsSpeculated());
+            List<Integer> own = ticketsIn(node.call(heap -> PRINTED.toString(UTF_8)));
+            assertThat(own).isSorted();
+            logged.addAll(own);
           }
-          return speculated > 0;
+          return shipped > 0;
         });
     int sold = caller.call(heap -> soldTickets(heap.root("tickets", Till::new)));
-    assertThat(lines).hasSize(sold).doesNotHaveDuplicates();
+    assertThat(logged).hasSize(sold).doesNotHaveDuplicates();
   }
 
-  private static void sellTickets(Heap heap) {
+  private static List<Integer> ticketsIn(String log) {
+    return log.lines()
+        .filter(line -> line.contains("- ticket "))
+        .map(line -> Integer.valueOf(line.substring(line.lastIndexOf(' ') + 1)))
+        .toList();
+  }
+
+  /** Returns how many sections were shipped. */
+  private static long sellTickets(Heap heap) throws InterruptedException {
     PRINTED.reset();
+    long before = heap.statistics().sectionsShipped();
     Till till = heap.root("tickets", Till::new);
-    for (int ticket = 0; ticket < TICKETS; ticket++) {
-      Service.INSTANCE.ticket(till);
+    Runnable selling =
+        () -> {
+          for (int ticket = 1; ticket <= TICKETS; ticket++) {
+            if (ticket % 50 == 0) {
+              Service.INSTANCE.ticketInPlace(till);
+            } else {
+              Service.INSTANCE.ticket(till);
+            }
+          }
+        };
+    List<Thread> clerks = Stream.generate(() -> new Thread(selling)).limit(CLERKS).toList();
+    clerks.forEach(Thread::start);
+    for (Thread clerk : clerks) {
+      clerk.join();
     }
+    return heap.statistics().sectionsShipped() - before;
   }
 
   private static int soldTickets(Till till) {

@@ -411,6 +411,8 @@ public final class Calls {
       call.answer = Parcels.read(parcel, cache);
       if (call.answer.length == 0) {
         executors.expect(call.lock);
+      } else if (call.isOffer && call.equals(of(call.caller))) {
+        locks.grants.lineUpToPrint(call.caller.waiter, call.lock);
       }
       if (call.owner.isWelcomed()) {
         open.remove(number);

@@ -105,6 +105,12 @@ public final class Run {
     return strand.shipped != null;
   }
 
+  /** Returns whether the present call comes from this node. */
+  public boolean isOwnCall() {
+    ServedCall call = calls.get(position);
+    return call.caller == call.membership.id();
+  }
+
   /**
    * Begins the next call and returns its arguments, or null at the end. A shipped call's strand
    * then has its caller's drafts and locks.

@@ -12,6 +12,7 @@ import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.LockTables;
+import io.oneheap.node.object.OutputTurn;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Waiter;
 import io.oneheap.node.section.ChangeClock;
@@ -209,6 +210,13 @@ public final class Grants {
         waiter.heardBusy = true;
         waiter.wake();
       }
+    }
+  }
+
+  /** Lines up a caller whose answer has come. An answer that comes twice counts once. */
+  public void lineUpToPrint(Waiter caller, Handle handle) {
+    if (caller.mayPrint && caller.outputTurn == null) {
+      caller.outputTurn = new OutputTurn(caller, handle, tables, this::advance);
     }
   }
 
