@@ -28,8 +28,7 @@ public final class Judge {
     Ledgers ledgers = new Ledgers(record, verdicts, holds);
     CounterChecks counters = new CounterChecks(record, verdicts, holds);
     new ReadChecks(record, verdicts, ledgers, holds).check();
-    new MomentChecks(record, verdicts, ledgers, counters, new Seals(record), new Exposures(record))
-        .check();
+    new MomentChecks(record, verdicts, ledgers, counters).check();
     new ContainerChecks(record, verdicts).check();
     new ExceptionChecks(record, verdicts).check();
     new SectionChecks(record, verdicts).check();

@@ -8,24 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import promises.judge.Ledgers.Ledger;
 
 /** Reads of many cells as one moment: calls, renderings, snapshots and backups. */
-record MomentChecks(
-    Record record,
-    Verdicts verdicts,
-    Ledgers ledgers,
-    CounterChecks counters,
-    Seals seals,
-    Exposures exposures) {
+record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterChecks counters) {
   /** What is wrong with a cut. Each is null if nothing is. */
   private static final class Flaws {
     String torn, stale, old, outOfOrder, neverExisted;
-
-    boolean isOneMoment() {
-      return torn == null && neverExisted == null;
-    }
   }
 
   void check() {
@@ -43,10 +32,7 @@ record MomentChecks(
     boolean rendering = line.word(1).equals("rendering");
     long start = rendering ? lastStart(line) : line.number(2);
     long end = line.number(3);
-    Flaws flaws =
-        rendering
-            ? inspectInOrder(cut, newMoments(line.node(), cut, start, end), start, end)
-            : inspect(cut, start, end);
+    Flaws flaws = inspect(cut, start, end);
     if (line.word(4).contains("false")) {
       flaws.torn = "a cell disagrees with itself";
     }
@@ -121,52 +107,12 @@ record MomentChecks(
         || Window.away(record).stream().anyMatch(away -> away.overlap(from, to) >= 0);
   }
 
-  /** The cells at whose locks a rendering may start a new moment. */
-  private Set<String> newMoments(long node, Map<String, Integer> cut, long start, long end) {
-    Set<String> cells = cut.keySet();
-    boolean unsealed = seals.mayBeMissing(node, start, end);
-    Set<String> exposed = unsealed ? Set.of() : exposures.atStart(cells, start, end);
-    boolean endless = !exposed.isEmpty() && exposures.maySplitEveryRun(cells, start, end);
-    Set<String> excused = unsealed ? cells : endless ? exposed : Set.of();
-    verdicts.reach("renderings that may lack a seal", unsealed);
-    verdicts.reach("renderings that began beside an exposed block", !exposed.isEmpty());
-    verdicts.reach("renderings that exposed blocks may have split in every run", endless);
-    verdicts.reach(
-        "renderings that exposed blocks may have split in every run, and did",
-        endless && !inspect(cut, start, end).isOneMoment());
-    verdicts.reach("renderings with no excuse", excused.isEmpty());
-    return excused;
-  }
-
-  /** Each of these cells starts a moment that may be later than the one before, but not earlier. */
-  private Flaws inspectInOrder(Map<String, Integer> cut, Set<String> firsts, long start, long end) {
-    Flaws flaws = new Flaws();
-    Map<String, Integer> soFar = new HashMap<>(), moment = new HashMap<>();
-    cut.forEach(
-        (key, count) -> {
-          if (firsts.contains(key)) {
-            compare(moment, soFar, start, end, flaws);
-            moment.clear();
-          }
-          moment.put(key, count);
-          soFar.put(key, count);
-        });
-    compare(moment, soFar, start, end, flaws);
-    return flaws;
-  }
-
+  /** Compares the writes that a cut lacks with those that it has. */
   private Flaws inspect(Map<String, Integer> cut, long start, long end) {
     Flaws flaws = new Flaws();
-    compare(cut, cut, start, end, flaws);
-    return flaws;
-  }
-
-  /** Compares the writes that some cells lack with those that the cut has. */
-  private void compare(
-      Map<String, Integer> cells, Map<String, Integer> cut, long start, long end, Flaws flaws) {
     Map<Long, Call> firstLacking =
         new HashMap<>(); // For each node, the first to return of the calls that it lacks.
-    cells.forEach(
+    cut.forEach(
         (key, count) -> {
           Ledger ledger = ledgers.of(key);
           if (count > ledger.ids.length || ledger.begun[count] > end) {
@@ -198,6 +144,7 @@ record MomentChecks(
           }
         });
     firstLacking.values().forEach(lacking -> findLater(cut, lacking, flaws));
+    return flaws;
   }
 
   /** Looks for a write in the cut that began after one which it lacks had returned. */

@@ -93,7 +93,7 @@ public final class SelfTest {
           new Lie("clean", "node", "(read unlocked own0 -1) \\d+", "$1 7"),
           new Lie("recent", "node", "(read unlocked own0 -1) \\d+", "$1 0"),
           new Lie("moment", "node", "(cut call .*hot0):\\d+", "$1:1"),
-          // After its node's last answer a rendering has no seal, and still must not go back.
+          // A rendering must not go back, even after its node's last answer.
           new Lie(
               "moment",
               "node",
@@ -146,7 +146,7 @@ public final class SelfTest {
           new Lie("restored-tokens", "restored", "(ledger own0 true) \\d+", "$1 1"),
           denial("deltas", "free"),
           denial("greedy", "free"),
-          // A fault beside a rendering excuses nothing while the stripes answer its node.
+          // A fault beside a rendering excuses nothing.
           new Lie(
               "moment",
               "node",
@@ -163,7 +163,7 @@ public final class SelfTest {
               "node",
               "(cut rendering (\\d+) (\\d+) .*shown3):\\d+(.*)",
               "$1:0$4\ninside shown3 $2\noutside shown3 $2 $3"),
-          // Nor does one exposed block, since the rendering runs again.
+          // Nor does one exposed block.
           new Lie(
               "moment",
               "node",

@@ -20,7 +20,7 @@ final class Renderings {
   /** All their blocks are exposed, and they are busy. */
   static final List<String> MIXED = List.of("roam2", "group0", "group1", "own6");
 
-  /** Few of their blocks are exposed, so that few renderings have an excuse. */
+  /** Few of their blocks are exposed, so that few renderings run again. */
   static final List<String> SHOWN = List.of("shown0", "shown1", "shown2", "shown3");
 
   private static final Logger REPETITIONS = Logger.getLogger("io.oneheap.renderings");
