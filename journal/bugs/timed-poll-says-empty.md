@@ -14,7 +14,7 @@
 At first the call overran even if the queue was empty, so a leader's idle loop stood still. A timed call whose thread has a lock on an absent stripe therefore looks first on another strand.
 If there is nothing to do, that answer rests on no lock. An untimed call does not look, so that it still throws at `oneheap.timeout`.
 
-**Open, as `timed-poll-outwaits-limit`:** a poll behind an undecided put could take an older element, but the queue has one lock, which that batch keeps.
+**Left, as [`timed-poll-outwaits-limit`](timed-poll-outwaits-limit.md):** a poll behind an undecided put could take an older element, but the queue has one lock, which that batch keeps.
 And a poll that finds an element must publish its thread's writes with it, so it needs their stripe.
 
 ## A stripe that had just answered counted as silent (fixed)

@@ -15,13 +15,10 @@ import java.util.function.BiConsumer;
 final class ContainerChecks {
   private final Record record;
   private final Verdicts verdicts;
-  private final List<Window> away, unserved;
 
   ContainerChecks(Record record, Verdicts verdicts) {
     this.record = record;
     this.verdicts = verdicts;
-    away = Window.away(record);
-    unserved = Window.unserved(record);
   }
 
   void check() {
@@ -49,17 +46,10 @@ final class ContainerChecks {
     return poll.failed() && poll.answer.word(4).equals("empty");
   }
 
-  /** Only in an outage of the queue's own stripe may a timed poll return null with items there. */
-  private boolean inOutage(Call poll, long stripe) {
-    return away.stream().anyMatch(w -> w.excuses(poll.node, stripe, poll.start, poll.end))
-        || unserved.stream()
-            .anyMatch(w -> w.concerns(poll.node, stripe) && w.overlap(poll.start, poll.end) >= 0);
-  }
-
   private void checkStocked(int stripe) {
     List<Window> outages = Window.scoped(record, "refuse");
     for (Call poll : record.callsOn("stocked" + stripe)) {
-      if (poll.answer == null || inOutage(poll, stripe)) {
+      if (poll.answer == null) {
         continue;
       }
       verdicts.that("polled", !isEmpty(poll), "the queue is never empty", poll);
@@ -139,7 +129,6 @@ final class ContainerChecks {
   private void checkOrder(String queue, Set<Long> out, Map<Long, Call> takers) {
     Timeline staysUntil =
         new Timeline(); // For each item, from when it was in, the earliest that it left.
-    long stripe = Long.parseLong(queue.substring("queue".length())) % record.stripes;
     for (Call call : record.callsOn(queue)) {
       if (call.ok() && out.contains(call.id)) {
         staysUntil.add(call.end, takers.containsKey(call.id) ? takers.get(call.id).start : NEVER);
@@ -153,7 +142,7 @@ final class ContainerChecks {
             staysUntil.maxBefore(call.start) <= taker.end,
             "it overtook an earlier item",
             call);
-      } else if (isEmpty(call) && !inOutage(call, stripe)) {
+      } else if (isEmpty(call)) {
         verdicts.that(
             "queued",
             staysUntil.maxBefore(call.start) <= call.end,

@@ -52,9 +52,11 @@ final class ExceptionChecks {
         "nothing in the run causes this",
         threw);
     if (timedOut && !threw.toString().matches(".*(moment|snapshot had to).*")) {
+      // A timed call throws after 3 s of silence, which begins a little before the fault.
+      long least = threw.toString().contains("this call's time limit") ? 2 * SECOND : TIMEOUT;
       verdicts.that(
           "timeout",
-          causes.stream().anyMatch(w -> end - w.from() >= TIMEOUT),
+          causes.stream().anyMatch(w -> end - w.from() >= least),
           end,
           "too soon",
           threw);

@@ -233,6 +233,11 @@ public final class LookUps {
         });
   }
 
+  /** See {@link NodeCore#awaitStalledBatches}. */
+  public void awaitStalledBatches(Strand strand) {
+    runner.blockUntil(() -> core.awaitStalledBatches(strand));
+  }
+
   public boolean hasLockOnAbsentStripe(Strand strand) {
     return !core.memberships().areServing(strand.holds.stripes());
   }

@@ -24,6 +24,9 @@ public final class Batch {
   /** The stripe that the batch lies wholly on, or {@link #SEVERAL}. */
   public final int stripe;
 
+  /** The set of the stripes that take part. */
+  public long stripes;
+
   /** Its number on that stripe, unless it {@link #isTurnedAway}. */
   public final long number;
 

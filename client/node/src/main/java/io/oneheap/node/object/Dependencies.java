@@ -92,6 +92,15 @@ public final class Dependencies {
     return index < batches.length && batches[index] == batch;
   }
 
+  /** Returns the set of the stripes that the unsettled batches need. */
+  public long unsettledStripes() {
+    long stripes = 0;
+    for (Batch batch : batches) {
+      stripes |= batch.isSettled() ? 0 : batch.stripes;
+    }
+    return stripes;
+  }
+
   public @Nullable Batch newestUnsettled() {
     for (int i = batches.length - 1; i >= 0; i--) {
       if (!batches[i].isSettled()) {

@@ -25,6 +25,12 @@ public final class Patience {
    */
   public boolean triesLock;
 
+  /**
+   * Whether giving up would be taken for an answer, such as "the queue is empty". In an outage such
+   * a call fails at its limit, as any other does at the node's.
+   */
+  public boolean needsAnswer;
+
   private final long startNanos;
   private final long limitNanos;
   private final boolean interruptible;
@@ -50,7 +56,9 @@ public final class Patience {
 
   /** Returns the same for another strand of the thread, which does a part of the call. */
   public Patience on(Strand other) {
-    return new Patience(other, stripes, startNanos, limitNanos, interruptible);
+    Patience part = new Patience(other, stripes, startNanos, limitNanos, interruptible);
+    part.needsAnswer = needsAnswer;
+    return part;
   }
 
   public void interrupt() {

@@ -121,7 +121,7 @@ public final class SectionChecks {
     } else if (stalls.givesUp(strand)) {
       throw stalls.giveUp(strand);
     } else if (!stalls.mayWait(strand)) {
-      throw fail(strand, Failures.unavailable(why()));
+      throw fail(strand, Failures.unavailable(why(strand)));
     }
     return done;
   }
@@ -156,10 +156,21 @@ public final class SectionChecks {
   public String why() {
     return memberships.isLeaving()
         ? "This node has left the heap."
-        : "No server has served this node for "
-            + timeLimit.toMillis()
-            + " ms ("
-            + memberships.describe()
-            + "). Service returns by itself when enough servers do.";
+        : unserved("for " + timeLimit.toMillis() + " ms");
+  }
+
+  /** Does {@link #why()} for a call that may have a limit of its own. */
+  public String why(Strand strand) {
+    return stalls.hasNoAnswer(strand) && !memberships.isLeaving()
+        ? unserved("within this call's time limit")
+        : why();
+  }
+
+  private String unserved(String howLong) {
+    return "No server has served this node "
+        + howLong
+        + " ("
+        + memberships.describe()
+        + "). Service returns by itself when enough servers do.";
   }
 }

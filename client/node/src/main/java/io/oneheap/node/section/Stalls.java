@@ -22,6 +22,9 @@ import java.util.function.LongSupplier;
 public final class Stalls {
   private static final int TICKS_BETWEEN_LOOKS = 4;
 
+  /** Longer than a dead node keeps its locks, and than a live holder takes to be seen. */
+  private static final long NO_HOLDER_NANOS = 2 * Lease.AWAY_NANOS;
+
   private final List<Strand> stalled = new ArrayList<>();
   private final Memberships memberships;
   private final LongSupplier clock;
@@ -98,14 +101,23 @@ public final class Stalls {
             .filter(Stalls::isQueued)
             .forEach(each -> lookForHolder.accept(each.waiter));
       }
+      stalled.forEach(this::excuseFailover);
       stalled.stream().filter(each -> isOverdue(each) || givesUp(each)).forEach(Strand::wake);
+    }
+  }
+
+  /** No holder of a lock can be seen while its stripe is not serving. */
+  private void excuseFailover(Strand strand) {
+    Patience patience = strand.stall.patience;
+    if (patience != null && patience.needsAnswer && !memberships.areServing(patience.stripes)) {
+      strand.waiter.holderSeenNanos = clock.getAsLong();
     }
   }
 
   /**
    * Returns whether a call's {@link Patience} has ended. Its limit counts only in an outage, so
    * that what is free is taken however short the limit is. Another stripe's outage is no reason to
-   * say that a queue is empty, or that a free lock is in use.
+   * say that a free lock is in use.
    */
   public boolean givesUp(Strand strand) {
     Patience patience = strand.stall.patience;
@@ -114,9 +126,35 @@ public final class Stalls {
     }
     long now = clock.getAsLong();
     boolean isStuck = strand.stall.waiting && now - strand.stall.sinceNanos >= Lease.AWAY_NANOS;
-    boolean isBehindUser = patience.triesLock && isStuck && isQueued(strand);
-    boolean inOutage = isAnyAway(isBehindUser ? memberships.everyStripe() : patience.stripes);
+    boolean inOutage =
+        patience.triesLock
+            ? isAnyDown(isStuck && isQueued(strand) ? memberships.everyStripe() : patience.stripes)
+            : !patience.needsAnswer && isAnyAway(patience.stripes);
     return patience.isInterrupted() || (inOutage && patience.isPastLimit(now));
+  }
+
+  /**
+   * Returns whether a timed call has reached its limit, and an outage keeps its answer from it. A
+   * lock that nobody uses and that is not granted is kept for a batch, which may need any stripe.
+   */
+  boolean hasNoAnswer(Strand strand) {
+    Patience patience = strand.stall.patience;
+    if (patience == null || !patience.needsAnswer || patience.hasWritten()) {
+      return false;
+    }
+    long now = clock.getAsLong();
+    long needed =
+        patience.stripes | strand.holds.stripes() | strand.dependencies.unsettledStripes();
+    if (strand.section.owed != null) {
+      needed |= strand.section.owed.unsettledStripes();
+    }
+    boolean isKept = isQueued(strand) && now - strand.waiter.holderSeenNanos >= NO_HOLDER_NANOS;
+    return patience.isPastLimit(now) && isAnyDown(isKept ? memberships.everyStripe() : needed);
+  }
+
+  /** Returns whether any of these stripes has been away for longer than a failover. */
+  private boolean isAnyDown(long stripes) {
+    return (stripes & memberships.everyStripe() & ~memberships.leasedOrFailingOver()) != 0;
   }
 
   /** Ends a call that {@link #givesUp}. Returns what to throw. */
@@ -136,7 +174,9 @@ public final class Stalls {
   }
 
   private boolean isOverdue(Strand strand) {
-    if (!isQueued(strand)) {
+    if (hasNoAnswer(strand)) {
+      return true;
+    } else if (!isQueued(strand)) {
       return isOverdue(strand.stall.sinceNanos);
     }
     long own =

@@ -150,12 +150,23 @@ final class Gauge implements Assembly {
         Mode.WRITE,
         onlyAdds,
         () -> {
+          awaitStalledBatches();
           if (possible.getAsBoolean()) {
             return change.get();
           }
           value(); // Makes the copy clean again, so that the next attempt only reads.
           return null;
         });
+  }
+
+  /** A timed call waits for those before its change, since afterwards it could not give up. */
+  private void awaitStalledBatches() {
+    if (handle != null) {
+      Strand strand = Shared.node().strand();
+      if (strand.stall.patience != null && strand.stall.patience.hasLimit()) {
+        Shared.node().lookUps.awaitStalledBatches(strand);
+      }
+    }
   }
 
   /** Tests what a call waits for. The condition does its own {@link #read}. */
@@ -302,7 +313,7 @@ final class Gauge implements Assembly {
     return Unwinding.releasing(release, work);
   }
 
-  /** Makes an attempt, and returns null if an interrupt or an outage cuts it short. */
+  /** Makes an attempt, and returns null if an interrupt cuts it short. */
   <T> @Nullable T attempt(Supplier<@Nullable T> attempt, TimeLimit limit) {
     Handle shared = attached;
     return shared == null
@@ -315,7 +326,11 @@ final class Gauge implements Assembly {
     if (attached != null) {
       Handle shared = settle();
       Strand watcher = Shared.node().newStrand();
-      return limit.run(watcher, shared, () -> Shared.node().read(watcher, shared));
+      try {
+        return limit.run(watcher, shared, () -> Shared.node().read(watcher, shared));
+      } catch (HeapException e) {
+        throw failCallersSection(e);
+      }
     }
     local.lock();
     try {
@@ -329,7 +344,11 @@ final class Gauge implements Assembly {
   @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
   void awaitChange(Object version, long limitNanos) throws InterruptedException {
     if (version instanceof Slots seen) {
-      Shared.node().awaitChange(Shared.node().newStrand(), settle(), seen, limitNanos);
+      try {
+        Shared.node().awaitChange(Shared.node().newStrand(), settle(), seen, limitNanos);
+      } catch (HeapException e) {
+        throw failCallersSection(e);
+      }
       return;
     }
     local.lock();
@@ -344,6 +363,11 @@ final class Gauge implements Assembly {
     } finally {
       local.unlock();
     }
+  }
+
+  /** The exception of a watching strand says that the thread's changes are dropped. */
+  private static HeapException failCallersSection(HeapException cause) {
+    return Shared.node().fail(Shared.node().strand(), cause);
   }
 
   /** Returns the handle of a gauge that is being shared, once that is complete. */

@@ -37,13 +37,22 @@ record TimeLimit(long startNanos, long limitNanos, boolean interruptible) {
     return interruptible ? wait.run() : TimedCalls.despiteInterrupts(wait);
   }
 
-  /** Does {@link TimedCalls#run} for work on a shared object. */
+  /** Does {@link TimedCalls#run} for work on a shared object. An outage throws at the limit. */
   <T, E extends Exception> @Nullable T run(Strand strand, Handle object, TimedCalls.Work<T, E> work)
       throws E {
-    return TimedCalls.run(strand, patience(strand, stripeOf(object)), work);
+    Patience patience = patience(strand, stripeOf(object));
+    patience.needsAnswer = true;
+    return TimedCalls.run(strand, patience, work);
   }
 
-  /** Does {@link #run} for an attempt on a lock, and returns whether it was taken. */
+  /** Reads an object apart from the thread's locks. Returns false if its stripe is away. */
+  static boolean isServed(Handle object) {
+    Strand reader = Shared.node().newStrand();
+    Patience patience = of(0).patience(reader, stripeOf(object));
+    return TimedCalls.run(reader, patience, () -> Shared.node().read(reader, object)) != null;
+  }
+
+  /** Returns whether an attempt takes a lock. An outage makes that false at the limit. */
   <E extends Exception> boolean tryLock(Handle lock, TimedCalls.Work<Boolean, E> attempt) throws E {
     Strand strand = Shared.node().strand();
     Patience patience = patience(strand, stripeOf(lock));

@@ -71,7 +71,8 @@ final class WaitingLine {
     } else if (limit.limitNanos() == Waiters.FOREVER) {
       front.lockInterruptibly();
     } else if (!front.tryLock(limit.leftNanos(), TimeUnit.NANOSECONDS)) {
-      return null;
+      // The first may be stalled by an outage, and so not know that there is nothing.
+      return front.isFair() ? null : watchApart(attempt, limit);
     }
     try {
       result = limit.await(() -> watch(attempt, limit, true));
@@ -155,7 +156,7 @@ final class WaitingLine {
   private boolean hasStalled() {
     return mayStall()
         && gauge.attempt(this::readUnlessStalled, TimeLimit.of(0)) == null
-        && gauge.version(TimeLimit.of(0)) != null;
+        && TimeLimit.isServed(gauge.settle());
   }
 
   private @Nullable Boolean readUnlessStalled() {

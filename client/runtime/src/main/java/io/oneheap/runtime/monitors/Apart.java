@@ -18,7 +18,7 @@ final class Apart {
 
   private Apart() {}
 
-  /** Returns null if an interrupt or an outage ends the program's timed call. */
+  /** Returns null if the program's timed call gives up. */
   static <T, E extends Exception> @Nullable T run(Strand strand, Step<T, E> step) throws E {
     Node node = Shared.node();
     Patience patience = node.strand().stall.patience;

@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 
 /** Checks that calls fail only when a fault gives them cause, and stop when it must stop them. */
 record FaultCheck(History history, Verdicts verdicts) {
+  /** A timed call throws after 3 s of silence, which begins a little before the fault. */
+  private static final long SILENCE_MICROS = 2_000_000;
+
   void run() {
     for (Call call : history.calls()) {
       if (call.kind() == Kind.WAIT && call.returned()) {
@@ -47,10 +50,12 @@ record FaultCheck(History history, Verdicts verdicts) {
   private boolean excuses(Fault fault, Call call) {
     long sinceMicros = Math.min(fault.span().fromMicros(), call.span().fromMicros());
     long waitedMicros = call.span().untilMicros() - sinceMicros;
+    long timeoutMicros = TimeUnit.MICROSECONDS.convert(history.timeout());
+    boolean isTimed = call.kind() == Kind.TAKE || call.kind() == Kind.OFFER;
     return switch (call.outcome()) {
       case LEASE_EXPIRED, REFUSED -> true;
-      case UNAVAILABLE, OUTCOME_UNKNOWN ->
-          waitedMicros >= TimeUnit.MICROSECONDS.convert(history.timeout());
+      case UNAVAILABLE -> waitedMicros >= (isTimed ? SILENCE_MICROS : timeoutMicros);
+      case OUTCOME_UNKNOWN -> waitedMicros >= timeoutMicros;
       case RETURNED, UNFINISHED, ABANDONED, OVERFLOWED, COLLECTED, UNEXPECTED -> false;
     };
   }
@@ -69,20 +74,11 @@ record FaultCheck(History history, Verdicts verdicts) {
         meets(fault, history.layout().stripesReadBy(call))
             && beganMicros >= blackout.fromMicros() + Checker.LEASE_MICROS
             && call.returned()
-            && !ranOut(call)
             && call.span().untilMicros() < blackout.untilMicros();
     verdicts.expect(
         Promise.REFUSING,
         !saved && !servedPastLease,
         () -> call + " was served during " + blackout + " us: " + fault.description());
-  }
-
-  /** A timed poll says "nothing" at its limit once its stripe is silent, and has read nothing. */
-  private static boolean ranOut(Call call) {
-    return call.kind() == Kind.TAKE
-        && call.seen().get(0).writer() == Call.NOBODY
-        && call.span().untilMicros() - call.span().fromMicros()
-            >= TimeUnit.MICROSECONDS.convert(Kind.QUEUE_LIMIT);
   }
 
   /** Returns whether a call that used these stripes certainly needed one that was blacked out. */

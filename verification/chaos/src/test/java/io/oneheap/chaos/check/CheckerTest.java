@@ -470,22 +470,25 @@ class CheckerTest {
   }
 
   @Test
-  void aTimedPollThatGivesUpEarlyWithNoStripeHasBeenServed() {
+  void aTimedPollThatFindsNothingWithNoStripeHasBeenServed() {
     story.blackOut(1);
     story.pass(Duration.ofSeconds(3));
-    story.takeNothing(1, Kind.QUEUE_LIMIT.dividedBy(2));
+    story.takeNothing(1, Kind.QUEUE_LIMIT);
     assertBroken(Promise.REFUSING);
   }
 
   @Test
-  void aTimedPollMayRunOutWithNoStripe_butNotTake() {
-    Step offer = story.offer(2);
+  void aTimedPollMayThrowOnceItsStripeIsAway() {
     story.blackOut(1);
-    story.pass(Duration.ofSeconds(3));
-    story.takeNothing(1, Kind.QUEUE_LIMIT);
+    story.takeNothing(1, Duration.ofSeconds(3)).ending(Outcome.UNAVAILABLE);
     assertBroken();
-    story.take(1, offer);
-    assertBroken(Promise.REFUSING);
+  }
+
+  @Test
+  void butNotAsSoonAsItFallsSilent() {
+    story.blackOut(1);
+    story.takeNothing(1, Kind.QUEUE_LIMIT).ending(Outcome.UNAVAILABLE);
+    assertBroken(Promise.QUIET);
   }
 
   @Test

@@ -66,6 +66,8 @@ class OutageIT {
   private static ReentrantReadWriteLock readWrite;
   private static BlockingQueue<String> jobs;
   private static Semaphore permits;
+  private static Semaphore fairPermits;
+  private static Semaphore leasedPermits;
   private static CountDownLatch done;
 
   @Test
@@ -77,6 +79,8 @@ class OutageIT {
           readWrite = heap.root("readWrite", () -> new ReentrantReadWriteLock());
           jobs = heap.root("jobs", () -> new LinkedBlockingQueue<>(List.of("job")));
           permits = heap.root("permits", () -> new Semaphore(1));
+          fairPermits = heap.root("fair permits", () -> new Semaphore(1, true));
+          leasedPermits = heap.permits("leased", 1);
           done = heap.root("done", () -> new CountDownLatch(1));
         });
     cluster.servers().servers().forEach(LocalServer::freeze);
@@ -88,10 +92,12 @@ class OutageIT {
           assertThat(lock.tryLock(50, MILLISECONDS)).isFalse();
           assertThat(readWrite.writeLock().tryLock()).isFalse();
           assertThat(readWrite.readLock().tryLock(50, MILLISECONDS)).isFalse();
-          assertThat(jobs.poll(50, MILLISECONDS)).isNull();
-          assertThat(jobs.offer("late", 50, MILLISECONDS)).isFalse();
-          assertThat(permits.tryAcquire(50, MILLISECONDS)).isFalse();
-          assertThat(done.await(50, MILLISECONDS)).isFalse();
+          assertRefused(() -> jobs.poll(50, MILLISECONDS));
+          assertRefused(() -> jobs.offer("late", 50, MILLISECONDS));
+          assertRefused(() -> permits.tryAcquire(50, MILLISECONDS));
+          assertRefused(() -> fairPermits.tryAcquire(50, MILLISECONDS));
+          assertRefused(() -> leasedPermits.tryAcquire(50, MILLISECONDS));
+          assertRefused(() -> done.await(50, MILLISECONDS));
           assertEndsOnInterrupt(jobs::take);
           assertEndsOnInterrupt(() -> jobs.put("late"));
           assertEndsOnInterrupt(permits::acquire);
@@ -106,6 +112,12 @@ class OutageIT {
           assertThat(permits.availablePermits()).isOne();
           assertThat(lock.isLocked()).isFalse();
         });
+  }
+
+  private static void assertRefused(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOf(HeapUnavailableException.class)
+        .hasMessageContaining("this call's time limit");
   }
 
   private static void assertEndsOnInterrupt(ThrowingCallable call) {

@@ -2,8 +2,10 @@ package io.oneheap.systemtests.faults;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.PartlySavedException;
 import io.oneheap.cluster.Await;
@@ -24,7 +26,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Threads take from a queue, a semaphore or a lock on one stripe while another is away. */
 class TakersInOutageIT {
@@ -35,7 +38,7 @@ class TakersInOutageIT {
   }
 
   @Test
-  void aTimedCallThatAnotherStripeHoldsUpStillTakesWhatIsThere() {
+  void aTimedCallThatAnotherStripeHoldsUpNeverSaysThatNothingIsThere() {
     TestNode node = cluster.node();
     node.run(heap -> Homes.on(heap, 0, "jobs", () -> new LinkedBlockingQueue<>(List.of(1, 2, 3))));
     List<Pending<Boolean>> calls = new ArrayList<>();
@@ -112,28 +115,41 @@ class TakersInOutageIT {
     Cue.awaitFrom(node, leader, "answered");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "timed-poll-outwaits-limit: a queue stays locked until its last batch is decided",
-      withExceptions = AssertionError.class)
-  void aTimedPollGoesOnBehindAPutWhoseBatchNeedsAnAbsentStripe() {
-    TestNode node = cluster.node();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTimedPollThrowsBehindAPutWhoseBatchNeedsAnAbsentStripe_andTakesNothing(boolean sameNode) {
+    TestNode node = cluster.node("-Doneheap.timeout=120s");
+    TestNode poller = sameNode ? node : cluster.node("-Doneheap.timeout=60s");
     node.run(heap -> Homes.on(heap, 0, "jobs", () -> new LinkedBlockingQueue<>(List.of(1))));
-    Cue.awaitFrom(node, node.submit(heap -> succeeds(heap, "put")), "put");
+    poller.run(TakersInOutageIT::jobs);
+    Pending<Boolean> put = node.submit(heap -> succeeds(heap, "put"));
+    Cue.awaitFrom(node, put, "put");
+    long batches = node.call(heap -> heap.statistics().batches());
     var stalled = cluster.servers().active(2);
     stalled.freeze();
     try {
-      node.run(heap -> Cue.give("frozen"));
-      Await.sleep(Duration.ofSeconds(1));
-      Pending<Boolean> poll = node.submit(heap -> jobs(heap).poll(1, MILLISECONDS) != null);
-
-      assertThat(Await.within(Duration.ofSeconds(4), poll::isDone) && poll.get()).isTrue();
+      node.run(
+          heap -> {
+            Cue.give("frozen");
+            assertThat(
+                    Await.within(
+                        Duration.ofMinutes(1), () -> heap.statistics().batches() > batches))
+                .isTrue();
+          });
+      Await.sleep(Duration.ofSeconds(4)); // A lease.
+      poller.run(
+          heap ->
+              assertThatThrownBy(() -> jobs(heap).poll(1, MILLISECONDS))
+                  .isInstanceOf(HeapUnavailableException.class)
+                  .hasMessageContaining("this call's time limit"));
     } finally {
       stalled.thaw();
     }
+    put.get();
+    poller.run(heap -> assertThat(jobs(heap).peek()).isOne());
   }
 
-  /** Returns false only if the call says so. Losing the outer lock with its lease is no answer. */
+  /** Returns false only if the call says so. An exception is no answer. */
   private static boolean succeeds(Heap heap, String call) throws InterruptedException {
     BlockingQueue<Integer> jobs = jobs(heap);
     Semaphore permits = Homes.on(heap, 0, "permits", () -> new Semaphore(1));
@@ -156,7 +172,7 @@ class TakersInOutageIT {
               default -> jobs.poll(1, MILLISECONDS) != null;
             };
       }
-    } catch (LeaseExpiredException | PartlySavedException e) {
+    } catch (LeaseExpiredException | HeapUnavailableException | PartlySavedException e) {
       return answer;
     }
     return answer;

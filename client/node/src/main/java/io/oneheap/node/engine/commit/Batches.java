@@ -253,6 +253,7 @@ public final class Batches {
     int home = homeOf(encoded.stripes());
     Batch batch =
         new Batch(++published, home, home == Batch.SEVERAL ? 0 : windows.get(home).nextNumber());
+    batch.stripes = encoded.stripes();
     batch.writeLocks = encoded.writeLocks;
     batch.isRun = encoded.callers != null;
     recent.published(batch);

@@ -27,6 +27,7 @@ import io.oneheap.node.engine.sections.ObjectAccess;
 import io.oneheap.node.engine.sections.Sections;
 import io.oneheap.node.engine.tasks.TaskMoments;
 import io.oneheap.node.engine.tasks.TaskOrder;
+import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Ticks;
@@ -205,6 +206,17 @@ public final class NodeCore {
   /** Completes once the lease behind a held lock is good, and throws if the lock is lost. */
   public boolean confirmHold(Strand strand, Handle handle) {
     return strand.shipped != null || checks.finish(strand, checks.isStillHeld(strand, handle));
+  }
+
+  /** Completes unless a batch of the strand's would follow one that may need a silent stripe. */
+  public boolean awaitStalledBatches(Strand strand) {
+    Batch awaited = strand.shipped == null ? strand.dependencies.newestUnsettled() : null;
+    if (awaited == null || memberships.areAnswering(strand.dependencies.unsettledStripes())) {
+      return checks.finish(strand, true);
+    }
+    checks.throwIfFailed(strand);
+    awaited.wakeWhenSettled(strand.waiter);
+    return checks.finish(strand, false);
   }
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */

@@ -376,7 +376,13 @@ public final class Memberships {
 
   /** Returns whether every stripe serves, and none has fallen silent within its lease. */
   public boolean areAllAnswering() {
-    return areServing(everyStripe()) && all().stream().allMatch(each -> each.link.isAnswering());
+    return areAnswering(everyStripe());
+  }
+
+  /** Does {@link #areAllAnswering} for a set of stripes. */
+  public boolean areAnswering(long stripes) {
+    return areServing(stripes)
+        && all().stream().allMatch(each -> (stripes & each.bit()) == 0 || each.link.isAnswering());
   }
 
   public boolean hasAnyLease() {

@@ -319,8 +319,8 @@ public final class Sections {
     if (newest != null) {
       failure =
           strand.section.published
-              ? Failures.outcomeUnknown(checks.why())
-              : Failures.unavailable(checks.why());
+              ? Failures.outcomeUnknown(checks.why(strand))
+              : Failures.unavailable(checks.why(strand));
     } else if (failure != null && !strand.section.published) {
       failure = SectionChecks.dependencyFailed(failure);
     }
