@@ -17,10 +17,10 @@ public final class TimedCalls {
 
   /**
    * Returns the work's result, or null if its patience ends. If an interrupt ended it, the thread's
-   * flag is set.
+   * flag is set. Work with no patience goes on, even inside a call that has one.
    */
   public static <T, E extends Exception> @Nullable T run(
-      Strand strand, Patience patience, Work<T, E> work) throws E {
+      Strand strand, @Nullable Patience patience, Work<T, E> work) throws E {
     if (strand.shipped != null || strand.body() != null) {
       return work.run(); // It is another thread's call, and never waits for long.
     }
@@ -31,7 +31,7 @@ public final class TimedCalls {
       strand.stall.patience = patience;
       return work.run();
     } catch (Patience.Ended ended) {
-      if (patience.isInterrupted()) {
+      if (patience != null && patience.isInterrupted()) {
         Thread.currentThread().interrupt();
       }
       return null;

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.node.host.TimedCalls;
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.host.StackRoom;
@@ -73,7 +74,14 @@ public final class Additions {
 
   private static void make(Strand strand, List<Addition> additions) {
     if (strand.holdsWriteLock()) { // Otherwise its section has been dropped.
-      orFailSection(strand, () -> makeInOneBatch(strand, additions));
+      // They have returned, so the limit or interrupt of the call that makes them does not end them.
+      TimedCalls.run(
+          strand,
+          null,
+          () -> {
+            orFailSection(strand, () -> makeInOneBatch(strand, additions));
+            return true;
+          });
     }
   }
 
