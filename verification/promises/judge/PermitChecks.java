@@ -1,7 +1,5 @@
 package promises.judge;
 
-import static promises.judge.Record.TIMEOUT;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,15 +9,14 @@ import java.util.stream.Collectors;
 record PermitChecks(Record record, Verdicts verdicts) {
   void check() {
     record.all("permit").stream()
-        // A release that has waited out the timeout returns without knowing if its permit was lost.
-        .filter(hold -> hold.number(4) - hold.number(3) < TIMEOUT)
         .sorted(Comparator.comparingLong(hold -> hold.number(2)))
         .collect(Collectors.groupingBy(hold -> hold.number(1)))
         .forEach(this::check);
     for (Line lost : record.all("lost-permit")) {
       boolean warns =
-          lost.word(1).equals("PartlySavedException")
-              && lost.word(2).equals("LeaseExpiredException");
+          lost.word(1).equals("OutcomeUnknownException")
+              || lost.word(1).equals("PartlySavedException")
+                  && lost.word(2).equals("LeaseExpiredException");
       verdicts.that("truthful", warns, lost.number(3), "work under it may be saved", lost);
     }
   }

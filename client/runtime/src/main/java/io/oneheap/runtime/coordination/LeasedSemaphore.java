@@ -102,16 +102,12 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
     begin(permits);
     Node node = Shared.node();
     Strand strand = node.strand();
-    boolean wereLive;
     try {
       if (strand.holdsWriteLock() && !strand.isAtomic() && !strand.isInSnapshot()) {
         node.commitListeners.save(strand); // The next holder must see the thread's writes.
       }
     } finally {
-      wereLive = ledger.giveBack(permits);
-    }
-    if (!wereLive) {
-      throw node.fail(strand, Failures.permitsLost(name));
+      ledger.giveBack(permits);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.oneheap.runtime.monitors;
 
+import io.oneheap.node.section.Failures;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.BatchRefusedException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.oneheap.HeapException;
@@ -126,18 +129,36 @@ public final class PermitLedger {
     }
   }
 
-  /** Gives permits back. Returns false if any of them had ended with a lease. */
-  @SuppressWarnings("EmptyCatch")
-  public boolean giveBack(int permits) {
+  /**
+   * Gives permits back. Throws, and fails the thread's section, if any of them has ended with a
+   * lease, or may have. The keeper saves what this could not.
+   */
+  public void giveBack(int permits) {
     List<PermitAccount> debited = debit(permits);
+    HeapException failure = null;
     try {
       if (!debited.stream().allMatch(PermitAccount::hasEnded)) {
         locked(this::settle);
       }
     } catch (HeapException e) {
-      // The account has it, and the keeper will save it.
+      failure = e;
     }
-    return debited.stream().noneMatch(PermitAccount::hasEnded);
+    if (debited.stream().anyMatch(PermitAccount::hasEnded)) {
+      throw node.fail(node.strand(), Failures.permitsLost(name));
+    } else if (failure != null && !(failure instanceof BatchRefusedException)) {
+      throw node.fail(node.strand(), unconfirmed(failure)); // A refusal shows that the lease lasts.
+    }
+  }
+
+  private HeapException unconfirmed(HeapException cause) {
+    HeapException told =
+        new OutcomeUnknownException(
+            ("No server has confirmed the release of permits of \"%s\". This node's lease may have"
+                    + " ended while it held them, and other nodes may have had them since. They need"
+                    + " no further release. Look before repeating the work.")
+                .formatted(name));
+    told.initCause(cause);
+    return told;
   }
 
   /**

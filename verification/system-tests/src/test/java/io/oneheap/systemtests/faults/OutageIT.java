@@ -114,6 +114,21 @@ class OutageIT {
         });
   }
 
+  @Test
+  void aPermitsReleaseThatNoServerConfirmsThrows_andIsSavedLater() {
+    TestNode node = cluster.node("-Doneheap.timeout=5s");
+    node.run(heap -> heap.permits("checkout", 1).acquire());
+    cluster.servers().servers().forEach(LocalServer::kill);
+    node.run(
+        heap ->
+            assertThatThrownBy(heap.permits("checkout", 1)::release)
+                .isInstanceOf(OutcomeUnknownException.class)
+                .hasMessageContaining("\"checkout\""));
+
+    cluster.servers().startAll();
+    cluster.node().run(heap -> heap.permits("checkout", 1).acquire());
+  }
+
   private static void assertRefused(ThrowingCallable call) {
     assertThatThrownBy(call)
         .isInstanceOf(HeapUnavailableException.class)
