@@ -100,6 +100,11 @@ public final class Signals {
     tell(strand, place, wakes, strand.hasDrafts());
   }
 
+  /** Precedes a signal by which the program may wake a worker, whose saves would outlast a failure. */
+  public void setOffWork() {
+    current.get().noteWorkSetOff();
+  }
+
   /** Precedes notifying a monitor or a condition, whose waiter also sees the writes that follow. */
   public void notifyAt(int place) {
     Strand strand = current.get();

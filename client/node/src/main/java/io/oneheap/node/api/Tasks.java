@@ -99,9 +99,7 @@ public final class Tasks {
     Strand strand = current.get();
     if ((strand.holds.count() > 0 || strand.isTask())
         && linksOf(item).stream().noneMatch(link -> link.unfinished().counts(item))) {
-      Stream.concat(Stream.of(strand), strand.parents.strands().stream())
-          .filter(sender -> sender.holds.count() > 0)
-          .forEach(sender -> sender.section.hasQueued = true);
+      strand.noteWorkSetOff();
     }
   }
 

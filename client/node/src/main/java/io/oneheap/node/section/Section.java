@@ -40,8 +40,8 @@ public final class Section {
   /** Whether any of the section's work is saved, or a task's may be. See {@link Failures#in}. */
   public boolean hasSaved;
 
-  /** Whether it has queued an item for a worker. Nothing marks the end of that work. */
-  public volatile boolean hasQueued;
+  /** Whether it has queued an item or woken a worker. Nothing marks the end of that work. */
+  public volatile boolean hasSetOffWork;
 
   /** Set while the section has tasks. */
   volatile @Nullable UnfinishedTasks tasks;
@@ -62,6 +62,7 @@ public final class Section {
   /** Returns whether repeating the section could do some of its work twice. */
   public boolean maySave() {
     UnfinishedTasks all = tasks;
-    return (all != null && all.any()) || hasQueued || hasSaved; // A task saves before it finishes.
+    // A task saves before it finishes.
+    return (all != null && all.any()) || hasSetOffWork || hasSaved;
   }
 }

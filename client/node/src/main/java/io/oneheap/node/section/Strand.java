@@ -1,5 +1,6 @@
 package io.oneheap.node.section;
 
+import java.util.stream.Stream;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Edit;
@@ -174,6 +175,13 @@ public final class Strand {
   public void noteSaved() {
     section.hasSaved |= holds.count() > 0;
     warnParents();
+  }
+
+  /** Notes that a worker may go on to save for the strand's section, or for its parents'. */
+  public void noteWorkSetOff() {
+    Stream.concat(Stream.of(this), parents.strands().stream())
+        .filter(sender -> sender.holds.count() > 0)
+        .forEach(sender -> sender.section.hasSetOffWork = true);
   }
 
   /** Tells the sections whose task this is that its work is saved, or may be. */

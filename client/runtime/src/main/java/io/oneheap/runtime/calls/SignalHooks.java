@@ -24,11 +24,18 @@ public final class SignalHooks {
     joined = signals;
   }
 
-  /**
-   * Precedes setting a volatile field, an atomic or a future, for which a thread may be waiting.
-   */
+  /** Precedes the application's write to a volatile field, an atomic or a synchronizer. */
   public static void writing(@Nullable Object place) {
-    tell(place, true);
+    Signals signals = joined;
+    if (signals != null && signals.mayTell() && isUnshared(place)) {
+      signals.setOffWork();
+      signals.tell(System.identityHashCode(place), true);
+    }
+  }
+
+  /** Precedes giving any future its outcome, which is how most tasks end. */
+  static void completing(Object future) {
+    tell(future, true);
   }
 
   /** Precedes adding to a counter or leaving an explicit lock, as unrelated threads do too. */

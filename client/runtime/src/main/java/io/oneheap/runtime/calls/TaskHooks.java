@@ -112,7 +112,7 @@ public final class TaskHooks {
   public static void completing(Object future) {
     Tasks tasks = joined;
     if (tasks != null) {
-      SignalHooks.writing(future);
+      SignalHooks.completing(future);
       tasks.completing(future);
     }
   }
@@ -149,9 +149,12 @@ public final class TaskHooks {
     if (tasks == null || !tasks.signals.mayTell()) {
       return;
     }
-    if (!tasks.borrowings().hasTaken(semaphore, semaphore) && semaphore.availablePermits() <= 0) {
+    if (tasks.borrowings().hasTaken(semaphore, semaphore)) {
+      SignalHooks.passing(semaphore);
+    } else if (semaphore.availablePermits() <= 0) {
       tell(semaphore);
     } else {
+      tasks.signals.setOffWork(); // Its worker may have a backlog.
       SignalHooks.passing(semaphore);
     }
   }

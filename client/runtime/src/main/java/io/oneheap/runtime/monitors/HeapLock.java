@@ -332,7 +332,7 @@ public final class HeapLock {
     // A wait parts a block from its tasks, so any of them may save unseen.
     boolean saves =
         section.hasSaved
-            || section.hasQueued
+            || section.hasSetOffWork
             || node.strand().hasDrafts()
             || node.strand().asParent != null;
     Handle generation = waiters.join();

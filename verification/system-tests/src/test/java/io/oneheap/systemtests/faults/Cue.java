@@ -6,24 +6,29 @@ import io.oneheap.junit.TestNode;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Lets tasks on one node wait for each other, without the heap. */
+/**
+ * Lets tasks on one node wait for each other, without the heap. A cue is a counter, since a block
+ * that opens a latch counts as having set off work.
+ */
 final class Cue {
-  private static final Map<String, CountDownLatch> CUES = new ConcurrentHashMap<>();
+  private static final Map<String, AtomicInteger> CUES = new ConcurrentHashMap<>();
 
   private Cue() {}
 
   static void give(String name) {
-    latch(name).countDown();
+    times(name).incrementAndGet();
   }
 
   static boolean isGiven(String name) {
-    return latch(name).getCount() == 0;
+    return times(name).get() > 0;
   }
 
   static void await(String name) throws InterruptedException {
-    latch(name).await();
+    while (!isGiven(name)) {
+      Thread.sleep(1);
+    }
   }
 
   /** Waits in the test's JVM until a task gives this cue. Throws what the task threw before. */
@@ -37,7 +42,7 @@ final class Cue {
     }
   }
 
-  private static CountDownLatch latch(String name) {
-    return CUES.computeIfAbsent(name, unused -> new CountDownLatch(1));
+  private static AtomicInteger times(String name) {
+    return CUES.computeIfAbsent(name, unused -> new AtomicInteger());
   }
 }

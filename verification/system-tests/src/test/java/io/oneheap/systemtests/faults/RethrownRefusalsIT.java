@@ -1,5 +1,10 @@
 package io.oneheap.systemtests.faults;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.CountDownLatch;
+import io.oneheap.Heap;
 import static java.util.concurrent.ForkJoinPool.defaultForkJoinWorkerThreadFactory;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -125,6 +130,53 @@ class RethrownRefusalsIT {
         heap ->
             assertThat(failAheadOfATask(heap.root("late " + kind, Order::new), kind))
                 .isInstanceOf(LaterBatchRefusedException.class));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"latch", "semaphore", "backlog", "flag", "atomic", "promise"})
+  void soDoesASignalThatMayWakeAWorker(String kind) {
+    node.run(
+        heap -> assertThat(failAfter(heap, kind)).isInstanceOf(LaterBatchRefusedException.class));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"counter", "borrowed permit", "log line"})
+  void whatWakesNobodyDoesNot(String kind) {
+    node.run(
+        heap -> assertThat(failAfter(heap, kind)).isExactlyInstanceOf(BatchRefusedException.class));
+  }
+
+  static final class Flag {
+    volatile boolean isSet;
+  }
+
+  private static Throwable failAfter(Heap heap, String kind) {
+    Order order = heap.root("signal " + kind, Order::new);
+    return catchThrowable(
+        () -> {
+          synchronized (order) {
+            signal(kind);
+            debitAndReserve(order, false);
+          }
+        });
+  }
+
+  private static void signal(String kind) {
+    switch (kind) {
+      case "latch" -> new CountDownLatch(1).countDown();
+      case "semaphore" -> new Semaphore(0).release();
+      case "backlog" -> new Semaphore(3).release();
+      case "flag" -> new Flag().isSet = true;
+      case "atomic" -> new AtomicBoolean().set(true);
+      case "promise" -> new CompletableFuture<>().complete(true);
+      case "counter" -> new AtomicInteger().incrementAndGet();
+      case "log line" -> System.getLogger("orders").log(System.Logger.Level.INFO, "Booking");
+      default -> {
+        Semaphore permits = new Semaphore(1);
+        permits.acquireUninterruptibly();
+        permits.release();
+      }
+    }
   }
 
   /** A limit: that is an effect outside the heap, as a message through a socket is. */

@@ -76,8 +76,8 @@ public final class TaskOrder {
       strand.asParent.end();
       strand.asParent = null;
     }
-    if (strand.section.hasQueued) {
-      strand.section.hasQueued = false;
+    if (strand.section.hasSetOffWork) {
+      strand.section.hasSetOffWork = false;
     }
     strand.drafts.endSignalled(null);
   }
