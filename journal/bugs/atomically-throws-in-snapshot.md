@@ -5,4 +5,4 @@
 - **Fix:** a snapshot skips that step.
 - **Test:** the case `verification/cases/fixed/atomically-throws-in-snapshot`.
 - **Cost:** none known.
-- **Left:** `fencingToken` in a snapshot still throws, since no lock is held there.
+- **Not changed:** `fencingToken` throws for a lock that was taken inside a snapshot, since that keeps nobody out. Its message now says so.

@@ -5,4 +5,5 @@
 - **Fix:** leaving one of the program's read locks publishes too, if the thread wrote under it. Writers already wait for the batches that a reader depends on. The runtime's own read locks publish nothing, as before.
 - **Test:** the case `verification/cases/fixed/read-unlock-saves-nothing`.
 - **Cost:** such a release waits for a save, and splits its outer block as an inner write lock does.
-- **Left:** in `heap.atomically` and in a shipped section, such a read lock is still left before the batch is saved. That was read in the code, and not run. An atomic body that kept the read lock could not go on to take the write lock.
+- **Elsewhere:** `heap.atomically` and a shipped section left such a read lock before their batch was saved. Both now keep it, which `WritesUnderReadLocksIT` shows.
+- **Left:** an atomic body that goes on to ask for the write lock first lets the read lock go, or two such bodies would deadlock. A writer that gets in between misses the body's writes.

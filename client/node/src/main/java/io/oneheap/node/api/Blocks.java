@@ -87,6 +87,16 @@ public final class Blocks {
     }
   }
 
+  /** Precedes taking a write lock. A body that had kept its read lock would wait for itself. */
+  public void beforeWriteLock(Strand strand, Handle lock) {
+    if (strand.shipped == null
+        && strand.holds.kept.contains(lock)
+        && strand.holds.require(lock).mode == Mode.READ
+        && strand.depth(lock) == 0) {
+      runner.run(() -> core.leaveKept(strand, lock));
+    }
+  }
+
   public boolean hasDraftOf(Strand strand, Handle object) {
     return runner.call(() -> strand.drafts.get(object) != null);
   }

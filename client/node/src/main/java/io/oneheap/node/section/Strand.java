@@ -127,10 +127,14 @@ public final class Strand {
    * if it is the program's, whose next writer must see what was written under it.
    */
   public boolean hasWrittenUnder(Hold hold) {
-    boolean wrote = writes.count() != hold.writesBefore;
     return hold.mode == Mode.WRITE
-        ? wrote || holds.writeCount() == 1
-        : wrote && hold.isPrograms && holds.writeCount() > 0 && hasDrafts() && !isAtomic();
+        ? writes.count() != hold.writesBefore || holds.writeCount() == 1
+        : owesWritesTo(hold) && holds.writeCount() > 0 && hasDrafts();
+  }
+
+  /** Returns whether the strand has written under a lock of the program's. */
+  public boolean owesWritesTo(Hold hold) {
+    return hold.isPrograms && writes.count() != hold.writesBefore;
   }
 
   public boolean holds(Handle handle) {

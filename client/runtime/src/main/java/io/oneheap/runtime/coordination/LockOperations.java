@@ -55,6 +55,7 @@ public final class LockOperations {
       } else {
         first.add(lock.outermost());
         if (!lock.outermost().equals(lock.handle())) {
+          node.blocks.beforeWriteLock(node.strand(), lock.handle());
           gates.put(lock.handle(), lock.outermost());
         }
       }
@@ -80,6 +81,10 @@ public final class LockOperations {
     LockCore core = coreOf(held);
     if (lock != null && core != null && core.inUse() == null) {
       return core.handover().fencingToken();
+    } else if (lock != null && !node.strand().holds(lock.handle()) && node.strand().isInSnapshot()) {
+      throw new IllegalMonitorStateException(
+          "Locks inside a snapshot keep nobody out, and so have no fencing token. Take the lock"
+              + " before the snapshot starts.");
     } else if (lock == null || !node.strand().holds(lock.handle())) {
       throw new IllegalMonitorStateException(
           "A fencing token needs a shared lock, but this "

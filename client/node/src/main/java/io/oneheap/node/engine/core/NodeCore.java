@@ -219,6 +219,11 @@ public final class NodeCore {
     return checks.finish(strand, false);
   }
 
+  /** See {@link Sections#leaveKept}. */
+  public void leaveKept(Strand strand, Handle handle) {
+    sections.leaveKept(strand, handle);
+  }
+
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
     if (strand.holds(handle) || strand.isInSnapshot() || strand.body() != null) {

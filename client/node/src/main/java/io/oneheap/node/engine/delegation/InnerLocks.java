@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 /**
  * The locks that shipped bodies take. A body never waits for one: it is trapped instead. The
  * executor keeps a write lock until the run that used it has a result, so that no other thread ever
- * depends on a run.
+ * depends on a run. So it does a read lock under which a body has written.
  */
 public final class InnerLocks {
   /** A body that takes longer may be waiting for another thread. */
@@ -77,7 +77,13 @@ public final class InnerLocks {
     if (body.callersMode(lock) != Mode.NONE || (!covered && body.isInside(lock))) {
       throw trapped(strand, "asks to write under a read lock");
     } else if (hold != null && !covered) {
+      if (strand.owesWritesTo(hold)) {
+        throw trapped(strand, "asks for a write lock after writing under its read lock");
+      }
       exit(strand, hold);
+    } else if (hold != null && isOnlyRead(strand, hold)) { // Another strand may have fetched it.
+      hold.isPrograms = strand.mayOnlyRead;
+      hold.writesBefore = strand.writes().count();
     }
     boolean taken = (hold != null && covered) ? reuse(hold) : enter(strand, lock, mode);
     if (taken) {
@@ -109,12 +115,16 @@ public final class InnerLocks {
     }
     Hold hold = strand.holds.on(lock);
     if (hold != null
-        && hold.mode == Mode.READ
+        && isOnlyRead(strand, hold)
         && !body.isInside(lock)
         && strand.speculation == null) {
       exit(strand, hold);
     }
     return true;
+  }
+
+  private static boolean isOnlyRead(Strand strand, Hold hold) {
+    return hold.mode == Mode.READ && !strand.owesWritesTo(hold);
   }
 
   /** Takes over the lock that was got for a call while it was set aside. */
@@ -136,7 +146,7 @@ public final class InnerLocks {
     for (int i = holds.size() - 1; i > 0; i--) { // The first is the hot lock.
       Hold hold = holds.get(i);
       hold.keptFor = hold.keptFor == null ? newest : hold.keptFor;
-      if (hold.keptFor == null || hold.keptFor.isSettled() || hold.mode == Mode.READ) {
+      if (hold.keptFor == null || hold.keptFor.isSettled() || isOnlyRead(strand, hold)) {
         exit(strand, hold);
       }
     }

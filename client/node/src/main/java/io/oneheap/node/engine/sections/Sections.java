@@ -138,7 +138,7 @@ public final class Sections {
         hold.depth--;
         return true;
       }
-      if (mayHaveWritten && hold.mode == Mode.WRITE && strand.isAtomic()) {
+      if (mayHaveWritten && strand.isAtomic() && mayPublishAt(strand, hold)) {
         strand.holds.kept.add(handle);
         return true;
       }
@@ -168,8 +168,17 @@ public final class Sections {
    * An enclosing lock's release vouches for what was read under a read lock that publishes nothing.
    */
   private static boolean vouches(Strand strand, Hold hold, boolean mayHaveWritten) {
-    return (mayHaveWritten && (hold.mode == Mode.WRITE || strand.hasWrittenUnder(hold)))
-        || strand.holds.count() == 1;
+    return (mayHaveWritten && mayPublishAt(strand, hold)) || strand.holds.count() == 1;
+  }
+
+  private static boolean mayPublishAt(Strand strand, Hold hold) {
+    return hold.mode == Mode.WRITE || strand.hasWrittenUnder(hold);
+  }
+
+  /** Lets go of a read lock that an atomic body has left and kept, and publishes nothing. */
+  public void leaveKept(Strand strand, Handle handle) {
+    strand.holds.kept.remove(handle);
+    locks.exit(strand, strand.holds.require(handle));
   }
 
   /**
