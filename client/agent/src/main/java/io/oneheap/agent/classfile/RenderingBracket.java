@@ -36,20 +36,20 @@ public final class RenderingBracket {
 
   private RenderingBracket() {}
 
-  /** Tells whether a rendering takes only objects and returns its output, and so can run again. */
-  private static boolean returnsItsOutput(MethodNode method) {
-    return Code.isReference(Type.getReturnType(method.desc))
-        && Arrays.stream(Type.getArgumentTypes(method.desc)).allMatch(Code::isReference);
-  }
-
   /** Brackets a rendering. See {@link CallMoments#leaveRendering}. */
   public static void weave(String owner, MethodNode method, InsnList enter) {
-    if (!returnsItsOutput(method)) {
+    Type result = Type.getReturnType(method.desc);
+    boolean takesObjects =
+        Arrays.stream(Type.getArgumentTypes(method.desc)).allMatch(Code::isReference);
+    if (takesObjects && result.equals(Type.VOID_TYPE)) {
+      weaveStreamed(owner, method, enter);
+      return;
+    } else if (!takesObjects || !Code.isReference(result)) {
       Bracket.weave(method, enter);
       return;
     }
     weaveRepeatable(
-        owner,
+        describeCall(owner, method),
         method,
         enter,
         (call, cell) ->
@@ -60,11 +60,25 @@ public final class RenderingBracket {
                 castResult(method)));
   }
 
+  private static void weaveStreamed(String owner, MethodNode method, InsnList enter) {
+    InsnList marked = describeCall(owner, method);
+    marked.add(Code.hook(CallMoments.class, "markOutput", CALL, CALL));
+    weaveRepeatable(
+        marked,
+        method,
+        enter,
+        (call, cell) ->
+            Code.listOf(
+                call.load(),
+                cell.load(),
+                Code.hook(CallMoments.class, "leaveStreamed", Type.VOID_TYPE, CALL, CELL)));
+  }
+
   /** Takes code that does {@link CallMoments#inOneMoment}, given the variable with the call. */
   public static void weaveInJdk(
       String owner, MethodNode method, InsnList enter, Function<Temporary, InsnList> inOneMoment) {
     weaveRepeatable(
-        owner,
+        describeCall(owner, method),
         method,
         enter,
         (call, cell) -> {
@@ -78,12 +92,11 @@ public final class RenderingBracket {
   }
 
   private static void weaveRepeatable(
-      String owner,
+      InsnList entry,
       MethodNode method,
       InsnList enter,
       BiFunction<Temporary, Temporary, InsnList> leave) {
     Temporary call = Temporary.inEveryFrame(method, CALL);
-    InsnList entry = describeCall(owner, method);
     entry.add(call.store());
     entry.add(enter);
     List<TryCatchBlockNode> exits = new ArrayList<>();

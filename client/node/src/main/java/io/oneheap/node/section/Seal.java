@@ -57,6 +57,9 @@ public final class Seal {
 
   private boolean hasUnprovedBody;
 
+  /** Whether any output has left the renderer's own buffer. */
+  public boolean hasWrittenOut;
+
   private final boolean[] inRendering;
   private State state = State.BROKEN;
   private int uses;
@@ -77,6 +80,7 @@ public final class Seal {
     moments = 0;
     passedLock = 0;
     hasUnprovedBody = false;
+    hasWrittenOut = false;
     isSplitByFault = false;
     habit = null;
     condition = null;

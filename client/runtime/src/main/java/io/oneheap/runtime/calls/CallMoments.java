@@ -1,5 +1,6 @@
 package io.oneheap.runtime.calls;
 
+import static java.util.Objects.requireNonNull;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.NotedReads;
@@ -114,10 +115,30 @@ public final class CallMoments {
   /** Returns an outermost rendering's result, or that of a further run if it has two moments. */
   public static @Nullable Object inOneMoment(@Nullable Object result, @Nullable Object[] call)
       throws Throwable {
+    return isSplit() ? RepeatedRenderings.ofResult(call).repeat(result) : result;
+  }
+
+  /** Precedes a rendering that returns nothing. Its result is for {@link #leaveStreamed}. */
+  public static @Nullable Object[] markOutput(@Nullable Object[] call) {
+    boolean mayRunAgain = node != null && Seals.unbroken() == null && call.length > 3;
+    return new @Nullable Object[] {
+      call, mayRunAgain ? OutputMark.before(requireNonNull(call[1]), call[2]) : null
+    };
+  }
+
+  /** Does {@link #leaveRendering} for such a rendering. */
+  public static void leaveStreamed(@Nullable Object[] marked, boolean @Nullable [] cell)
+      throws Throwable {
+    if (cell != null && isSplit()) {
+      RepeatedRenderings.ofStream((Object[]) requireNonNull(marked[0]), (OutputMark) marked[1])
+          .repeat(null);
+    }
+    leave(cell);
+  }
+
+  private static boolean isSplit() {
     Seal seal = Seals.unbroken();
-    return seal != null && (seal.isSplitByFault() || seal.avoidableSplits() > 0)
-        ? RepeatedRenderings.repeat(ThreadReads.view(), call, result)
-        : result;
+    return seal != null && (seal.isSplitByFault() || seal.avoidableSplits() > 0);
   }
 
   /** Runs one of the runtime's own methods as a call on a shared object. */

@@ -1,5 +1,8 @@
 package io.oneheap.runtime.calls;
 
+import io.oneheap.runtime.sharing.ThreadReads;
+import io.oneheap.runtime.sharing.Shared;
+import java.lang.System.Logger.Level;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapUnavailableException;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a sealed rendering again if it has read more than one moment. Nobody can tell, since it has
- * changed nothing, and its output is all in a result that is dropped.
+ * changed nothing, and its output is all in a result or a buffer that is dropped.
  */
 final class RepeatedRenderings {
   private static final System.Logger LOG = System.getLogger("io.oneheap.renderings");
@@ -24,26 +27,54 @@ final class RepeatedRenderings {
   /** Beside several locks whose exposed blocks never pause, no run might keep its moment. */
   private static final int MAX_FURTHER_SPLITS = 8;
 
-  private RepeatedRenderings() {}
+  private final ReadView view = ThreadReads.view();
+  private final Seal seal = view.seal;
+  private final String signature;
+  private final List<@Nullable Object> arguments;
+
+  /** What it renders, or null if its output cannot be taken back. */
+  private final @Nullable Object top;
+
+  /** Where its output begins, if it returns none. */
+  private final @Nullable OutputMark start;
+
+  private RepeatedRenderings(
+      @Nullable Object[] call, @Nullable Object top, @Nullable OutputMark start) {
+    signature = (String) requireNonNull(call[0]);
+    arguments = Arrays.asList(call).subList(1, call.length);
+    this.top = top;
+    this.start = start;
+  }
+
+  /** Takes a call that renders its first argument, or else its receiver. */
+  static RepeatedRenderings ofResult(@Nullable Object[] call) {
+    return new RepeatedRenderings(call, call[call.length == 2 ? 1 : 2], null);
+  }
+
+  /** Takes a call that, if it has a mark, renders the argument after its generator. */
+  static RepeatedRenderings ofStream(@Nullable Object[] call, @Nullable OutputMark start) {
+    return new RepeatedRenderings(call, start == null ? null : call[3], start);
+  }
 
   /** Returns a later result, or the first if a repetition could be noticed. */
-  static @Nullable Object repeat(ReadView view, @Nullable Object[] call, @Nullable Object first)
-      throws Throwable {
-    List<@Nullable Object> arguments = Arrays.asList(call).subList(1, call.length);
-    Object top = arguments.get(arguments.size() == 1 ? 0 : 1);
+  @Nullable Object repeat(@Nullable Object first) throws Throwable {
     if (top == null || !view.hasLocksOfRenderingsCaller() || !PlainData.mayBeRenderedTwice(top)) {
-      return first;
+      return unlessSplitByFault(first);
     }
     MethodHandle method;
     try {
-      method = find((String) requireNonNull(call[0]), requireNonNull(arguments.get(0)));
+      method = find(signature, requireNonNull(arguments.get(0)));
     } catch (IllegalAccessException inClosedModule) {
-      return first;
+      return unlessSplitByFault(first);
     }
-    Seal seal = view.seal;
-    for (int splits = 0; !seal.isSplitByFault(); splits += seal.avoidableSplits()) {
-      if (splits >= MAX_FURTHER_SPLITS) {
-        return first;
+    OutputMark endOfFirst = start == null ? null : start.withOutputSince();
+    for (int splits = 0; seal.isSplitByFault() || splits < MAX_FURTHER_SPLITS; ) {
+      if (!takeOutputBack()) {
+        return unlessSplitByFault(null);
+      } else if (seal.isSplitByFault()) {
+        view.dropRendering();
+        LOG.log(Level.DEBUG, "A rendering starts again, since a fault ended its moment");
+        return method.invokeWithArguments(arguments);
       }
       // The last moment was taken under the lock that needed it, so that lock splits no more.
       seal.runAgain(view.isOpen());
@@ -53,15 +84,42 @@ final class RepeatedRenderings {
           return result;
         }
       } catch (HeapUnavailableException e) {
-        if (seal.isUnbroken() && !view.isUnderLock()) {
-          return first; // The failed run has left no trace, and has failed no section.
+        if (!seal.isUnbroken() || view.isUnderLock() || hasLeftBuffer()) {
+          throw e;
         }
-        throw e;
+        break; // The failed run has left no trace, and has failed no section.
       }
+      splits += seal.avoidableSplits();
     }
-    view.dropRendering();
-    LOG.log(System.Logger.Level.DEBUG, "A rendering starts again, since a fault ended its moment");
-    return method.invokeWithArguments(arguments);
+    if (endOfFirst != null && !hasLeftBuffer()) {
+      endOfFirst.restore();
+    }
+    return first;
+  }
+
+  private boolean hasLeftBuffer() {
+    return start != null && seal.hasWrittenOut;
+  }
+
+  private boolean takeOutputBack() {
+    if (start != null && !hasLeftBuffer()) {
+      start.restore();
+    }
+    return !hasLeftBuffer();
+  }
+
+  /** With no fault, one JVM could print the same, and an ordinary page must not fail. */
+  private @Nullable Object unlessSplitByFault(@Nullable Object output) {
+    if (seal.isSplitByFault()) {
+      throw Shared.node()
+          .fail(
+              Shared.node().strand(),
+              new HeapUnavailableException(
+                  "A failover, a lost connection or a lost node has ended this rendering's moment,"
+                      + " and it cannot start again by itself. Drop its output, and repeat it. To"
+                      + " avoid this, render in heap.snapshot."));
+    }
+    return output;
   }
 
   /** Finds just the method that ran, and no override that may have called it. */

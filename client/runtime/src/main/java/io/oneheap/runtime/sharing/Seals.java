@@ -108,8 +108,12 @@ public final class Seals {
 
   /** Precedes a renderer's output, which may wait for whoever reads it. */
   public static void writingTo(@Nullable Object target) {
-    if (hasAnyBegun && target != null && !STAYS_INSIDE.get(target.getClass())) {
-      breakOpen();
+    Seal seal = unbroken();
+    if (seal != null && target != null) {
+      seal.hasWrittenOut = true;
+      if (!STAYS_INSIDE.get(target.getClass())) {
+        seal.breakOpen();
+      }
     }
   }
 

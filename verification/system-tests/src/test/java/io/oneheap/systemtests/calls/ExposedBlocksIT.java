@@ -1,5 +1,16 @@
 package io.oneheap.systemtests.calls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
+import tools.jackson.databind.json.JsonMapper;
+import java.util.concurrent.Callable;
+import java.util.Arrays;
+import java.util.Map;
+import java.io.OutputStreamWriter;
+import java.io.BufferedOutputStream;
+import java.io.OutputStream;
+import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -394,22 +405,103 @@ class ExposedBlocksIT {
         });
   }
 
+  /** Ways to write JSON to a stream. */
+  enum Streamed {
+    WRITER,
+    BYTES,
+    PRETTY,
+    PART_OF_A_DOCUMENT,
+    WITH_IDS,
+    JACKSON_3,
+    PART_IN_JACKSON_3;
+
+    String render(Show show) throws IOException {
+      var bytes = new ByteArrayOutputStream();
+      OutputStream out = new BufferedOutputStream(bytes);
+      ObjectMapper mapper = new ObjectMapper();
+      switch (this) {
+        case WRITER -> mapper.writeValue(new OutputStreamWriter(out, UTF_8), show);
+        case BYTES -> mapper.writerFor(Show.class).writeValue(mapper.createGenerator(out), show);
+        case PRETTY -> mapper.writerWithDefaultPrettyPrinter().writeValue(out, Map.of("a", show));
+        case PART_OF_A_DOCUMENT -> {
+          try (var document = mapper.createGenerator(out)) {
+            document.writeStartObject();
+            document.writeObjectField("show", show);
+            document.writeNumberField("price", 5);
+          }
+        }
+        case WITH_IDS -> mapper.writeValue(out, new Listing(show));
+        case JACKSON_3 -> new JsonMapper().writeValue(out, List.of(show));
+        case PART_IN_JACKSON_3 -> {
+          try (var document = new JsonMapper().createGenerator(out)) {
+            document.writeStartObject().writeName("show");
+            new JsonMapper().writeValue(document, show);
+            document.writeNumberProperty("price", 5);
+          }
+        }
+      }
+      out.flush();
+      return bytes.toString(UTF_8);
+    }
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+  record Listing(Show show) {}
+
+  @ParameterizedTest
+  @EnumSource
+  void aStreamedRenderingShowsOneMomentBesideAnExposedBlock(Streamed way) {
+    node.run(
+        heap -> {
+          Show show = fresh(heap, Plain::new);
+          assertThat(besideAnExposedSale(show, () -> way.render(show)))
+              .contains(AFTER_THE_SALE)
+              .isEqualTo(way.render(show));
+        });
+  }
+
   @Test
   @ExpectedToFail(
-      value = "sealed-rendering-splits: what is in a stream cannot be taken back",
+      value = "sealed-rendering-splits: what has left Jackson's buffer cannot be taken back",
       withExceptions = AssertionError.class)
-  void aStreamedRenderingShowsOneMomentBesideAnExposedBlock() {
-    String text =
-        node.call(
-            heap -> {
-              Show show = fresh(heap, Plain::new);
-              Announcer sale = exposedIn(show, show::sell);
-              Job<String> rendering = Job.start(() -> streamed(show)).awaitIn(".readSold");
-              sale.mayGoOn = true;
-              return rendering.get();
-            });
+  void soDoesALongOne() {
+    assertThat(node.call(ExposedBlocksIT::renderAfterALongText))
+        .containsAnyOf(BEFORE_THE_SALE, AFTER_THE_SALE);
+  }
 
-    assertThat(text).containsAnyOf(BEFORE_THE_SALE, AFTER_THE_SALE);
+  @Test
+  void aLongOneIsWrittenOnce() {
+    assertThat(node.call(ExposedBlocksIT::renderAfterALongText)).matches("\\[\"x{20000}\",[^x]*]");
+  }
+
+  private static String renderAfterALongText(Heap heap) throws Exception {
+    Show show = fresh(heap, Plain::new);
+    return besideAnExposedSale(show, () -> streamed(List.of("x".repeat(20_000), show)));
+  }
+
+  private static String besideAnExposedSale(Show show, Callable<String> render) throws Exception {
+    Announcer sale = exposedIn(show, show::sell);
+    Job<String> rendering = Job.start(render).awaitIn(".readSold");
+    sale.mayGoOn = true;
+    return rendering.get();
+  }
+
+  @Test
+  void aSecondRunShowsNoPartOfABlockThatBeganDuringTheFirst() {
+    node.run(
+        heap -> {
+          Halves halves = heap.root("second run", Halves::new);
+          Show show = fresh(heap, Plain::new);
+          Announcer sale = exposedIn(show, show::sell);
+          Job<String> text =
+              Job.start(() -> Arrays.toString(new Object[] {halves, show})).awaitIn(".readSold");
+          Pause between = new Pause();
+          Job.run(() -> halves.advance(between)).awaitIn("Pause.pass");
+          sale.mayGoOn = true;
+          text.awaitIn(".readBoth");
+          between.isOver = true;
+          assertThat(text.get()).containsAnyOf(": 0 0,", ": 1 1,");
+        });
   }
 
   @Test
@@ -447,9 +539,9 @@ class ExposedBlocksIT {
     return block;
   }
 
-  private static String streamed(Show show) throws IOException {
+  private static String streamed(Object top) throws IOException {
     StringWriter out = new StringWriter();
-    new ObjectMapper().writeValue(out, show);
+    new ObjectMapper().writeValue(out, top);
     return out.toString();
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.calls;
 
+import io.oneheap.HeapUnavailableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,7 +82,7 @@ class RenderingsInFaultsIT {
             return counting.toString();
           }
         }),
-    ONCE_STREAM(
+    STREAM(
         (heap, show) -> {
           StringWriter out = new StringWriter();
           new ObjectMapper().writeValue(out, show);
@@ -107,22 +108,19 @@ class RenderingsInFaultsIT {
 
   @ParameterizedTest
   @EnumSource(names = "ONCE_.*", mode = EnumSource.Mode.MATCH_NONE)
-  void oneThatReturnsItsOutputShowsOneMoment(Way way) {
+  void oneThatCanStartAgainShowsOneMoment(Way way) {
     assertPrints(way, ONE_MOMENT);
   }
 
   @Test
-  void oneThatChangesSomethingRunsOnce() {
-    assertPrints(Way.ONCE_ITERATOR, "100 ");
-    assertPrints(Way.ONCE_UNSHARED_COUNTER, "time 1: ");
-    assertPrints(Way.ONCE_SHARED_COUNTER, "time 1: ");
+  void oneThatCannotThrows() {
+    assertPrints(Way.ONCE_ITERATOR, "cannot start again");
+    assertPrints(Way.ONCE_UNSHARED_COUNTER, "cannot start again");
   }
 
-  /** A limit: see docs/reference/limits.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void oneThatWritesToAStreamShowsOneMoment() {
-    assertPrints(Way.ONCE_STREAM, ONE_MOMENT);
+  void oneThatWritesIsNotSealed_andRunsOnce() {
+    assertPrints(Way.ONCE_SHARED_COUNTER, "time 1: ");
   }
 
   private static void assertPrints(Way way, String pattern) {
@@ -150,8 +148,16 @@ class RenderingsInFaultsIT {
   private static void startAll(Heap heap, Show show) {
     gate = Pause.holding(show.gate);
     for (Way way : Way.values()) {
-      Job<String> job = Job.start(() -> way.renderer.render(heap, show));
+      Job<String> job = Job.start(() -> outputOrRefusal(way, heap, show));
       JOBS.put(way, job.awaitIn(".readFree").awaitIn(".sleepForLock"));
+    }
+  }
+
+  private static String outputOrRefusal(Way way, Heap heap, Show show) throws Exception {
+    try {
+      return way.renderer.render(heap, show);
+    } catch (HeapUnavailableException e) {
+      return e.getMessage();
     }
   }
 

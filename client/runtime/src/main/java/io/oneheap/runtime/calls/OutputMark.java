@@ -1,0 +1,102 @@
+package io.oneheap.runtime.calls;
+
+import io.oneheap.runtime.jvm.JdkInternals;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place in Jackson's JSON output, between two values. Its generators hold output back in a
+ * buffer, so they can return to such a place until they first write that out.
+ */
+final class OutputMark {
+  private static final Set<String> GENERATORS =
+      Set.of("UTF8JsonGenerator", "WriterBasedJsonGenerator");
+
+  private static final ClassValue<Map<String, Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Field> computeValue(Class<?> type) {
+          Map<String, Field> byName = new HashMap<>();
+          for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+            for (Field field : owner.getDeclaredFields()) {
+              byName.putIfAbsent(field.getName(), field);
+            }
+          }
+          return byName;
+        }
+      };
+
+  private record Saved(Object owner, Field field, @Nullable Object value) {}
+
+  private final Object provider;
+  private final Object generator;
+  private final List<Saved> saved = new ArrayList<>();
+  private boolean hasEveryField = true;
+
+  private OutputMark(Object provider, Object generator) {
+    this.provider = provider;
+    this.generator = generator;
+    save(generator, "_outputTail");
+    boolean isJackson2 = FIELDS.get(generator.getClass()).containsKey("_writeContext");
+    Object context = save(generator, isJackson2 ? "_writeContext" : "_streamWriteContext");
+    if (context != null) { // It decides what separates this value from the last.
+      save(context, "_index");
+      save(context, "_gotName");
+    }
+  }
+
+  /** Marks where a provider is about to write. Returns null if that could not be taken back. */
+  static @Nullable OutputMark before(Object provider, @Nullable Object generator) {
+    if (generator == null || !GENERATORS.contains(generator.getClass().getSimpleName())) {
+      return null;
+    }
+    OutputMark mark = new OutputMark(provider, generator);
+    // An object that has had an id would be written as that id alone.
+    boolean hasNoIds =
+        mark.save(provider, "_seenObjectIds") == null
+            && mark.save(provider, "_objectIdGenerators") == null;
+    return hasNoIds && mark.hasEveryField ? mark : null;
+  }
+
+  /** Marks where the same generator is now, with a copy of what it has written. */
+  OutputMark withOutputSince() {
+    OutputMark end = new OutputMark(provider, generator);
+    end.save(generator, "_outputBuffer");
+    return end;
+  }
+
+  void restore() {
+    for (Saved each : saved) {
+      // A buffer is lent to the generator, which must give that very array back.
+      Object present = JdkInternals.get(each.owner, each.field);
+      if (each.value instanceof byte[] bytes && present != null) {
+        System.arraycopy(bytes, 0, present, 0, bytes.length);
+      } else if (each.value instanceof char[] chars && present != null) {
+        System.arraycopy(chars, 0, present, 0, chars.length);
+      } else {
+        JdkInternals.set(each.owner, each.field, each.value);
+      }
+    }
+  }
+
+  private @Nullable Object save(Object owner, String name) {
+    Field field = FIELDS.get(owner.getClass()).get(name);
+    if (field == null) {
+      hasEveryField = false;
+      return null;
+    }
+    Object value = JdkInternals.get(owner, field);
+    if (value instanceof byte[] bytes) {
+      value = bytes.clone();
+    } else if (value instanceof char[] chars) {
+      value = chars.clone();
+    }
+    saved.add(new Saved(owner, field, value));
+    return value;
+  }
+}
