@@ -100,7 +100,9 @@ public final class Signals {
     tell(strand, place, wakes, strand.hasDrafts());
   }
 
-  /** Precedes a signal by which the program may wake a worker, whose saves would outlast a failure. */
+  /**
+   * Precedes a signal by which the program may wake a worker, whose saves would outlast a failure.
+   */
   public void setOffWork() {
     current.get().noteWorkSetOff();
   }

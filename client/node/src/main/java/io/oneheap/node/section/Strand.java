@@ -1,6 +1,5 @@
 package io.oneheap.node.section;
 
-import java.util.stream.Stream;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Edit;
@@ -12,6 +11,7 @@ import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Shipment;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

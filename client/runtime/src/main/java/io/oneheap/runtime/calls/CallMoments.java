@@ -1,6 +1,7 @@
 package io.oneheap.runtime.calls;
 
 import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.NotedReads;

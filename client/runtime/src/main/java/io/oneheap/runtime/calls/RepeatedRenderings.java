@@ -1,8 +1,5 @@
 package io.oneheap.runtime.calls;
 
-import io.oneheap.runtime.sharing.ThreadReads;
-import io.oneheap.runtime.sharing.Shared;
-import java.lang.System.Logger.Level;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapUnavailableException;
@@ -10,6 +7,9 @@ import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Seal;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.sharing.PlainData;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.ThreadReads;
+import java.lang.System.Logger.Level;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.oneheap.node.api.Node;
 import io.oneheap.node.host.TimedCalls;
-import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.PermitLedger;
 import io.oneheap.runtime.monitors.Waiters;

@@ -81,7 +81,9 @@ public final class LockOperations {
     LockCore core = coreOf(held);
     if (lock != null && core != null && core.inUse() == null) {
       return core.handover().fencingToken();
-    } else if (lock != null && !node.strand().holds(lock.handle()) && node.strand().isInSnapshot()) {
+    } else if (lock != null
+        && !node.strand().holds(lock.handle())
+        && node.strand().isInSnapshot()) {
       throw new IllegalMonitorStateException(
           "Locks inside a snapshot keep nobody out, and so have no fencing token. Take the lock"
               + " before the snapshot starts.");

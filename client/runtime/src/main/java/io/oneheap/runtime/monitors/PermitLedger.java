@@ -1,15 +1,15 @@
 package io.oneheap.runtime.monitors;
 
-import io.oneheap.node.section.Failures;
-import io.oneheap.OutcomeUnknownException;
-import io.oneheap.BatchRefusedException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
+import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;

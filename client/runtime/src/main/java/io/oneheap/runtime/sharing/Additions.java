@@ -1,9 +1,9 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.host.TimedCalls;
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.host.StackRoom;
+import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.DeferredAdditions;
 import io.oneheap.node.section.DeferredAdditions.Addition;
@@ -74,7 +74,8 @@ public final class Additions {
 
   private static void make(Strand strand, List<Addition> additions) {
     if (strand.holdsWriteLock()) { // Otherwise its section has been dropped.
-      // They have returned, so the limit or interrupt of the call that makes them does not end them.
+      // They have returned, so the limit or interrupt of the call that makes them does not end
+      // them.
       TimedCalls.run(
           strand,
           null,

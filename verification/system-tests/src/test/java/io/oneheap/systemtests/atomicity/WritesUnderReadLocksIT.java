@@ -3,6 +3,10 @@ package io.oneheap.systemtests.atomicity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -12,10 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import io.oneheap.cluster.Await;
-import io.oneheap.junit.Pending;
-import io.oneheap.junit.TestNode;
-import io.oneheap.systemtests.harness.TestCluster;
 
 /** Buyers pay under a till's read lock. A clerk who has its write lock sees every payment. */
 class WritesUnderReadLocksIT {

@@ -1,19 +1,11 @@
 package io.oneheap.systemtests.calls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.fasterxml.jackson.annotation.ObjectIdGenerators;
-import com.fasterxml.jackson.annotation.JsonIdentityInfo;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.concurrent.Callable;
-import java.util.Arrays;
-import java.util.Map;
-import java.io.OutputStreamWriter;
-import java.io.BufferedOutputStream;
-import java.io.OutputStream;
-import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.oneheap.Heap;
 import io.oneheap.HeapUnavailableException;
@@ -22,14 +14,21 @@ import io.oneheap.systemtests.calls.RenderingLocksIT.Plain;
 import io.oneheap.systemtests.calls.RenderingLocksIT.Show;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.Announcer;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.Vector;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A sealed rendering shows a sale under its lock only if that block may have set it off. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

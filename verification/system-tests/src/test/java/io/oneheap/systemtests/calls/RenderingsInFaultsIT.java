@@ -1,11 +1,11 @@
 package io.oneheap.systemtests.calls;
 
-import io.oneheap.HeapUnavailableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.oneheap.Heap;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.calls.RenderingLocksIT.Plain;
 import io.oneheap.systemtests.calls.RenderingLocksIT.Show;
@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /**

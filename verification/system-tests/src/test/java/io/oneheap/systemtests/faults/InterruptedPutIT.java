@@ -2,6 +2,8 @@ package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.cluster.Await;
+import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -11,8 +13,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import io.oneheap.cluster.Await;
-import io.oneheap.systemtests.harness.TestCluster;
 
 /** A put is interrupted while it makes the addition that its block had put off. */
 class InterruptedPutIT {
@@ -56,9 +56,11 @@ class InterruptedPutIT {
                   () -> {
                     cart.total.addAndGet(10);
                     Cue.give("kept");
-                    assertThat(Await.within(Duration.ofMinutes(1), () -> waitsToAdd(buyer))).isTrue();
+                    assertThat(Await.within(Duration.ofMinutes(1), () -> waitsToAdd(buyer)))
+                        .isTrue();
                     buyer.interrupt();
-                    assertThat(Await.within(Duration.ofMinutes(1), () -> !buyer.isInterrupted())).isTrue();
+                    assertThat(Await.within(Duration.ofMinutes(1), () -> !buyer.isInterrupted()))
+                        .isTrue();
                   };
               heap.atomically(List.of(heap.root("other", Object::new)), keepTotal);
 
