@@ -94,6 +94,12 @@ public final class Handles {
     return handle;
   }
 
+  /** Notes that its stripe has freed the object. No new handle, which would not know, replaces it. */
+  public void markCollected(Handle handle) {
+    handle.isCollected = true;
+    expectToLast(handle);
+  }
+
   /** Keeps a handle out of groups from now on. */
   void expectToLast(Handle handle) {
     if (handle.group != null && hasPlace(handle)) {

@@ -113,7 +113,7 @@ public final class Revalidation {
       if (handle == null) {
         onFreed.accept(id);
       } else if (handle.creation == Creation.SAVED) {
-        handle.isCollected = true;
+        handles.markCollected(handle);
       }
     }
     IdWalk walk = walks.get(stripe);

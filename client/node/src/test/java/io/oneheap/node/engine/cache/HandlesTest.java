@@ -90,6 +90,20 @@ class HandlesTest {
   }
 
   @Test
+  void anInstanceOfAFreedObjectStaysKnownAsSuchAfterItsEviction() {
+    Entry instance = new Entry();
+    handles.hold(handles.find(1));
+    handles.markCollected(handles.find(1));
+    evict(1, instance);
+    evictMany();
+
+    collect();
+    collect();
+
+    assertThat(handles.find(1).isCollected).isTrue();
+  }
+
+  @Test
   void anInstanceThatOutlivesItsHandleKeepsItsIdAndGetsTheNextHandle() {
     Entry usedAtOnce = new Entry();
     Entry unused = new Entry();
