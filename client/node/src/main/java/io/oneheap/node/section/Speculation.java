@@ -39,6 +39,9 @@ public final class Speculation {
 
   public boolean hasAskedForCopy;
 
+  /** Whether it stores an object that has been freed, which another stripe would not notice. */
+  public boolean storesCollected;
+
   /** The lock's {@link SpeculationRecord#turn} as it began. */
   public final int turn;
 

@@ -244,7 +244,7 @@ public final class Speculations {
     ReadSet reads = readSetOf(run);
     boolean fits =
         reads != null && changes.writeWithin(Answers.PARCEL_BYTES, () -> write(strand, run));
-    EncodedBatch encoded = fits && writesAlone(run) ? batches.encodeWith(strand, stripes) : null;
+    EncodedBatch encoded = fits && !run.storesCollected && writesAlone(run) ? batches.encodeWith(strand, stripes) : null;
     if (reads == null || encoded == null) {
       return false;
     }
@@ -308,13 +308,14 @@ public final class Speculations {
       } else if (object.isWritten()) {
         object.writeChanges(
             changes,
-            value -> Parcels.forEachHandleIn(value, stored -> carryCreation(strand, stored)));
+            value -> Parcels.forEachHandleIn(value, stored -> noteStored(strand, run, stored)));
       }
     }
   }
 
   /** An empty draft makes the batch carry the creation. */
-  private void carryCreation(Strand strand, Handle stored) {
+  private void noteStored(Strand strand, Speculation run, Handle stored) {
+    run.storesCollected |= stored.isCollected;
     if (stored.creation != Creation.SAVED && strand.drafts.get(stored) == null) {
       drafting.draft(strand, stored, requireNonNull(stored.copy()));
     }
