@@ -30,7 +30,7 @@ public final class Failures {
 
   private static final String TASK_GOES_ON =
       " A task that the thread handed over under its outermost lock has not finished, or it"
-          + " has queued an item there. That work may still save changes."
+          + " has queued an item or signalled a thread there. That work may still save changes."
           + LOOK;
 
   public static final Supplier<HeapException> EXPIRED =

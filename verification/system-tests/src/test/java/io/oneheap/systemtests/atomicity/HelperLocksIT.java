@@ -8,16 +8,18 @@ import io.oneheap.Heap;
 import io.oneheap.HeapException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.LockHelpers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,7 +35,8 @@ class HelperLocksIT {
   private static TestNode other;
 
   /** Each of these belongs to the node that uses it. */
-  private static final CountDownLatch INSIDE = new CountDownLatch(Way.values().length);
+  /** Counts the blocks that have yet to begin. A latch would count as setting off work. */
+  private static final AtomicInteger OUTSIDE = new AtomicInteger(Way.values().length);
 
   private static final CompletableFuture<Boolean> RESUMED = new CompletableFuture<>();
 
@@ -220,7 +223,8 @@ class HelperLocksIT {
                 thread.get();
               }
             });
-    paused.run(heap -> INSIDE.await());
+    paused.run(
+        heap -> assertThat(Await.within(Duration.ofMinutes(2), () -> OUTSIDE.get() == 0)).isTrue());
     paused.process().freeze();
     other.run(
         heap -> {
@@ -245,7 +249,7 @@ class HelperLocksIT {
                     ledger,
                     () -> {
                       ledger.from -= 10;
-                      INSIDE.countDown();
+                      OUTSIDE.decrementAndGet();
                       RESUMED.join();
                     }));
     assertThat(told == null || told instanceof LeaseExpiredException).isTrue();

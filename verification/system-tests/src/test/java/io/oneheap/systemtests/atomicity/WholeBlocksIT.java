@@ -7,17 +7,20 @@ import io.oneheap.HeapException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.PartlySavedException;
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,7 +36,8 @@ class WholeBlocksIT {
   private static TestNode other;
 
   /** Each of these belongs to the node that uses it. */
-  private static final CountDownLatch INSIDE = new CountDownLatch(7);
+  /** Counts the blocks that have yet to begin. A latch would count as setting off work. */
+  private static final AtomicInteger OUTSIDE = new AtomicInteger(7);
 
   private static final CountDownLatch RESUMED = new CountDownLatch(1);
 
@@ -261,7 +265,8 @@ class WholeBlocksIT {
                 thread.get();
               }
             });
-    paused.run(heap -> INSIDE.await());
+    paused.run(
+        heap -> assertThat(Await.within(Duration.ofMinutes(2), () -> OUTSIDE.get() == 0)).isTrue());
     paused.process().freeze();
     other.run(heap -> idioms().get(0).accept(heap.root("idiom 0", Ledger::new), () -> {}));
     paused.process().thaw();
@@ -276,7 +281,7 @@ class WholeBlocksIT {
   }
 
   private static void sitOutThePause() {
-    INSIDE.countDown();
+    OUTSIDE.decrementAndGet();
     try {
       RESUMED.await();
     } catch (InterruptedException e) {

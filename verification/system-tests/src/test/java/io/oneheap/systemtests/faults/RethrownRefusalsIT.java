@@ -10,11 +10,14 @@ import io.oneheap.BatchRefusedException;
 import io.oneheap.Delegated;
 import io.oneheap.Heap;
 import io.oneheap.LaterBatchRefusedException;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Stranger;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -431,25 +434,29 @@ class RethrownRefusalsIT {
     }
   }
 
+  private static void awaitCue(String name) {
+    assertThat(Await.within(Duration.ofMinutes(2), () -> Cue.isGiven(name))).isTrue();
+  }
+
   private static void debitAndReserve(Order order, boolean debits) {
     if (debits) {
       order.debits.add();
     }
-    var seen = new CompletableFuture<Boolean>();
-    var changed = new CompletableFuture<Boolean>();
+    String seen = "seen " + UUID.randomUUID();
+    String changed = "changed " + UUID.randomUUID();
     var task =
         CompletableFuture.runAsync(
             () -> {
               synchronized (order.wrongLock) {
                 int count = order.seats.count;
-                seen.complete(true);
-                changed.join();
+                Cue.give(seen);
+                awaitCue(changed);
                 order.seats.count = count + 1;
               }
             });
-    seen.join();
+    awaitCue(seen);
     Stranger.start(Executors.callable(order.seats::add)).join();
-    changed.complete(true);
+    Cue.give(changed);
     try {
       task.join();
     } catch (CompletionException e) {
