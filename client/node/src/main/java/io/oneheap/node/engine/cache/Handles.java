@@ -94,7 +94,9 @@ public final class Handles {
     return handle;
   }
 
-  /** Notes that its stripe has freed the object. No new handle, which would not know, replaces it. */
+  /**
+   * Notes that its stripe has freed the object. No new handle, which would not know, replaces it.
+   */
   public void markCollected(Handle handle) {
     handle.isCollected = true;
     expectToLast(handle);

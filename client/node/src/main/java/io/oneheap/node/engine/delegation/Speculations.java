@@ -244,7 +244,10 @@ public final class Speculations {
     ReadSet reads = readSetOf(run);
     boolean fits =
         reads != null && changes.writeWithin(Answers.PARCEL_BYTES, () -> write(strand, run));
-    EncodedBatch encoded = fits && !run.storesCollected && writesAlone(run) ? batches.encodeWith(strand, stripes) : null;
+    EncodedBatch encoded =
+        fits && !run.storesCollected && writesAlone(run)
+            ? batches.encodeWith(strand, stripes)
+            : null;
     if (reads == null || encoded == null) {
       return false;
     }
