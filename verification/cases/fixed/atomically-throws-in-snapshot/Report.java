@@ -1,10 +1,15 @@
 package check;
 
-import static check.Kit.*;
+import static check.Kit.expect;
+import static check.Kit.outcome;
+import static check.Kit.root;
+import static check.Kit.say;
 
 import io.oneheap.Heap;
 import java.util.List;
-import java.util.concurrent.locks.*;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * A getter takes two accounts' locks with heap.atomically, and only reads. A report calls it in a
@@ -33,8 +38,9 @@ public class Report {
               other = root(args[0] + 2, () -> new Account(readWrite));
           expect("the getter gives 100", total(one, other) == 100);
           Object got = outcome(20, () -> Heap.connect().snapshot(() -> total(one, other)));
-          if (got instanceof Throwable thrown)
+          if (got instanceof Throwable thrown) {
             say(thrown + " from " + List.of(thrown.getStackTrace()).subList(0, 2));
+          }
           expect("it gives 100 in a snapshot", got.equals(100));
         });
   }

@@ -1,9 +1,12 @@
 package check;
 
-import static check.Kit.*;
+import static check.Kit.expect;
+import static check.Kit.root;
+import static check.Kit.say;
 
 import java.lang.management.ManagementFactory;
 
+/** Runs many short threads, each with a buffer of its own. */
 public class Exports {
   int done;
 
@@ -38,7 +41,9 @@ public class Exports {
       if (ownThreads) {
         job.start();
         job.join();
-      } else job.run();
+      } else {
+        job.run();
+      }
     }
   }
 

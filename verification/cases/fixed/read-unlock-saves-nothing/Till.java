@@ -1,8 +1,12 @@
 package check;
 
-import static check.Kit.*;
+import static check.Kit.expect;
+import static check.Kit.root;
+import static check.Kit.say;
+import static check.Kit.start;
 
-import java.util.concurrent.locks.*;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** Buyers pay while the day is open. The clerk closes the day under the write lock, and adds up. */
 public class Till {
@@ -50,7 +54,9 @@ public class Till {
     synchronized (session) {
       gate.lock();
       try {
-        if (!day.closed) session.paid += 100;
+        if (!day.closed) {
+          session.paid += 100;
+        }
       } finally {
         gate.unlock();
       }

@@ -1,8 +1,14 @@
 package check;
 
-import io.oneheap.*;
-import java.util.*;
-import java.util.concurrent.*;
+import io.oneheap.BatchRefusedException;
+import io.oneheap.CollectedException;
+import io.oneheap.Heap;
+import io.oneheap.LeaseExpiredException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Seats make|sell|move|audit RUN. The mover takes tickets from a map, and later gives each a seat,
@@ -55,7 +61,9 @@ public class Seats {
           int saved = 0;
           int bad = 0;
           if (args[0].equals("make")) {
-            for (int i = 0; i < 2 * COUNT; i++) from.put(i, new Ticket());
+            for (int i = 0; i < 2 * COUNT; i++) {
+              from.put(i, new Ticket());
+            }
           } else if (args[0].equals("sell")) {
             while (true) {
               sell(train, seats, 20);
@@ -63,7 +71,9 @@ public class Seats {
             }
           } else if (args[0].equals("move")) {
             List<Ticket> held = new ArrayList<>();
-            for (int i = 0; i < COUNT; i++) held.add((Ticket) from.remove(first + i));
+            for (int i = 0; i < COUNT; i++) {
+              held.add((Ticket) from.remove(first + i));
+            }
             sell(train, seats, 200);
             Kit.say("holding");
             Kit.await("back" + args[1]);
