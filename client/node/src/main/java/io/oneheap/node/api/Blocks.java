@@ -93,7 +93,7 @@ public final class Blocks {
         && strand.holds.kept.contains(lock)
         && strand.holds.require(lock).mode == Mode.READ
         && strand.depth(lock) == 0) {
-      runner.run(() -> core.leaveKept(strand, lock));
+      runner.run(() -> core.sections.leaveKept(strand, lock));
     }
   }
 

@@ -233,9 +233,9 @@ public final class LookUps {
         });
   }
 
-  /** See {@link NodeCore#awaitStalledBatches}. */
+  /** Waits while a batch of the strand's would follow one that needs a silent stripe. */
   public void awaitStalledBatches(Strand strand) {
-    runner.blockUntil(() -> core.awaitStalledBatches(strand));
+    runner.blockUntil(() -> core.sections.awaitStalledBatches(strand));
   }
 
   public boolean hasLockOnAbsentStripe(Strand strand) {

@@ -27,7 +27,6 @@ import io.oneheap.node.engine.sections.ObjectAccess;
 import io.oneheap.node.engine.sections.Sections;
 import io.oneheap.node.engine.tasks.TaskMoments;
 import io.oneheap.node.engine.tasks.TaskOrder;
-import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Ticks;
@@ -70,7 +69,7 @@ public final class NodeCore {
   private final NodeAssembly node;
   private final Memberships memberships;
   private final SectionChecks checks;
-  private final Sections sections;
+  public final Sections sections;
 
   public NodeCore(NodeSettings settings, Environment environment) {
     node = new NodeAssembly(settings, environment);
@@ -206,22 +205,6 @@ public final class NodeCore {
   /** Completes once the lease behind a held lock is good, and throws if the lock is lost. */
   public boolean confirmHold(Strand strand, Handle handle) {
     return strand.shipped != null || checks.finish(strand, checks.isStillHeld(strand, handle));
-  }
-
-  /** Completes unless a batch of the strand's would follow one that may need a silent stripe. */
-  public boolean awaitStalledBatches(Strand strand) {
-    Batch awaited = strand.shipped == null ? strand.dependencies.newestUnsettled() : null;
-    if (awaited == null || memberships.areAnswering(strand.dependencies.unsettledStripes())) {
-      return checks.finish(strand, true);
-    }
-    checks.throwIfFailed(strand);
-    awaited.wakeWhenSettled(strand.waiter);
-    return checks.finish(strand, false);
-  }
-
-  /** See {@link Sections#leaveKept}. */
-  public void leaveKept(Strand strand, Handle handle) {
-    sections.leaveKept(strand, handle);
   }
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */

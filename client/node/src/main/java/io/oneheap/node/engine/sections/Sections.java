@@ -257,6 +257,17 @@ public final class Sections {
     return awaitResult(strand, strand.readView().isOpen());
   }
 
+  /** Completes unless a batch of the strand's would follow one that may need a silent stripe. */
+  public boolean awaitStalledBatches(Strand strand) {
+    Batch awaited = strand.shipped == null ? strand.dependencies.newestUnsettled() : null;
+    if (awaited == null || memberships.areAnswering(strand.dependencies.unsettledStripes())) {
+      return checks.finish(strand, true);
+    }
+    checks.throwIfFailed(strand);
+    awaited.wakeWhenSettled(strand.waiter);
+    return checks.finish(strand, false);
+  }
+
   /** Waits for the batches that the strand depends on, and publishes nothing. */
   public boolean awaitDependencies(Strand strand) {
     strand.section.published = false;
