@@ -76,8 +76,11 @@ sealed interface InitialValue {
           ? new Refused(label, unknown.reason())
           : nullOrZero(field);
     }
-    if (!expression.isRepeatable()) {
-      return new Refused(label, "its initializer may give another value each time");
+    Refused varying =
+        new Refused(label, "its initializer may give another value each time, or on each node");
+    boolean isRepeatable = expression.isRepeatable(InitialValue::isImmutable);
+    if (!isRepeatable && !expression.isFinalStatic()) {
+      return varying;
     }
     OnePerObject each;
     try {
@@ -86,11 +89,23 @@ sealed interface InitialValue {
       return new Refused(label, "its initializer cannot run outside its constructor");
     }
     Object sample = each.make();
-    if (Shared.isSlotValue(sample) || StaticConstants.canBeCommon(sample)) {
+    if (!isRepeatable) {
+      // All nodes mean one object by such a constant, however they made it.
+      boolean isOne =
+          sample != null
+              && (Shared.handleOf(sample) != null || StaticConstants.travelsByName(sample));
+      return isOne ? new Constant(sample) : varying;
+    } else if (Shared.isSlotValue(sample) || StaticConstants.canBeCommon(sample)) {
       return new Constant(sample);
     }
     return constructors.use(field)
         ? new Refused(label, "a constructor may change the object that it starts with")
         : each;
+  }
+
+  private static boolean isImmutable(@Nullable Object constant) {
+    return constant == null
+        || Shared.isSlotValue(constant)
+        || (Shared.handleOf(constant) == null && StaticConstants.canBeCommon(constant));
   }
 }

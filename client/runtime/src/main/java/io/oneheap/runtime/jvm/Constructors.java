@@ -1,6 +1,7 @@
 package io.oneheap.runtime.jvm;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
@@ -25,16 +26,13 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
-import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Frame;
-import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Finds the initializers of a class's fields. A class file has none: the compiler copies them into
  * the constructors. So a field's is what those agree on, apart from any that takes the value as an
- * argument. For one thread. Not for programs.
+ * argument. A store that is not understood makes it unknown. For one thread. Not for programs.
  */
 public final class Constructors {
   private static final Unknown DISPUTED = new Unknown("its constructors give it different values");
@@ -44,11 +42,15 @@ public final class Constructors {
 
   private final Class<?> type;
   private final OwnCode code;
+  private final Callees callees;
   private final Map<MethodNode, Class<?>> hosts = new HashMap<>();
   private final Map<MethodNode, Frame<SourceValue>[]> frames = new HashMap<>();
 
   /** The methods that are being followed. That ends a recursion. */
   private final Set<MethodNode> entered = new HashSet<>();
+
+  /** The fields that are set from a variable which has other uses too. */
+  private final Set<Field> aliased = new HashSet<>();
 
   public Constructors(Class<?> type) {
     this.type = type;
@@ -61,6 +63,7 @@ public final class Constructors {
       }
     }
     code = new OwnCode(lineage);
+    callees = new Callees(type);
   }
 
   /** Returns anything but an {@link Argument}. */
@@ -77,13 +80,11 @@ public final class Constructors {
       } else if (!isConstructor(method) || hosts.get(method) != type) {
         continue;
       }
-      Initializer value = after(method, field);
+      Initializer value = requireNonNullElse(after(method, field, true), new None());
       if (value instanceof Unknown) {
         return value;
-      } else if (value instanceof Argument argument) {
-        if (!argument.isUnchanged() && isKotlins(field)) {
-          return Statement.WORKED_OUT; // Its initializers may use the constructor's arguments.
-        }
+      } else if (value instanceof Argument) {
+        continue;
       } else if (agreed == null || areSame(agreed, value)) {
         agreed = value;
       } else {
@@ -93,19 +94,20 @@ public final class Constructors {
     return agreed == null ? new None() : agreed;
   }
 
-  /** Tells whether a constructor reads the field, and so may change the object in it. */
+  /** Tells whether a constructor may change the object that {@link #initializerOf} has found. */
   public boolean use(Field field) {
-    return code.stepsFrom(Constructors::isConstructor)
-        .anyMatch(step -> step.getOpcode() == GETFIELD && names((FieldInsnNode) step, field));
+    Stream<AbstractInsnNode> steps =
+        code.methods().filter(Constructors::isConstructor).flatMap(OwnCode::stepsOf);
+    return aliased.contains(field) || mayReach(steps, GETFIELD, field);
+  }
+
+  private boolean mayReach(Stream<AbstractInsnNode> steps, int opcode, Field field) {
+    return callees.addTo(steps).stream()
+        .anyMatch(step -> step.getOpcode() == opcode && names((FieldInsnNode) step, field));
   }
 
   private static boolean isConstructor(MethodNode method) {
     return method.name.equals("<init>");
-  }
-
-  private static boolean isKotlins(Field field) {
-    return Stream.of(field.getDeclaringClass().getDeclaredAnnotations())
-        .anyMatch(mark -> mark.annotationType().getName().equals("kotlin.Metadata"));
   }
 
   private static boolean areSame(Initializer one, Initializer other) {
@@ -114,18 +116,19 @@ public final class Constructors {
         : one.equals(other);
   }
 
-  /** Returns what a method leaves in the field. An argument does not displace an initializer. */
-  private Initializer after(MethodNode method, Field field) {
-    Initializer value = new None();
-    if (!entered.add(method)) {
-      return value;
-    }
+  /**
+   * Returns what a method leaves in the field, or null if it does not set it. An argument does not
+   * displace an initializer.
+   *
+   * @param isZero whether the field is null or zero before
+   */
+  private @Nullable Initializer after(MethodNode method, Field field, boolean isZero) {
+    entered.add(method);
+    Initializer value = null;
     for (AbstractInsnNode step : method.instructions) {
-      Initializer next = setBy(step, method, field);
-      // What another method works out is its ordinary work, such as a count.
-      if (next instanceof Expression
-          || (next instanceof Unknown && isConstructor(method))
-          || (next instanceof Argument && value instanceof None)) {
+      Initializer next = setBy(step, method, field, value == null ? isZero : value instanceof None);
+      boolean hasInitializer = value instanceof Expression || value instanceof Unknown;
+      if (next != null && !(next instanceof Argument && hasInitializer)) {
         value = next;
       }
     }
@@ -133,51 +136,46 @@ public final class Constructors {
     return value;
   }
 
-  private Initializer setBy(AbstractInsnNode step, MethodNode method, Field field) {
+  private @Nullable Initializer setBy(
+      AbstractInsnNode step, MethodNode method, Field field, boolean isZero) {
     MethodNode callee = step instanceof MethodInsnNode call ? targetOf(call) : null;
-    if (callee == null && !(step.getOpcode() == PUTFIELD && names((FieldInsnNode) step, field))) {
-      return new None();
-    }
+    boolean isStore = step.getOpcode() == PUTFIELD && names((FieldInsnNode) step, field);
     Class<?> host = requireNonNull(hosts.get(method));
-    Statement statement = Statement.endingAt(step, host, method, framesOf(method, host));
+    Statement statement =
+        isStore || (callee != null && !entered.contains(callee))
+            ? Statement.endingAt(step, host, method, framesOf(method, host))
+            : null;
     if (statement == null) {
-      return callee == null ? Statement.WORKED_OUT : new None();
+      return mayReach(Stream.of(step), PUTFIELD, field) ? Statement.WORKED_OUT : null;
     }
-    Initializer value = callee == null ? statement.operand(0, field) : after(callee, field);
+    Initializer value = callee == null ? statement.operand(0, field) : after(callee, field, isZero);
     if (callee != null && value instanceof Argument argument) {
       value = passed(argument, callee, statement, field);
     }
-    return value instanceof Expression && statement.mayBeSkipped() ? DISPUTED : value;
+    boolean changes = value instanceof Expression || (value instanceof None && !isZero);
+    return changes && statement.mayBeSkipped() ? DISPUTED : value;
   }
 
-  /** Returns what a call gives the parameters that its callee sets the field from. */
-  private static Initializer passed(Argument used, MethodNode callee, Statement call, Field field) {
-    Set<Integer> callers = new HashSet<>();
+  /** Returns what a call gives the parameter that its callee sets the field from. */
+  private Initializer passed(Argument used, MethodNode callee, Statement call, Field field) {
     Type[] parameters = Type.getArgumentTypes(callee.desc);
-    for (int i = 0, variable = 1; i < parameters.length; variable += parameters[i++].getSize()) {
-      if (used.variables().contains(variable)) {
-        Initializer given = call.operand(i, field);
-        if (used.isUnchanged()) {
-          return given;
-        } else if (given instanceof Argument argument) {
-          callers.addAll(argument.variables());
-        }
-      }
+    int number = 0;
+    for (int variable = 1; variable < used.variable(); number++) {
+      variable += parameters[number].getSize();
     }
-    return callers.isEmpty() ? Statement.WORKED_OUT : new Argument(callers, false);
+    Initializer given = call.operand(number, field);
+    if (given instanceof Argument own) {
+      return new Argument(
+          own.variable(), own.isCopied() || used.isCopied(), own.isReused() || used.isReused());
+    } else if (used.isReused()) {
+      aliased.add(field);
+    }
+    return used.isCopied() ? Statement.WORKED_OUT : given;
   }
 
   private Frame<SourceValue>[] framesOf(MethodNode method, Class<?> host) {
     return frames.computeIfAbsent(
-        method,
-        any -> {
-          try {
-            return new Analyzer<>(new SourceInterpreter())
-                .analyze(Type.getInternalName(host), method);
-          } catch (AnalyzerException e) {
-            throw new LinkageError("cannot follow " + host.getName() + "." + method.name, e);
-          }
-        });
+        method, any -> Statement.framesOf(Type.getInternalName(host), method));
   }
 
   /** Returns the method that a call on {@code this} would run, if these classes have it. */

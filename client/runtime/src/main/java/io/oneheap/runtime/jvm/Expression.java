@@ -11,11 +11,14 @@ import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.commons.Method;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 
 /**
  * Code that gives a field its value with no branch, argument or {@code this}, and so can run apart
@@ -29,9 +32,20 @@ public record Expression(Class<?> host, Field field, List<AbstractInsnNode> step
     return Arrays.equals(classFile(), other.classFile());
   }
 
-  /** Tells whether it would give the same at any time. */
-  public boolean isRepeatable() {
-    return new RepeatableCode(host).includes(steps);
+  /** Tells whether it would give the same at any time, on any node. */
+  public boolean isRepeatable(Predicate<@Nullable Object> isImmutable) {
+    return new RepeatableCode(host, isImmutable).includes(steps);
+  }
+
+  /** Tells whether it only reads a static final field. */
+  public boolean isFinalStatic() {
+    return steps.size() == 1
+        && steps.get(0) instanceof FieldInsnNode use
+        && OwnCode.withSupertypes(host, use.owner)
+            .flatMap(type -> type.fields.stream())
+            .filter(each -> each.name.equals(use.name))
+            .limit(1)
+            .anyMatch(each -> (each.access & ACC_FINAL) != 0);
   }
 
   /** Returns a method that gives the value, boxed. The agent weaves it as any hidden class. */

@@ -1,19 +1,18 @@
 package io.oneheap.runtime.jvm;
 
-import java.util.Set;
-
 /** What constructors give a field, as far as their code tells. Not for programs. */
 public sealed interface Initializer
     permits Initializer.None, Initializer.Argument, Initializer.Unknown, Expression {
-  /** The field is left null or zero. */
+  /** The field is left null or zero, or is set to that. */
   record None() implements Initializer {}
 
   /**
-   * The value comes from a method's parameters.
+   * The value is one of a method's parameters.
    *
-   * @param isUnchanged whether it is just one of them
+   * @param isCopied whether it is rather the same field of that, as in a copy constructor
+   * @param isReused whether the parameter has other uses, which may change its object
    */
-  record Argument(Set<Integer> variables, boolean isUnchanged) implements Initializer {}
+  record Argument(int variable, boolean isCopied, boolean isReused) implements Initializer {}
 
   /** The field gets a value, but only running a constructor would tell which. */
   record Unknown(String reason) implements Initializer {}

@@ -66,6 +66,17 @@ public record OwnCode(List<ClassNode> classes) {
     }
   }
 
+  /** Does {@link #read} for a class, and for all that it extends or implements. */
+  static Stream<ClassNode> withSupertypes(Class<?> neighbour, String name) {
+    ClassNode type = read(neighbour, name);
+    if (type == null) {
+      return Stream.empty();
+    }
+    Stream<String> above =
+        Stream.concat(Stream.ofNullable(type.superName), type.interfaces.stream());
+    return Stream.concat(Stream.of(type), above.flatMap(each -> withSupertypes(neighbour, each)));
+  }
+
   public static ClassNode parse(byte[] classFile) {
     ClassNode node = new ClassNode();
     new ClassReader(classFile).accept(node, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);

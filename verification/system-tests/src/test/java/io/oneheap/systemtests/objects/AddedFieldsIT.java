@@ -7,6 +7,7 @@ import com.google.gson.Gson;
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.List;
@@ -234,7 +235,7 @@ class AddedFieldsIT extends TwoVersions {
         class Base { final long level; Base(long level) { this.level = level; } }
         """);
     assertShows(madeBy(alice), bob, "o100934");
-    release("Given", "{ public final int size; public Given(int size) { this.size = size + 1; } }");
+    release("Given", "{ public final int size; public Given(int size) { this.size = size; } }");
     madeBy(alice).on(bob, box -> assertThat(read(box, "size")).isEqualTo(0));
   }
 
@@ -273,5 +274,129 @@ class AddedFieldsIT extends TwoVersions {
     old.locked(
         carol,
         box -> assertThat(read(box, "created") + " " + read(box, "key")).isEqualTo("0 null"));
+  }
+
+  /** Returns the fields whose read throws in an older object. Any other must be as in a new one. */
+  private static List<String> refusedFields(Box old) throws Exception {
+    Object unshared = deployed.getConstructor().newInstance();
+    List<String> refused = new ArrayList<>();
+    for (Field field : deployed.getFields()) {
+      field.setAccessible(true);
+      try {
+        assertThat(field.get(old.value)).as(field.getName()).isEqualTo(field.get(unshared));
+      } catch (UnshareableException e) {
+        assertThat(e).hasMessageContaining("#" + field.getName() + " = default");
+        refused.add(field.getName());
+      }
+    }
+    return refused;
+  }
+
+  private static void assertRefusesOnly(String... fields) {
+    madeBy(alice).on(bob, box -> assertThat(refusedFields(box)).containsExactlyInAnyOrder(fields));
+  }
+
+  @Test
+  void zeroFalseAndNullDisplaceAnEarlierValue() throws Exception {
+    release(
+        "Voucher",
+        """
+        extends Item {
+          public int limit = 5, block = 6, reset, sometimes = 7;
+          { block = 0; }
+          public Voucher() {
+            taxable = false; percent = 0; code = null; limit(0);
+            if (id == 1) { reset = 0; sometimes = 0; }
+          }
+          void limit(int limit) { this.limit = limit; }
+        }
+        class Item { public boolean taxable = true; public int percent = 19; public String code = "c"; }
+        """);
+    assertRefusesOnly("sometimes");
+  }
+
+  @Test
+  void whatAConstructorSetsIndirectlyIsRefused() throws Exception {
+    release(
+        "Indirect",
+        """
+        implements Tuned {
+          public int byMethod, byStatic, byHelper, byLambda, byInner, byDefault, inExpression, chained,
+              counted, product, caught, untouched = 3;
+          public List<Integer> slots = new ArrayList<>(), referred = new ArrayList<>(), given;
+          public Indirect() { this(2, new ArrayList<>()); }
+          private Indirect(int size, List<Integer> given) {
+            this.given = given; given.add(1);
+            product = size * 48;
+            init(); init(this); Helper.fill(this); tune(); count();
+            id = one();
+            self().chain(4);
+            List.of(1).forEach(each -> { slots.add(each); byLambda = 2; });
+            List.of(1).forEach(this::refer);
+            Runnable inner = new Runnable() { public void run() { byInner = 8; } };
+            inner.run();
+            try { Integer.parseInt("x"); caught = 1; } catch (RuntimeException e) { }
+          }
+          private void init() { byMethod = id * 48; }
+          private static void init(Indirect made) { made.byStatic = 1; }
+          void count() { counted++; }
+          int one() { inExpression = 5; return 1; }
+          Indirect self() { return this; }
+          void chain(int value) { chained = value; }
+          void refer(int slot) { referred.add(slot); }
+          public void set(int value) { byDefault = value; }
+        }
+        class Helper { static void fill(Indirect made) { made.byHelper = 9; } }
+        interface Tuned { void set(int value); default void tune() { set(6); } }
+        """);
+    assertRefusesOnly(
+        ("byMethod byStatic byHelper byLambda byInner byDefault inExpression chained counted product"
+                + " caught slots referred given")
+            .split(" ", -1));
+  }
+
+  @Test
+  void aStaticCountsOnlyIfEveryNodeHasTheSameForGood() throws Exception {
+    release(
+        "Secret",
+        """
+        {
+          enum Tier { GOLD(3); final int rate; Tier(int rate) { this.rate = rate; } }
+          static final Random RANDOM = new java.security.SecureRandom();
+          static final UUID NODE = UUID.randomUUID();
+          static final long STARTED = System.nanoTime();
+          static final String EITHER = STARTED == 0 ? "a" : "b";
+          static final List<String> CHANGING = new ArrayList<>(), FIXED = List.of("a");
+          static final BigDecimal RATE = new BigDecimal("0.19"), TWICE = RATE.add(RATE);
+          public String token = new java.math.BigInteger(130, RANDOM).toString(32), text = "T" + STARTED,
+              either = EITHER, address = "" + new Object(), local = String.format("%.1f", 0.5),
+              upper = "i".toUpperCase(), rootUpper = "i".toUpperCase(Locale.ROOT);
+          public UUID node = NODE;
+          public List<String> seen = List.copyOf(CHANGING), own = new ArrayList<>(FIXED);
+          public BigDecimal twice = TWICE;
+          public java.time.Duration pause = java.time.Duration.ZERO;
+          public int rate = Tier.GOLD.rate;
+        }
+        """);
+    assertRefusesOnly("token", "text", "either", "address", "local", "upper", "node", "seen");
+  }
+
+  @Test
+  void copiesNullChecksAndOtherInstancesRefuseNothing() throws Exception {
+    release(
+        "Usual",
+        """
+        {
+          public int percent = 100, limit = 5, plain; public String owner;
+          public List<String> tags = new ArrayList<>();
+          public Usual() {}
+          public Usual(String owner) { this.owner = Objects.requireNonNull(owner, "owner"); }
+          public Usual(Usual other) { percent = other.percent; limit = other.getLimit(); plain = other.plain; }
+          public Usual(List<Usual> all) { all.add(new Usual()); }
+          int getLimit() { return limit; }
+          void later() { percent = plain++; tags.add("t"); }
+        }
+        """);
+    assertRefusesOnly();
   }
 }
