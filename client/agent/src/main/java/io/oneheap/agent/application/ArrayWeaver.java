@@ -3,6 +3,7 @@ package io.oneheap.agent.application;
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
@@ -11,6 +12,7 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.LASTORE;
 import static org.objectweb.asm.Opcodes.POP;
@@ -27,6 +29,7 @@ import io.oneheap.agent.jdk.KeeperWeaver;
 import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.arrays.OwnReceivers;
 import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.collections.values.ArrayAsList;
 import io.oneheap.runtime.fields.NativeCalls;
@@ -271,6 +274,13 @@ public final class ArrayWeaver {
     String callee = declarer.replace('/', '.') + "." + call.name;
     List<Temporary> arguments = Stream.of(parameters).map(p -> Temporary.in(method, p)).toList();
     List<Temporary> indexes = List.of();
+    Temporary receiver = null;
+    if (call.getOpcode() != INVOKESTATIC
+        && ArrayCallees.takesArray(call.desc)
+        && ArrayCallees.mayBeOverridden(declarer, call.name)) {
+      receiver = Temporary.in(method, OBJECT);
+      before.add(Code.listOf(new InsnNode(DUP), receiver.store()));
+    }
     for (int i = 0; i < parameters.length; i++) {
       Temporary argument = arguments.get(i);
       before.insert(argument.store());
@@ -296,6 +306,9 @@ public final class ArrayWeaver {
         int at = i;
         Supplier<UsedRange> range = () -> UsedRange.of(declarer, call.name, arguments, at);
         boolean isFilled = FilledRange.isFilled(declarer, call.name, i);
+        if (receiver != null) {
+          before.add(unlessOwn(call, receiver));
+        }
         loans.add(lend(call, argument, range, isFilled, before, after));
         indexes = range.get().indexes();
       } else {
@@ -311,6 +324,17 @@ public final class ArrayWeaver {
     if (ArrayCallees.mayStopHalfway(call.name) && !loans.isEmpty()) {
       settleOnException(call, loans);
     }
+  }
+
+  /** Replaces the array on the stack with null, if the call runs a method of the program's. */
+  private static InsnList unlessOwn(MethodInsnNode call, Temporary receiver) {
+    return Code.listOf(
+        receiver.load(),
+        call.getOpcode() == INVOKESPECIAL
+            ? new LdcInsnNode(call.owner.replace('/', '.'))
+            : new InsnNode(ACONST_NULL),
+        new LdcInsnNode(call.name + call.desc),
+        Code.hook(OwnReceivers.class, "toLend", OBJECT, OBJECT, OBJECT, STRING, STRING));
   }
 
   /** Adds a handler at the method's end, from which the exception goes where it would have gone. */

@@ -187,6 +187,11 @@ public final class ArrayCallees {
     return CLASSES.contains(owner) || (owner.startsWith("java/") && METHODS.contains(method));
   }
 
+  /** Tells whether a program's method may run in place of one that {@link #letsGo}. */
+  public static boolean mayBeOverridden(String owner, String method) {
+    return METHODS.contains(method) && !CLASSES.contains(owner) && !refusesOnceShared(owner);
+  }
+
   public static boolean mayStopHalfway(String method) {
     return STOPPING_HALFWAY.contains(method);
   }

@@ -234,7 +234,7 @@ public final class ArrayCalls {
     return new SharedArrayList(Objects.requireNonNull(array));
   }
 
-  private static @Nullable Handle handleOf(@Nullable Object array) {
+  static @Nullable Handle handleOf(@Nullable Object array) {
     Identities.Entry entry = Identities.findArray(array);
     return entry == null ? null : entry.handleOf(array);
   }

@@ -10,6 +10,12 @@ import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.unwoven.Library;
 import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -334,5 +340,71 @@ class ArraysIT extends TwoNodes {
     root.locked(
         bob,
         boxes -> assertThat(boxes[0].<byte[]>get()[7] + boxes[1].<byte[]>get()[8]).isEqualTo(15));
+  }
+
+  /** Gives each byte its index. */
+  static final class Indexes extends InputStream {
+    @Override
+    public int read() {
+      return -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) {
+      for (int at = offset; at < offset + length; at++) {
+        into[at] = (byte) at;
+      }
+      return length;
+    }
+  }
+
+  /** Keeps what it is given, and marks the first byte of that as it is flushed. */
+  static final class Marker extends OutputStream {
+    private byte[] kept = {};
+    private int first;
+
+    @Override
+    public void write(int value) {}
+
+    @Override
+    public void write(byte[] from, int offset, int length) {
+      kept = from;
+      first = offset;
+    }
+
+    @Override
+    public void flush() {
+      kept[first] = 42;
+    }
+  }
+
+  private static byte[] throughOwnStreams(byte[] page) throws IOException {
+    InputStream in = new Indexes();
+    in.read(page, 4, 2);
+    in.readNBytes(page, 6, 1);
+    new DataInputStream(in).readFully(page, 7, 1);
+    new FilterInputStream(in) {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        return super.read(into, offset, length);
+      }
+    }.read(page, 8, 1);
+    new DataInputStream(new ByteArrayInputStream(new byte[] {9})).readFully(page, 9, 1);
+    OutputStream out = new Marker();
+    out.write(page, 2, 2);
+    out.flush();
+    out.write(page);
+    out.flush();
+    new DataOutputStream(out).write(page, 3, 1);
+    out.flush();
+    return page;
+  }
+
+  @Test
+  void theProgramsOwnStreamsGetTheArrayItself() throws IOException {
+    Root<byte[]> root = share(() -> new byte[10]);
+    root.locked(bob, ArraysIT::throughOwnStreams);
+    byte[] plain = throughOwnStreams(new byte[10]);
+    root.locked(alice, page -> assertThat(page.clone()).isEqualTo(plain));
   }
 }
