@@ -19,7 +19,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node does between losing its link to the active and its next welcome. */
 class LostLinkScenariosTest extends Story {
@@ -75,14 +74,13 @@ class LostLinkScenariosTest extends Story {
     assertThat(reader.stall.isWaiting()).isFalse();
   }
 
-  /** A zero may be a field that its constructor has set since, so that read waits. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aFinalFieldThatIsSetDoesNotWaitForSilentServers(boolean isSet) {
+  @ValueSource(longs = {0, 1})
+  void aFinalFieldThatIsSetDoesNotWaitForSilentServers(long value) {
     succeeds(a.thread().read(one.detail()));
     outdateTheDetail();
     Handle object = a.handle(one.detail().object);
-    Slots cached = Slots.values(1, slot -> isSet ? 1L : 0L);
+    Slots cached = Slots.values(1, slot -> value);
     boolean[] woken = {false};
     Strand reader = a.core.newStrand(() -> woken[0] = true);
     holdMessagesTo(a);
@@ -92,29 +90,9 @@ class LostLinkScenariosTest extends Story {
 
     assertThat(a.core.finalReads.isServing(reader, object)).isTrue();
     assertThat(woken[0]).isTrue();
-    assertThat(a.core.finalReads.read(reader, object, 0, cached)).isSameAs(isSet ? cached : null);
-    assertThat(reader.stall.isWaiting()).isEqualTo(!isSet);
+    assertThat(a.core.finalReads.read(reader, object, 0, cached)).isSameAs(cached);
+    assertThat(reader.stall.isWaiting()).isFalse();
     a.core.cancel(reader, object);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "zero-final-field-waits: the node cannot tell that the constructor has ended",
-      withExceptions = AssertionError.class)
-  void norDoesOneThatItsConstructorLeftAtZero() {
-    succeeds(a.thread().read(one.detail()));
-    outdateTheDetail();
-    Handle object = a.handle(one.detail().object);
-    Slots cached = Slots.values(1, slot -> 0L);
-    Strand reader = a.core.newStrand(() -> {});
-    holdMessagesTo(a);
-    a.core.finalReads.read(reader, object, 0, cached);
-    sim.world.runFor(300 * MILLISECOND);
-
-    Slots read = a.core.finalReads.read(reader, object, 0, cached);
-    a.core.cancel(reader, object);
-
-    assertThat(read).as("what the read gave").isSameAs(cached);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.engine.core.FinalReads;
 import io.oneheap.node.object.Boxes;
 import io.oneheap.node.object.FieldSlots;
 import io.oneheap.node.object.Handle;
@@ -204,11 +203,13 @@ public final class FieldAccess {
     Strand strand = Shared.node().strand();
     int slot = slotOf(handle, number);
     // A final field is never stale, and a thread in trouble must still find the lock to leave.
-    Slots cached = layoutOf(handle).isFinal(number) ? handle.shape() : null;
-    Slots inOutage = cached != null && slot < cached.length() ? cached : null;
-    if (inOutage != null
-        && !Shared.node().lookUps.isServing(strand, handle)
-        && FinalReads.isSurelySet(inOutage.get(slot))) {
+    Layout layout = layoutOf(handle);
+    Slots cached = layout.isFinal(number) ? handle.shape() : null;
+    Slots inOutage =
+        cached != null && slot < cached.length() && layout.isLasting(number, cached.get(slot))
+            ? cached
+            : null;
+    if (inOutage != null && !Shared.node().lookUps.isServing(strand, handle)) {
       return inOutage.get(slot);
     }
     return Shared.node().readSlot(strand, handle, slot, inOutage);

@@ -4,14 +4,10 @@ import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads of cached final fields. They cannot be stale, so they never wait out an outage. */
 public final class FinalReads {
-  private static final List<Object> ZEROS =
-      List.of(false, (byte) 0, (short) 0, '\0', 0, 0L, 0f, 0d);
-
   private final NodeAssembly node;
 
   FinalReads(NodeAssembly node) {
@@ -29,20 +25,12 @@ public final class FinalReads {
         && stripes.areServing(strand.holds.stripes() | stripes.of(handle.id()).bit());
   }
 
-  /** A constructor may share its object first, so a null or a zero may yet be replaced. */
-  public static boolean isSurelySet(@Nullable Object value) {
-    return value != null && (value instanceof Handle || !ZEROS.contains(value));
-  }
-
-  /**
-   * Does {@link NodeCore#read}, but returns the cached copy as soon as service stops. For a field
-   * that {@link #isSurelySet}, it does so as soon as a stripe is silent.
-   */
+  /** Does {@link NodeCore#read}, but returns the cached copy as soon as a stripe is silent. */
   public @Nullable Slots read(Strand strand, Handle handle, int slot, Slots cached) {
     if (isServing(strand, handle)) {
       node.recent.beforeRead(strand);
       Slots version = node.objects.read(strand, handle, slot);
-      if (version != null || node.memberships.areAllAnswering() || !isSurelySet(cached.get(slot))) {
+      if (version != null || node.memberships.areAllAnswering()) {
         strand.stall.endsWithService = version == null;
         return version;
       }
