@@ -85,11 +85,10 @@ public final class Constructors {
         return value;
       } else if (value instanceof Argument) {
         continue;
-      } else if (agreed == null || areSame(agreed, value)) {
-        agreed = value;
-      } else {
+      } else if (agreed != null && !areSame(agreed, value)) {
         return DISPUTED;
       }
+      agreed = value;
     }
     return agreed == null ? new None() : agreed;
   }
