@@ -22,6 +22,7 @@ import io.oneheap.junit.HeapCluster;
 import io.oneheap.junit.TestNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -29,7 +30,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.commons.logging.LogFactory;
@@ -37,10 +40,13 @@ import org.apache.logging.log4j.LogManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quartz.DisallowConcurrentExecution;
 import org.quartz.Job;
 import org.quartz.JobDetail;
 import org.quartz.JobExecutionContext;
+import org.quartz.PersistJobDataAfterExecution;
 import org.quartz.Scheduler;
 import org.quartz.SchedulerException;
 import org.quartz.Trigger;
@@ -48,6 +54,9 @@ import org.quartz.impl.DirectSchedulerFactory;
 import org.quartz.simpl.RAMJobStore;
 import org.quartz.simpl.SimpleThreadPool;
 import org.quartz.spi.OperableTrigger;
+import org.quartz.spi.SchedulerSignaler;
+import org.quartz.spi.TriggerFiredBundle;
+import org.quartz.spi.TriggerFiredResult;
 import org.slf4j.LoggerFactory;
 
 /** Libraries as Maven Central has them, on two nodes, one of which is killed as it works. */
@@ -231,6 +240,80 @@ class LibrariesIT {
     nodes.get(1).run(heap -> startScheduler(heap, "acquired jobs", name));
     await(() -> !firingsIn(file).isEmpty());
     nodes.get(1).process().kill();
+  }
+
+  /** Keeps a number in its data. */
+  @DisallowConcurrentExecution
+  @PersistJobDataAfterExecution
+  public static final class Billing implements Job {
+    private static final Queue<TriggerFiredBundle> FIRINGS = new ConcurrentLinkedQueue<>();
+
+    @Override
+    public void execute(JobExecutionContext context) {}
+
+    static RAMJobStore store(Heap heap, String name) {
+      RAMJobStore store = heap.root(name, RAMJobStore::new);
+      Class<?>[] type = {SchedulerSignaler.class};
+      store.initialize(
+          null,
+          (SchedulerSignaler)
+              Proxy.newProxyInstance(type[0].getClassLoader(), type, (self, call, with) -> null));
+      return store;
+    }
+
+    static boolean fire(RAMJobStore store) {
+      return FIRINGS.addAll(
+          store.triggersFired(store.acquireNextTriggers(Long.MAX_VALUE, 1, 0)).stream()
+              .map(TriggerFiredResult::getTriggerFiredBundle)
+              .toList());
+    }
+
+    /** Ends this node's oldest firing with a number, and returns the number that is then stored. */
+    static int complete(RAMJobStore store, int number) {
+      TriggerFiredBundle firing = FIRINGS.remove();
+      JobDetail job = firing.getJobDetail();
+      job.getJobDataMap().put("number", number);
+      store.triggeredJobComplete(
+          firing.getTrigger(), job, Trigger.CompletedExecutionInstruction.NOOP);
+      return store.retrieveJob(job.getKey()).getJobDataMap().getInt("number");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aQuartzFiringThatWasTakenBackNeitherUnblocksItsJobNorSavesItsData(int nextNode) {
+    List<TestNode> nodes = CLUSTER.nodes(2);
+    TestNode paused = nodes.get(0);
+    String name = "billing " + nextNode;
+    paused.run(
+        heap -> {
+          JobDetail job = newJob(Billing.class).build();
+          OperableTrigger trigger = (OperableTrigger) everySecond("billing");
+          trigger.setJobKey(job.getKey());
+          trigger.computeFirstFireTime(null);
+          trigger.setMisfireInstruction(Trigger.MISFIRE_INSTRUCTION_IGNORE_MISFIRE_POLICY);
+          Billing.store(heap, name).storeJobAndTrigger(job, trigger);
+          assertThat(Billing.fire(Billing.store(heap, name))).isTrue();
+        });
+    paused.process().freeze();
+    nodes
+        .get(1)
+        .run(
+            heap -> {
+              await(() -> Billing.fire(Billing.store(heap, name)));
+              assertThat(Billing.complete(Billing.store(heap, name), 2)).isEqualTo(2);
+            });
+    paused.process().thaw();
+    nodes.get(nextNode).run(heap -> await(() -> Billing.fire(Billing.store(heap, name))));
+    paused.run(
+        heap -> {
+          assertThat(Billing.complete(Billing.store(heap, name), 1)).isEqualTo(2);
+          assertThat(Billing.fire(Billing.store(heap, name))).isFalse();
+        });
+    nodes
+        .get(nextNode)
+        .run(heap -> assertThat(Billing.complete(Billing.store(heap, name), 3)).isEqualTo(3));
+    nodes.forEach(node -> node.process().kill());
   }
 
   private static Trigger everySecond(String name) {

@@ -9,6 +9,7 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code RAMJobStore}, by reflection, since Quartz is not on the agent's class path. */
@@ -39,7 +40,12 @@ record JobStore(Class<?> type, Object instance) {
     } else if (blockedJobs().remove(key)) {
       Object job = call(instance, "retrieveJob", key);
       if (job != null) {
-        call(instance, "triggeredJobComplete", nameless(), job, null);
+        call(
+            instance,
+            "triggeredJobComplete",
+            create("org.quartz.impl.triggers.SimpleTriggerImpl"),
+            job,
+            null);
       }
     }
   }
@@ -59,12 +65,16 @@ record JobStore(Class<?> type, Object instance) {
     }
   }
 
-  private Object nameless() {
+  /** Returns a job that the store lacks. To complete it changes only the trigger. */
+  Object unknownJob() {
+    Object job = create("org.quartz.impl.JobDetailImpl");
+    call(job, "setName", UUID.randomUUID().toString());
+    return job;
+  }
+
+  private Object create(String className) {
     try {
-      return Class.forName(
-              "org.quartz.impl.triggers.SimpleTriggerImpl", true, type.getClassLoader())
-          .getConstructor()
-          .newInstance();
+      return Class.forName(className, true, type.getClassLoader()).getConstructor().newInstance();
     } catch (ReflectiveOperationException e) {
       throw unknownVersion(e);
     }

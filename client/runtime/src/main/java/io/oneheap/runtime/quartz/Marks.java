@@ -9,6 +9,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.CollectionHooks;
 import io.oneheap.runtime.jvm.Background;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
 import java.lang.invoke.MethodHandle;
@@ -43,6 +44,9 @@ public final class Marks {
 
   private static final Map<Handle, Marks> BY_STORE = new ConcurrentHashMap<>();
 
+  /** The firings that have blocked their jobs. Each has a {@code JobDetail} of its own. */
+  private static final WeakIdentityMap<Boolean> BLOCKERS = new WeakIdentityMap<>(gone -> {});
+
   private final JobStore store;
   private final Handle lock;
 
@@ -51,6 +55,9 @@ public final class Marks {
 
   /** The keys that this node's scheduler is still to come back for. */
   private final Set<Object> pending = ConcurrentHashMap.newKeySet();
+
+  /** The latest of those on this node, by its job's key. */
+  private final Map<Object, Object> latestBlockers = new ConcurrentHashMap<>();
 
   private volatile boolean stopped;
 
@@ -88,12 +95,20 @@ public final class Marks {
     try (Hold hold = new Hold(lock, Mode.WRITE)) {
       hold.written(true);
       begin();
+      ending = endedBy(method, arguments); // The job may have fired again meanwhile.
       ending.forEach(pending::remove);
       List<Object> own = ending.stream().filter(key -> owners.remove(key, Presence.NAME)).toList();
       if (method.equals("triggersFired")) {
         arguments[0] = thatMayFire((List<?>) arguments[0], own);
       } else if (method.equals("releaseAcquiredTrigger") && owners.containsKey(ending.get(0))) {
         return null; // Another scheduler has it by now.
+      } else if (method.equals("triggeredJobComplete")
+          && own.isEmpty()
+          && BLOCKERS.get(arguments[1]) != null) {
+        // Its block was taken back, so the job's data and any new block are a later firing's.
+        arguments[1] = store.unknownJob();
+      } else if (method.equals("triggeredJobComplete")) {
+        own.forEach(latestBlockers::remove);
       } else if (method.equals("shutdown")) {
         own.forEach(store::free);
       }
@@ -122,7 +137,10 @@ public final class Marks {
     return switch (method) {
       case "releaseAcquiredTrigger" -> List.of(get(arguments[0], "getKey"));
       case "triggersFired" -> keysOf((List<?>) arguments[0]);
-      case "triggeredJobComplete" -> List.of(get(arguments[1], "getKey"));
+      case "triggeredJobComplete" -> {
+        Object key = get(arguments[1], "getKey");
+        yield latestBlockers.get(key) == arguments[1] ? List.of(key) : List.of();
+      }
       case "shutdown" -> {
         stopped = true;
         yield pending.stream().filter(JobStore::isTriggers).toList(); // Its jobs may run on.
@@ -140,11 +158,17 @@ public final class Marks {
     } else if (method.equals("acquireNextTriggers")) {
       return keysOf(all);
     }
-    return keysOf(
-            all.stream().map(it -> get(get(it, "getTriggerFiredBundle"), "getJobDetail")).toList())
-        .stream()
-        .filter(store.blockedJobs()::contains)
-        .toList();
+    List<Object> blocked = new ArrayList<>();
+    for (Object fired : all) {
+      Object job = get(get(fired, "getTriggerFiredBundle"), "getJobDetail");
+      Object key = get(job, "getKey");
+      if (store.blockedJobs().contains(key)) {
+        blocked.add(key);
+        BLOCKERS.put(job, true);
+        latestBlockers.put(key, job);
+      }
+    }
+    return blocked;
   }
 
   private static List<Object> keysOf(List<?> triggersOrJobs) {
