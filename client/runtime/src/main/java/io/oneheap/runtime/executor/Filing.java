@@ -174,10 +174,12 @@ final class Filing {
         run = target.own.reserve(job, due);
         adds = run != null;
       }
-      if (run != null) {
-        // A worker waits at the job's lock to learn whether this batch is saved.
+      if (run != null || (adds && strand.isAtomic())) {
+        // A worker, or a thread with the future, learns at the job's lock whether this is saved.
         node.acquire(strand, job.handle(), Mode.WRITE);
         locks.add(job.handle());
+      }
+      if (run != null) {
         Attempt.requestRunLock(job);
       }
       if (adds) {

@@ -23,6 +23,7 @@ public final class RemovalMain {
     heap.removeRoot(Bank.ROOT);
     heap.removeRoot("oneheap/executor/" + Desk.EXECUTOR);
     heap.removeRoot("oneheap/cache/" + Quoter.CACHE);
+    heap.removeRoot("oneheap/clock");
     parent.send("removed");
   }
 }

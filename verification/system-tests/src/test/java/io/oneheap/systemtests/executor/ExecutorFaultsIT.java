@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.junit.Pending;
@@ -21,8 +23,14 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,7 +178,8 @@ class ExecutorFaultsIT {
         });
   }
 
-  private NodeSpec withWrongClock(String error, Path home) throws IOException {
+  /** Returns a JVM whose date is wrong by so much. A second call changes it for later starts. */
+  static Jvm jvmWithWrongClock(String error, Path home) throws IOException {
     Path library;
     try (Stream<Path> directories = Files.list(Path.of("/usr/lib"))) {
       library =
@@ -191,8 +200,12 @@ class ExecutorFaultsIT {
         """
             .formatted(library, error, TestCluster.jvm().java()));
     assertThat(java.toFile().setExecutable(true)).isTrue();
+    return TestCluster.jvm().withJavaHome(home);
+  }
+
+  private NodeSpec withWrongClock(String error, Path home) throws IOException {
     return new NodeSpec(
-        TestCluster.jvm().withJavaHome(home).plusOptions(cluster.servers().nodeOption()),
+        jvmWithWrongClock(error, home).plusOptions(cluster.servers().nodeOption()),
         "io.oneheap.systemtests,io.oneheap.junit",
         cluster.servers().addresses());
   }
@@ -220,5 +233,32 @@ class ExecutorFaultsIT {
         });
     late.process().stop();
     until(() -> cluster.objects() < 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void aFutureIsNotTakenForDroppedWhileItsBodyIsOpen(int delaySeconds) {
+    cluster
+        .node()
+        .run(
+            heap -> {
+              Map<Integer, Future<Integer>> unshared = Collections.synchronizedMap(new HashMap<>());
+              FutureTask<Integer> waiter =
+                  new FutureTask<>(
+                      () -> {
+                        until(() -> unshared.containsKey(0));
+                        return unshared.get(0).get();
+                      });
+              new Thread(waiter).start();
+              Board board = board(heap);
+              heap.atomically(
+                  List.of(board),
+                  () -> {
+                    unshared.put(
+                        0, heap.executor(NAME).schedule(new Mark(board, 1), delaySeconds, SECONDS));
+                    Await.sleep(Duration.ofSeconds(4));
+                  });
+              assertThat(waiter.get()).isEqualTo(1);
+            });
   }
 }
