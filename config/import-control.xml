@@ -162,7 +162,7 @@
       <allow pkg="io\.oneheap\.runtime\.(sharing|monitors|coordination|stored)" regex="true"/>
     </subpackage>
     <subpackage name="cache">
-      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|coordination|stored|cache)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|calls|shipping|collections|coordination|stored|cache)" regex="true"/>
     </subpackage>
     <subpackage name="executor">
       <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|monitors|collections|coordination|stored|executor)" regex="true"/>

@@ -2,12 +2,14 @@ package io.oneheap.spring;
 
 import static io.oneheap.spring.OnTripSite.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.example.fares.FareSite;
 import io.oneheap.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +60,25 @@ class CachingIT {
 
       assertThat(a.get("/unshareable"))
           .contains("UnshareableException", "java.lang.Thread", "Nothing was stored");
+    }
+  }
+
+  @Test
+  void keysEvictionsAndAtomicBodiesWorkAsInOneJvm(@TempDir Path directory) throws IOException {
+    try (LocalCluster servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1));
+        SiteNode node = launch(servers)) {
+      node.awaitServing();
+      assertAll(
+          Stream.of(
+                  "unequalKeys",
+                  "evictedFuture",
+                  "changedKey",
+                  "undoneBody",
+                  "oppositeOrders",
+                  "evictionDuringBody")
+              .map(
+                  name ->
+                      () -> assertThat(node.get("/check/" + name)).as(name).isEqualTo("passed")));
     }
   }
 

@@ -2,42 +2,88 @@ package io.oneheap.runtime.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.ResultCache;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.buckets.BucketMap;
+import io.oneheap.runtime.collections.buckets.CacheRules;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Locals;
+import io.oneheap.runtime.shipping.Offers;
+import io.oneheap.runtime.shipping.Operations;
+import io.oneheap.runtime.shipping.Traps;
 import io.oneheap.runtime.stored.CacheState;
 import io.oneheap.runtime.stored.Cached;
+import io.oneheap.runtime.stored.OpenCache;
 import java.util.AbstractMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a cache's entries as a map in which those that have expired are absent. Thread-safe. */
-final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap<K, V> {
+final class SharedCache<K, V> extends AbstractMap<K, V>
+    implements ConcurrentMap<K, V>, ResultCache.Source {
   /** Each write is slowed by this while writers outrun the sweeper. */
   private static final long BRAKE_MILLIS = 100;
+
+  static {
+    Operations.standsForMap(OpenCache.class, SharedCache::toServe);
+  }
 
   private final Node node = Shared.node();
   private final CacheState<K, V> state;
   private final Handle stateHandle;
-  private final ConcurrentMap<K, Cached<V>> entries;
+
+  /** Kept so that the node keeps {@link #entries}, with its rules. */
+  private final Shell shell;
+
+  private final BucketMap<K, Cached<V>> entries;
   private final Views<K, V> views;
   private final long lifeNanos;
 
+  @SuppressWarnings("unchecked")
   SharedCache(CacheState<K, V> state, long lifeNanos) {
     this.state = state;
     this.lifeNanos = lifeNanos;
     stateHandle = requireNonNull(Shared.handleOf(state));
-    entries = state.entries();
+    shell = (Shell) state.entries();
+    entries = (BucketMap<K, Cached<V>>) requireNonNull(shell.oneheapBacking());
     views = new Views<>(this, entries);
+  }
+
+  private static SharedCache<?, ?> toServe(OpenCache<?, ?> callers) {
+    Traps.readingClock();
+    return new SharedCache<>(callers.state(), callers.lifeNanos());
+  }
+
+  CacheRules<Cached<V>> applyRules(boolean allowStrays) {
+    return CacheRules.applyTo(entries, entry -> entry.hasExpired(HeapClock.nanos()), allowStrays);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public ResultCache results() {
+    SharedCache<Object, Object> self = (SharedCache<Object, Object>) this;
+    return new Results(self, self.entries);
   }
 
   static <V> @Nullable V live(@Nullable Cached<V> entry) {
@@ -45,16 +91,30 @@ final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap
   }
 
   private Cached<V> written(V value) {
+    return written(value, null);
+  }
+
+  Cached<V> written(V value, @Nullable String variant) {
     long now = HeapClock.nanos();
-    return new Cached<>(requireNonNull(value), now, HeapClock.after(now, lifeNanos));
+    return new Cached<>(requireNonNull(value), now, HeapClock.after(now, lifeNanos), variant);
   }
 
   private @Nullable Cached<V> writtenUnlessNull(@Nullable V value) {
     return value == null ? null : written(value);
   }
 
+  /**
+   * Tells whether another node is known to have set another. It waits for no stripe that is away.
+   */
+  boolean hasOtherLimit(long maxEntries) {
+    Strand strand = node.strand();
+    return !strand.readView().isFixed()
+        && node.lookUps.isServing(strand, stateHandle)
+        && state.maxEntries() != maxEntries;
+  }
+
   /** Precedes a write that may add a key. A thread with a shared lock would hold up others. */
-  private void brake() {
+  void brake() {
     Strand strand = node.strand();
     if (strand.holds.count() == 0
         && node.lookUps.isServing(strand, stateHandle)
@@ -78,16 +138,23 @@ final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap
   }
 
   @Override
-  @SuppressWarnings("ReturnValueIgnored")
   public @Nullable V put(K key, V value) {
     brake();
-    // Under an unshared lock, a put is refused if another node has changed the key since this
-    // thread
-    // read it. A sweep must not count as that, so a key that is absent now is read again.
+    excuseSweep(key);
+    List<@Nullable V> replaced = new ArrayList<>(1); // Judged under the lock, before the save.
+    entries.overwriteIf(key, old -> replaced.add(live(old)), written(value));
+    return replaced.get(0);
+  }
+
+  /**
+   * Under an unshared lock, a write is refused if another node has changed the key since this
+   * thread read it. A sweep must not count as that, so a key that is absent now is read again.
+   */
+  @SuppressWarnings("ReturnValueIgnored")
+  private void excuseSweep(K key) {
     if (Places.areNoted() && Places.unnoted(() -> !containsKey(key))) {
       entries.containsKey(key);
     }
-    return live(entries.put(key, written(value)));
   }
 
   @Override
@@ -118,42 +185,35 @@ final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap
 
   @Override
   public @Nullable V remove(@Nullable Object key) {
-    return live(entries.remove(key));
+    Predicate<@Nullable Cached<V>> goes = old -> old != null && (old.isMark() || live(old) != null);
+    return replaced(entries.updateIf(key, goes, old -> null, false));
   }
 
   @Override
   public boolean remove(@Nullable Object key, @Nullable Object value) {
-    while (true) {
-      Cached<V> old = entries.get(key);
-      if (value == null || !value.equals(live(old))) {
-        return false;
-      } else if (entries.remove(key, old)) {
-        return true;
-      }
-    }
+    requireNonNull(key);
+    return value != null
+        && entries.updateIf(key, old -> value.equals(live(old)), old -> null, false).applied();
   }
 
   @Override
   public @Nullable V replace(K key, V value) {
-    return replaceIf(key, null, requireNonNull(value));
+    requireNonNull(value);
+    return replaced(
+        entries.updateIf(key, old -> live(old) != null, old -> written(value), Places.areNoted()));
   }
 
   @Override
   public boolean replace(K key, V expected, V value) {
-    return replaceIf(key, requireNonNull(expected), requireNonNull(value)) != null;
+    requireNonNull(expected);
+    requireNonNull(value);
+    return entries
+        .updateIf(key, old -> expected.equals(live(old)), old -> written(value), false)
+        .applied();
   }
 
-  /** Returns the value that it has replaced. With none expected, any will do. */
-  private @Nullable V replaceIf(K key, @Nullable V expected, V value) {
-    while (true) {
-      Cached<V> old = entries.get(key);
-      V present = live(old);
-      if (present == null || (expected != null && !expected.equals(present))) {
-        return null;
-      } else if (entries.replace(key, old, written(value))) {
-        return present;
-      }
-    }
+  private @Nullable V replaced(BucketMap.Update<Cached<V>> update) {
+    return update.applied() ? valueOf(update.before()) : null;
   }
 
   @Override
@@ -165,41 +225,68 @@ final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap
     }
     brake();
     return valueOf(
-        entries.compute(
-            key, (same, old) -> live(old) != null ? old : writtenUnlessNull(function.apply(key))));
+        entries.computeHere(
+            key, old -> live(old) != null ? old : writtenUnlessNull(function.apply(key)), false));
   }
 
   @Override
   public @Nullable V computeIfPresent(
       K key, BiFunction<? super K, ? super V, ? extends V> function) {
     requireNonNull(function);
-    return valueOf(
-        entries.computeIfPresent(
+    BucketMap.Update<Cached<V>> update =
+        entries.updateIf(
             key,
-            (same, old) -> {
-              V present = live(old);
-              return present == null ? null : writtenUnlessNull(function.apply(key, present));
-            }));
+            old -> live(old) != null,
+            old -> writtenUnlessNull(function.apply(key, requireNonNull(valueOf(old)))),
+            BlindFunctions.ignores(function, BlindFunctions.SECOND));
+    return update.applied() ? valueOf(update.after()) : null;
   }
 
   @Override
   public @Nullable V compute(
       K key, BiFunction<? super K, ? super @Nullable V, ? extends @Nullable V> function) {
     requireNonNull(function);
-    brake();
-    return valueOf(
-        entries.compute(key, (same, old) -> writtenUnlessNull(function.apply(key, live(old)))));
+    Locals shipped = offer("compute", key, function);
+    return shipped != null
+        ? Contents.cast(shipped.nextObject())
+        : change(
+            key,
+            old -> function.apply(key, old),
+            BlindFunctions.ignores(function, BlindFunctions.SECOND));
   }
 
   @Override
   public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
     requireNonNull(value);
     requireNonNull(function);
-    return compute(key, (same, old) -> old == null ? value : function.apply(old, value));
+    Locals shipped = offer("merge", key, value, function);
+    return shipped != null
+        ? Contents.cast(shipped.nextObject())
+        : change(
+            key,
+            old -> old == null ? value : function.apply(old, value),
+            BlindFunctions.ignores(function, BlindFunctions.FIRST));
+  }
+
+  /** The arguments begin with the key. Returns null if the call is to be made here. */
+  private @Nullable Locals offer(String method, Object... arguments) {
+    brake();
+    Handle lock = entries.bucketFor(arguments[0]);
+    return Offers.isWorthOffering(lock)
+        ? Operations.offer(lock, new OpenCache<>(state, lifeNanos), method, arguments)
+        : null;
+  }
+
+  private @Nullable V change(K key, UnaryOperator<@Nullable V> change, boolean isBlind) {
+    if (isBlind) {
+      excuseSweep(key);
+    }
+    return valueOf(
+        entries.computeHere(key, old -> writtenUnlessNull(change.apply(live(old))), isBlind));
   }
 
   /** Returns what a call has just written or found alive, however long the save then took. */
-  private @Nullable V valueOf(@Nullable Cached<V> entry) {
+  static <V> @Nullable V valueOf(@Nullable Cached<V> entry) {
     return entry == null ? null : entry.valueAt(Long.MIN_VALUE);
   }
 
@@ -211,16 +298,57 @@ final class SharedCache<K, V> extends AbstractMap<K, V> implements ConcurrentMap
   /** Looks at every entry, since some may have expired. */
   @Override
   public int size() {
-    int size = 0;
-    for (Cached<V> entry : entries.values()) {
-      size += entry.hasExpired(HeapClock.nanos()) ? 0 : 1;
-    }
-    return size;
+    return (int) Math.min(countAlive(Long.MAX_VALUE), Integer.MAX_VALUE);
   }
 
   @Override
   public boolean isEmpty() {
-    return !keySet().iterator().hasNext();
+    return countAlive(1) == 0;
+  }
+
+  private long countAlive(long most) {
+    return CallMoments.call(
+        () -> {
+          long now = HeapClock.nanos();
+          long count = 0;
+          for (Iterator<Cached<V>> all = entries.values().iterator();
+              count < most && all.hasNext(); ) {
+            count += Places.unnoted(all::next).hasExpired(now) ? 0 : 1;
+          }
+          return count;
+        });
+  }
+
+  @Override
+  public boolean containsValue(@Nullable Object value) {
+    return views.values.contains(requireNonNull(value));
+  }
+
+  @Override
+  public void forEach(BiConsumer<? super K, ? super V> action) {
+    requireNonNull(action);
+    views.pairs.forEach(pair -> action.accept(pair.getKey(), pair.getValue()));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other == this || (other instanceof Map && CallMoments.call(() -> copy().equals(other)));
+  }
+
+  @Override
+  public int hashCode() {
+    return views.pairs.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return Places.unnoted(() -> CallMoments.call(() -> copy().toString()));
+  }
+
+  private Map<K, V> copy() {
+    Map<K, V> copy = new LinkedHashMap<>();
+    forEach(copy::put);
+    return copy;
   }
 
   @Override

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.oneheap.Heap;
+import io.oneheap.runtime.collections.buckets.CacheRules;
 import io.oneheap.runtime.jvm.Apart;
 import io.oneheap.runtime.stored.CacheState;
+import io.oneheap.runtime.stored.Cached;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +31,10 @@ public final class SharedCaches {
     check(name, life, maxEntries);
     long lifeNanos = NANOSECONDS.convert(life);
     Asked asked = byName.get(name);
-    if (asked == null || asked.lifeNanos != lifeNanos || asked.maxEntries != maxEntries) {
+    if (asked == null
+        || asked.lifeNanos != lifeNanos
+        || asked.maxEntries != maxEntries
+        || asked.cache.hasOtherLimit(maxEntries)) {
       asked = Apart.call(() -> open(name, lifeNanos, maxEntries));
     }
     return (ConcurrentMap<K, V>) asked.cache;
@@ -50,9 +55,11 @@ public final class SharedCaches {
   private Asked open(String name, long lifeNanos, long maxEntries) {
     CacheState<Object, Object> state = heap.root(ROOT_PREFIX + name, CacheState::new);
     state.limit(lifeNanos, maxEntries);
-    Asked asked = new Asked(lifeNanos, maxEntries, new SharedCache<>(state, lifeNanos));
+    SharedCache<Object, Object> cache = new SharedCache<>(state, lifeNanos);
+    CacheRules<Cached<Object>> rules = cache.applyRules(false);
+    Asked asked = new Asked(lifeNanos, maxEntries, cache);
     if (byName.put(name, asked) == null) {
-      Sweeper.start(name, state);
+      Sweeper.start(name, state, rules);
     }
     return asked;
   }

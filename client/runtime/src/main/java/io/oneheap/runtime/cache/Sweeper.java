@@ -8,6 +8,7 @@ import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.object.NodeThread;
+import io.oneheap.runtime.collections.buckets.CacheRules;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.stored.CacheState;
 import io.oneheap.runtime.stored.Cached;
@@ -16,6 +17,7 @@ import java.util.Iterator;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 
 /**
  * Removes a cache's expired entries, and the oldest of one that is too large. One node at a time
@@ -41,19 +43,21 @@ final class Sweeper<K, V> {
   private final String name;
   private final CacheState<K, V> state;
   private final ConcurrentMap<K, Cached<V>> entries;
+  private final CacheRules<Cached<V>> rules;
   private final String self = UUID.randomUUID().toString();
   private long renewedNanos;
   private long lastSize;
   private boolean hasWarned;
 
-  private Sweeper(String name, CacheState<K, V> state) {
+  private Sweeper(String name, CacheState<K, V> state, CacheRules<Cached<V>> rules) {
+    this.rules = rules;
     this.name = name;
     this.state = state;
     entries = state.entries();
   }
 
-  static void start(String name, CacheState<?, ?> state) {
-    new NodeThread(new Sweeper<>(name, state)::work, "oneheap-cache-" + name).start();
+  static <V> void start(String name, CacheState<?, V> state, CacheRules<Cached<V>> rules) {
+    new NodeThread(new Sweeper<>(name, state, rules)::work, "oneheap-cache-" + name).start();
   }
 
   private void work() {
@@ -83,19 +87,26 @@ final class Sweeper<K, V> {
     }
     long size = entries.size();
     long most = state.maxEntries();
-    boolean isOverfull = size - most > Math.max(most / 2, LEAST_OVERFLOW);
+    long overflow = Math.max(most / 2, LEAST_OVERFLOW);
+    long alive = size > most ? countAlive(size - most > overflow ? most + overflow : most) : size;
+    boolean isOverfull = alive - most > overflow;
     if (isOverfull != state.isOverfull()) {
       state.overfull(isOverfull);
     }
     boolean isBusy = size != lastSize;
     lastSize = size;
     if (size > most) {
-      boolean evicts = hasMoreAliveThan(most);
-      sweep(now, evicts ? newestToEvict(size, most - most / 10, now) : Long.MIN_VALUE);
+      boolean evicts = alive > most;
+      long newest = evicts ? newestToEvict(size, most - most / 10, now) : Long.MIN_VALUE;
+      sweep(now, (entry, time) -> entry.hasExpired(time) || entry.writtenNanos() <= newest);
       return evicts ? 0 : BUSY_NANOS;
     } else if (size > 0
         && now - state.sweptNanos() >= Math.max(state.lifeNanos() / 2, IDLE_NANOS)) {
-      sweep(now, Long.MIN_VALUE);
+      long oldestMark = now - state.lifeNanos();
+      sweep(
+          now,
+          (entry, time) ->
+              entry.isMark() ? entry.writtenNanos() < oldestMark : entry.hasExpired(time));
     }
     return isBusy ? BUSY_NANOS : IDLE_NANOS;
   }
@@ -111,17 +122,17 @@ final class Sweeper<K, V> {
     return has;
   }
 
-  /** The map's own size counts expired entries too. */
-  private boolean hasMoreAliveThan(long most) {
+  /** The map's own size counts expired entries too. This stops once it is past {@code most}. */
+  private long countAlive(long most) {
     long alive = 0;
     for (Iterator<Cached<V>> all = entries.values().iterator(); alive <= most && all.hasNext(); ) {
       long now = HeapClock.nanos();
       if (!hasTurn(now)) {
-        return false;
+        return 0;
       }
       alive += all.next().hasExpired(now) ? 0 : 1;
     }
-    return alive > most;
+    return alive;
   }
 
   /** Returns when the newest of the entries was written that must go, for so many to remain. */
@@ -138,15 +149,12 @@ final class Sweeper<K, V> {
     return kept < count ? times[(int) (count - kept - 1)] : Long.MIN_VALUE;
   }
 
-  private void sweep(long startNanos, long newestToEvict) {
-    entries
-        .values()
-        .removeIf(
-            entry -> {
-              long now = HeapClock.nanos();
-              return hasTurn(now)
-                  && (entry.hasExpired(now) || entry.writtenNanos() <= newestToEvict);
-            });
+  private void sweep(long startNanos, BiPredicate<Cached<V>, Long> goesAt) {
+    rules.sweep(
+        entry -> {
+          long now = HeapClock.nanos();
+          return hasTurn(now) && goesAt.test(entry, now);
+        });
     state.swept(startNanos);
   }
 }

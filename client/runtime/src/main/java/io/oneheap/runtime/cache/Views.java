@@ -1,11 +1,15 @@
 package io.oneheap.runtime.cache;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.contents.LateSpliterators;
+import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.stored.Cached;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
-import java.util.AbstractSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
@@ -15,10 +19,11 @@ import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A cache's keys, values and entries. They are weakly consistent, so a stream knows no size. */
+/** A cache's keys, values and entries. */
 final class Views<K, V> {
   private static final int TRAITS = Spliterator.CONCURRENT | Spliterator.NONNULL;
 
@@ -48,12 +53,17 @@ final class Views<K, V> {
 
   /** An entry that {@code hasNext} has found alive is the next, however late that is asked for. */
   private final class Walk<E> implements Iterator<E> {
+    private final long startNanos = HeapClock.nanos();
     private final Iterator<Map.Entry<K, Cached<V>>> all = entries.entrySet().iterator();
     private final BiFunction<K, V, E> element;
     private Map.@Nullable Entry<K, V> next;
     private @Nullable K last;
 
-    Walk(BiFunction<K, V, E> element) {
+    /** One call shows the cache as of its start. A program's iterator shows nothing expired. */
+    private final boolean isOneCall;
+
+    Walk(BiFunction<K, V, E> element, boolean isOneCall) {
+      this.isOneCall = isOneCall;
       this.element = element;
     }
 
@@ -61,7 +71,10 @@ final class Views<K, V> {
     public boolean hasNext() {
       while (next == null && all.hasNext()) {
         Map.Entry<K, Cached<V>> entry = all.next();
-        V value = SharedCache.live(entry.getValue());
+        V value = entry.getValue().valueAt(startNanos);
+        if (value != null && !isOneCall && entry.getValue().hasExpired(HeapClock.nanos())) {
+          value = cache.get(entry.getKey()); // It may have been renewed since its page was read.
+        }
         next = value == null ? null : Map.entry(entry.getKey(), value);
       }
       return next != null;
@@ -88,7 +101,64 @@ final class Views<K, V> {
     }
   }
 
-  private abstract class Distinct<E> extends AbstractSet<E> {
+  /** Each call that walks it reads one moment, at one time. */
+  private abstract class View<E> extends AbstractCollection<E> {
+    final BiFunction<K, V, E> element;
+
+    /** The same elements, for the walk of a single call. */
+    private final Collection<E> once =
+        new AbstractCollection<>() {
+          @Override
+          public Iterator<E> iterator() {
+            return new Walk<>(element, true);
+          }
+
+          /** Only a hint for {@code toArray}, which would otherwise walk twice. */
+          @Override
+          public int size() {
+            return 0;
+          }
+        };
+
+    View(BiFunction<K, V, E> element) {
+      this.element = element;
+    }
+
+    @Override
+    public Iterator<E> iterator() {
+      return new Walk<>(element, false);
+    }
+
+    @Override
+    public void forEach(Consumer<? super E> action) {
+      CallMoments.run(() -> once.forEach(action));
+    }
+
+    @Override
+    public boolean contains(@Nullable Object sought) {
+      return CallMoments.call(() -> once.contains(sought));
+    }
+
+    @Override
+    public boolean containsAll(Collection<?> sought) {
+      return CallMoments.call(() -> super.containsAll(sought));
+    }
+
+    @Override
+    public Object[] toArray() {
+      return CallMoments.call(once::toArray);
+    }
+
+    @Override
+    public <T extends @Nullable Object> T[] toArray(T[] target) {
+      return CallMoments.call(() -> once.toArray(target));
+    }
+
+    @Override
+    public String toString() {
+      return Places.unnoted(() -> CallMoments.call(once::toString));
+    }
+
     @Override
     public int size() {
       return cache.size();
@@ -106,14 +176,45 @@ final class Views<K, V> {
 
     @Override
     public Spliterator<E> spliterator() {
-      return Spliterators.spliteratorUnknownSize(iterator(), TRAITS | Spliterator.DISTINCT);
+      int traits = this instanceof Set ? TRAITS | Spliterator.DISTINCT : TRAITS;
+      return LateSpliterators.of(
+          () -> Spliterators.spliteratorUnknownSize(once.iterator(), traits), traits);
+    }
+  }
+
+  private abstract class Distinct<E> extends View<E> implements Set<E> {
+    Distinct(BiFunction<K, V, E> element) {
+      super(element);
+    }
+
+    @Override
+    public boolean removeAll(Collection<?> unwanted) {
+      if (unwanted.size() >= size()) {
+        return super.removeAll(unwanted);
+      }
+      boolean changed = false;
+      for (Object each : unwanted) {
+        changed |= remove(each);
+      }
+      return changed;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other == this
+          || (other instanceof Set
+              && CallMoments.call(() -> stream().collect(toSet()).equals(other)));
+    }
+
+    @Override
+    public int hashCode() {
+      return CallMoments.call(() -> stream().mapToInt(Object::hashCode).sum());
     }
   }
 
   private final class Keys extends Distinct<K> {
-    @Override
-    public Iterator<K> iterator() {
-      return new Walk<>((key, value) -> key);
+    Keys() {
+      super((key, value) -> key);
     }
 
     @Override
@@ -128,14 +229,13 @@ final class Views<K, V> {
   }
 
   private final class Pairs extends Distinct<Map.Entry<K, V>> {
-    @Override
-    public Iterator<Map.Entry<K, V>> iterator() {
-      return new Walk<>(Pair::new);
+    Pairs() {
+      super((key, value) -> new Pair(key, value));
     }
 
     @Override
     public boolean removeIf(Predicate<? super Map.Entry<K, V>> filter) {
-      return removeWhere(Pair::new, filter);
+      return removeWhere(element, filter);
     }
 
     @Override
@@ -167,35 +267,14 @@ final class Views<K, V> {
     }
   }
 
-  private final class Values extends AbstractCollection<V> {
-    @Override
-    public Iterator<V> iterator() {
-      return new Walk<>((key, value) -> value);
+  private final class Values extends View<V> {
+    Values() {
+      super((key, value) -> value);
     }
 
     @Override
     public boolean removeIf(Predicate<? super V> filter) {
-      return removeWhere((key, value) -> value, filter);
-    }
-
-    @Override
-    public int size() {
-      return cache.size();
-    }
-
-    @Override
-    public boolean isEmpty() {
-      return cache.isEmpty();
-    }
-
-    @Override
-    public void clear() {
-      cache.clear();
-    }
-
-    @Override
-    public Spliterator<V> spliterator() {
-      return Spliterators.spliteratorUnknownSize(iterator(), TRAITS);
+      return removeWhere(element, filter);
     }
   }
 }

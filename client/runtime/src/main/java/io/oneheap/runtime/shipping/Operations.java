@@ -6,8 +6,12 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.types.Kinds;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +38,15 @@ public final class Operations {
         }
       };
 
+  /** For each class that stands for a node's own map, what gives this node's. */
+  private static final Map<Class<?>, UnaryOperator<Object>> LOCAL_MAPS = new ConcurrentHashMap<>();
+
   private Operations() {}
+
+  /** Lets an instance of this class be offered in place of a map that is not shared itself. */
+  public static <T> void standsForMap(Class<T> type, Function<T, ConcurrentMap<?, ?>> map) {
+    LOCAL_MAPS.put(type, target -> map.apply(type.cast(target)));
+  }
 
   /**
    * Offers a call on a lock that {@link Offers#isWorthOffering}. Returns its result as the only
@@ -59,13 +71,17 @@ public final class Operations {
 
   @SuppressWarnings("unchecked")
   static Locals perform(Locals inputs) {
-    Object target = requireNonNull(inputs.nextObject());
+    Object offered = requireNonNull(inputs.nextObject());
+    Object target = LOCAL_MAPS.getOrDefault(offered.getClass(), same -> same).apply(offered);
     String method = (String) requireNonNull(inputs.nextObject());
     Object first = inputs.nextObject();
     Object second = inputs.nextObject();
     if (!(target instanceof ConcurrentMap)) {
-      Performer kind = (Performer) Kinds.of(target.getClass());
-      return Locals.empty().add(kind.perform(target, method, first, second));
+      Object kind = Kinds.of(target.getClass());
+      if (!(kind instanceof Performer)) {
+        Traps.trap("uses a map that this node has not opened");
+      }
+      return Locals.empty().add(((Performer) kind).perform(target, method, first, second));
     }
     ConcurrentMap<Object, Object> map = (ConcurrentMap<Object, Object>) target;
     Object key = requireNonNull(first);

@@ -8,10 +8,28 @@ public final class Cached<V> {
   private final long writtenNanos;
   private final long expiresNanos;
 
-  public Cached(V value, long writtenNanos, long expiresNanos) {
+  /** Tells apart a framework's keys that are stored alike. Null suits them all. */
+  private final @Nullable String variant;
+
+  public Cached(V value, long writtenNanos, long expiresNanos, @Nullable String variant) {
+    this.variant = variant;
     this.value = value;
     this.writtenNanos = writtenNanos;
     this.expiresNanos = expiresNanos;
+  }
+
+  /** Returns an entry that is absent for every read, and holds the place of a result to come. */
+  @SuppressWarnings("unchecked") // Its value is never read.
+  public static <V> Cached<V> mark(long nowNanos) {
+    return new Cached<>((V) "", nowNanos, Long.MIN_VALUE, null);
+  }
+
+  public boolean isMark() {
+    return expiresNanos == Long.MIN_VALUE;
+  }
+
+  public boolean suits(String keysVariant) {
+    return variant == null || variant.equals(keysVariant);
   }
 
   /** Returns null if it has expired. */

@@ -2,10 +2,13 @@ package io.oneheap.spring.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.ResultCache;
+import io.oneheap.UnshareableException;
 import io.oneheap.spring.stored.CacheParts;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.support.AbstractValueAdaptingCache;
@@ -14,11 +17,13 @@ import org.springframework.cache.support.AbstractValueAdaptingCache;
 final class OneHeapCache extends AbstractValueAdaptingCache {
   private final String name;
   private final ConcurrentMap<Object, Object> store;
+  private final ResultCache results;
 
   OneHeapCache(String name, ConcurrentMap<Object, Object> store) {
     super(true);
     this.name = name;
     this.store = store;
+    results = ((ResultCache.Source) store).results();
   }
 
   @Override
@@ -43,14 +48,18 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
 
   @Override
   protected @Nullable Object lookup(Object key) {
-    return store.get(Keys.stored(key));
+    ResultCache.Key stored = Keys.of(key);
+    return stored == null ? null : results.get(stored);
   }
 
   /** Of all the nodes' threads that miss at once, one loads. */
   @Override
   @SuppressWarnings("unchecked")
   public <T> @Nullable T get(Object key, Callable<T> loader) {
-    return (T) fromStoreValue(store.computeIfAbsent(Keys.stored(key), same -> load(key, loader)));
+    ResultCache.Key stored = Keys.of(key);
+    return (T)
+        fromStoreValue(
+            stored == null ? load(key, loader) : results.get(stored, () -> load(key, loader)));
   }
 
   private Object load(Object key, Callable<?> loader) {
@@ -77,24 +86,31 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
     if (found != null) {
       return CompletableFuture.completedFuture((T) found.get());
     }
+    ResultCache.Key stored = Keys.of(key);
+    Consumer<Object> unlessEvicted = stored == null ? result -> {} : results.expect(stored);
     return requireNonNull(loader.get())
         .thenApply(
             result -> {
-              ValueWrapper first = putIfAbsent(key, result);
-              return first == null ? result : (T) first.get();
+              unlessEvicted.accept(toStoreValue(result));
+              return result;
             });
   }
 
-  /** A map's {@code put} under an unshared lock is refused if another node has just loaded too. */
   @Override
   public void put(Object key, @Nullable Object result) {
-    Object stored = toStoreValue(result);
-    store.compute(Keys.stored(key), (same, old) -> stored);
+    ResultCache.Key stored = Keys.of(key);
+    if (stored != null) {
+      results.put(stored, toStoreValue(result));
+    }
   }
 
   @Override
   public @Nullable ValueWrapper putIfAbsent(Object key, @Nullable Object result) {
-    return toValueWrapper(store.putIfAbsent(Keys.stored(key), toStoreValue(result)));
+    ResultCache.Key stored = Keys.of(key);
+    if (stored == null) { // Its caller may take the answer for a lock.
+      throw new UnshareableException(Keys.whyNotStored(key.getClass()));
+    }
+    return toValueWrapper(results.putIfAbsent(stored, toStoreValue(result)));
   }
 
   @Override
@@ -104,12 +120,13 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
 
   @Override
   public boolean evictIfPresent(Object key) {
-    return store.remove(Keys.stored(key)) != null;
+    ResultCache.Key stored = Keys.of(key);
+    return stored != null && results.evict(stored);
   }
 
   @Override
   public void clear() {
-    store.clear();
+    results.clear();
   }
 
   @Override

@@ -36,7 +36,6 @@ import junit.framework.TestSuite;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a program sees of a cache while nothing fails. */
 class CacheIT {
@@ -289,9 +288,6 @@ class CacheIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cache-merge-never-ships: the cache wraps the function in one of its own",
-      withExceptions = AssertionError.class)
   void soIsOneOnAHotKeyOfACache() {
     assertThat(shipsAMerge(heap -> heap.cache("hot cache", HOUR, 10))).isTrue();
   }

@@ -47,7 +47,10 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   final KeyTexts texts;
   private final Clears clears;
   private final Node node;
-  private final BulkWrites<K, V> bulk;
+  final BulkWrites<K, V> bulk;
+
+  /** Null unless this node has opened the map as a cache. */
+  volatile @Nullable CacheRules<V> cacheRules;
 
   /** {@code newHashMap} makes a {@code HashMap} that can be shared. */
   public BucketMap(Contents contents, Supplier<Map<Object, Long>> newHashMap) {
@@ -159,13 +162,30 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   }
 
   int find(Slots version, Object key) {
-    return table.find(version, entry -> key.equals(contents.get(version, entry + KEY)));
+    return table.find(version, entry -> key.equals(keyAt(version, entry)));
+  }
+
+  /** A cache outlives the classes of its keys, so there a key that cannot be read is null. */
+  @Nullable Object keyAt(Slots version, int entry) {
+    try {
+      return contents.get(version, entry + KEY);
+    } catch (UnshareableException e) {
+      if (cacheRules == null) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   @Override
   public @Nullable V put(K key, V value) {
     requireNonNull(value);
-    return update(bucketFor(key), key, old -> true, old -> value, true).before;
+    return overwriteIf(key, old -> true, value).before;
+  }
+
+  /** Stores a value that may rest on an earlier read, which an unshared lock would not guard. */
+  public Update<V> overwriteIf(K key, Predicate<@Nullable V> condition, V value) {
+    return update(bucketFor(key), key, condition, old -> value, true);
   }
 
   @Override
@@ -203,9 +223,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V replace(K key, V value) {
     requireNonNull(value);
-    return Places.areNoted()
-        ? update(bucketFor(key), key, old -> old != null, old -> value, true).before
-        : updateIf(key, old -> old != null, old -> value).before;
+    return updateIf(key, old -> old != null, old -> value, Places.areNoted()).before;
   }
 
   @Override
@@ -224,10 +242,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   public @Nullable V computeIfPresent(
       K key, BiFunction<? super K, ? super V, ? extends V> function) {
     requireNonNull(function);
-    UnaryOperator<@Nullable V> change = old -> function.apply(key, old);
-    return BlindFunctions.ignores(function, BlindFunctions.SECOND)
-        ? update(bucketFor(key), key, old -> old != null, change, true).after
-        : updateIf(key, old -> old != null, change).after;
+    boolean isBlind = BlindFunctions.ignores(function, BlindFunctions.SECOND);
+    return updateIf(key, old -> old != null, old -> function.apply(key, old), isBlind).after;
   }
 
   @Override
@@ -277,7 +293,23 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   private interface Loading<V> extends UnaryOperator<@Nullable V> {}
 
   /** A key's value around one call. Null stands for no entry. */
-  private record Update<V>(@Nullable V before, @Nullable V after, boolean applied) {}
+  public record Update<V>(@Nullable V before, @Nullable V after, boolean applied) {}
+
+  /** Changes a key if its value meets the condition, which is tested last under the key's lock. */
+  public Update<V> updateIf(
+      @Nullable Object key,
+      Predicate<@Nullable V> condition,
+      UnaryOperator<@Nullable V> change,
+      boolean isBlind) {
+    return isBlind
+        ? update(bucketFor(key), requireNonNull(key), condition, change, true)
+        : updateIf(key, condition, change);
+  }
+
+  /** Does {@link #compute} on this node, for a caller that has wrapped the program's function. */
+  public @Nullable V computeHere(K key, UnaryOperator<@Nullable V> change, boolean isBlind) {
+    return update(bucketFor(key), key, old -> true, (Loading<V>) change::apply, isBlind).after;
+  }
 
   private Update<V> updateIf(
       @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
@@ -300,7 +332,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
         : new Update<>(seen, seen, false);
   }
 
-  private Handle bucketFor(@Nullable Object key) {
+  /** Does {@link #lockOf} for a thread that is about to write. */
+  public Handle bucketFor(@Nullable Object key) {
     writer();
     return lockOf(requireNonNull(key));
   }
@@ -378,7 +411,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     }
   }
 
-  private @Nullable V valueIn(Slots version, Object key) {
+  @Nullable V valueIn(Slots version, Object key) {
     int entry = find(version, key);
     return entry == ABSENT ? null : contents.get(version, entry + VALUE);
   }
@@ -432,6 +465,11 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public boolean removeWhere(Predicate<Cursor<K, V>> unwanted, boolean byValue) {
     return bulk.removeWhere(unwanted, byValue);
+  }
+
+  /** Removes whichever entries have this lock. */
+  public void emptyBucket(Handle bucket) {
+    bulk.empty(writer(), new long[] {bucket.id()}, texts.exist());
   }
 
   public long mappingCount() {

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections.buckets;
 
-import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
@@ -121,20 +120,24 @@ final class BulkWrites<K, V> {
     long afterBucket = 0;
     for (boolean more = true; more; ) {
       Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
-      table.writeAll(
-          strand,
-          page.buckets().stream().mapToLong(Handle::id).toArray(),
-          (i, bucket, version) -> {
-            int[] entries = table.entries(version);
-            for (int last = entries.length - 1; last >= 0; last--) {
-              int entry = entries[last];
-              Object key = hasTexts ? contents.get(version, entry + KEY) : null;
-              map.texts.removing(strand, key, () -> table.remove(strand, bucket, entry));
-            }
-          });
+      empty(strand, page.buckets().stream().mapToLong(Handle::id).toArray(), hasTexts);
       more = page.more();
       afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
     }
+  }
+
+  void empty(Strand strand, long[] buckets, boolean hasTexts) {
+    table.writeAll(
+        strand,
+        buckets,
+        (i, bucket, version) -> {
+          int[] entries = table.entries(version);
+          for (int last = entries.length - 1; last >= 0; last--) {
+            int entry = entries[last];
+            Object key = hasTexts ? map.keyAt(version, entry) : null;
+            map.texts.removing(strand, key, () -> table.remove(strand, bucket, entry));
+          }
+        });
   }
 
   boolean removeWhere(Predicate<Cursor<K, V>> unwanted, boolean byValue) {
@@ -154,6 +157,38 @@ final class BulkWrites<K, V> {
       removing.compute(ThreadIds.current(), (thread, ours) -> outer);
       removals.save(); // A filter that throws leaves removed what it chose before.
     }
+  }
+
+  /** Like {@link #removeWhere}, but finds each entry again by its bucket and its very value. */
+  void sweep(Predicate<BucketCursor<?, V>> unwanted) {
+    map.reader();
+    List<Map.Entry<Long, V>> chosen = new ArrayList<>();
+    for (var cursor = new BucketCursor<>(map, null); cursor.hasNext(); ) {
+      cursor.advance();
+      if (unwanted.test(cursor)) {
+        chosen.add(Map.entry(cursor.bucket().id(), cursor.value()));
+      }
+      if (!chosen.isEmpty() && (chosen.size() >= ReadAhead.maxWindow(node) || !cursor.hasNext())) {
+        removeFromBuckets(chosen);
+        chosen.clear();
+      }
+    }
+  }
+
+  private void removeFromBuckets(List<Map.Entry<Long, V>> chosen) {
+    Strand strand = map.writer();
+    boolean hasTexts = map.texts.exist();
+    table.writeAll(
+        strand,
+        chosen.stream().mapToLong(Map.Entry::getKey).toArray(),
+        (i, bucket, version) -> {
+          Object value = chosen.get(i).getValue();
+          int entry = table.find(version, at -> value.equals(contents.get(version, at + VALUE)));
+          if (entry != ABSENT) {
+            Object key = hasTexts ? map.keyAt(version, entry) : null;
+            map.texts.removing(strand, key, () -> table.remove(strand, bucket, entry));
+          }
+        });
   }
 
   /** Removes what a filter on this thread has chosen so far. */

@@ -70,6 +70,18 @@ final class CheckedWays {
     }
   }
 
+  /** Precedes the addition of a key in a way that has not been checked. */
+  void removeOthersThan(KeyPlacement way) {
+    if (header.locked(Mode.READ, () -> labels().stream().anyMatch(way::isOfSameClass))) {
+      header.locked(
+          Mode.WRITE,
+          () -> {
+            save(labels().stream().filter(label -> !way.isOfSameClass(label)).toList());
+            return true;
+          });
+    }
+  }
+
   private static List<String> labelsOf(List<KeyPlacement> ways) {
     return ways.stream().map(KeyPlacement::label).toList();
   }

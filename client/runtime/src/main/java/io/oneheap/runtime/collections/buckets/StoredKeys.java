@@ -4,6 +4,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Patience;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
@@ -86,10 +87,33 @@ final class StoredKeys {
   @SuppressWarnings("NonAtomicVolatileUpdate")
   void beforeMiss(Object key) {
     List<KeyPlacement> ways = KeyPlacement.allIn(key);
-    if (ways.isEmpty()) {
+    if (ways.isEmpty() || allowStrays()) {
       return;
     }
     requireNoStray();
+    boolean isOutage = walkIfDisputed(key, ways);
+    // A sample needs every stripe, and a repeated one would send a shipped section back.
+    boolean maySample = !isOutage && (nextSample == 0 || ExecutorThread.guarded() == null);
+    if (maySample && ++misses >= nextSample && sampleUnlessOutage(key)) {
+      nextSample = INTERVAL_GROWTH * misses;
+    }
+  }
+
+  boolean allowStrays() {
+    CacheRules<?> rules = map.cacheRules;
+    return rules != null && rules.allowStrays;
+  }
+
+  /** Does {@link #beforeMiss} with no sample. */
+  void walkIfDisputed(Object key) {
+    List<KeyPlacement> ways = KeyPlacement.allIn(key);
+    if (!ways.isEmpty()) {
+      walkIfDisputed(key, ways);
+    }
+  }
+
+  /** Returns whether a stripe is away. */
+  private boolean walkIfDisputed(Object key, List<KeyPlacement> ways) {
     boolean isOutage = node.lookUps.isAnyStripeAway();
     long hash = isOutage ? KeyHash.of(key) : KeyHash.NONE;
     if (hash != KeyHash.NONE) {
@@ -101,11 +125,7 @@ final class StoredKeys {
       walkUnlessChecked(withoutHeld(node.strand(), ways));
       known.checked.addAll(ways);
     }
-    // A sample needs every stripe, and a repeated one would send a shipped section back.
-    boolean maySample = !isOutage && (nextSample == 0 || ExecutorThread.guarded() == null);
-    if (maySample && ++misses >= nextSample && sampleUnlessOutage(key)) {
-      nextSample = INTERVAL_GROWTH * misses;
-    }
+    return isOutage;
   }
 
   /** A strand that holds a way's fence has found it checked, and no walk has come since. */
@@ -141,9 +161,13 @@ final class StoredKeys {
           held.add(fence);
           way.askStripe(node, strand, stripe);
           if (!wasHeld && way.isDisputed(true) && !checked.include(List.of(way))) {
-            held.remove(fence);
-            node.release(strand, fence);
-            walkUnlessChecked(List.of(way));
+            if (allowStrays()) {
+              checked.removeOthersThan(way); // So their next eviction looks for this key.
+            } else {
+              held.remove(fence);
+              node.release(strand, fence);
+              walkUnlessChecked(List.of(way));
+            }
           }
         }
       }
@@ -208,8 +232,9 @@ final class StoredKeys {
       if (key == null) {
         ifUnreadable.run();
       } else if (!ways.isEmpty()) {
-        requireInPlace(cursor, key);
-        used.addAll(ways);
+        if (requireInPlace(cursor, key)) {
+          used.addAll(ways);
+        }
         keys++;
       }
     }
@@ -234,23 +259,30 @@ final class StoredKeys {
     }
   }
 
-  private void requireInPlace(BucketCursor<?, ?> cursor, Object key) {
+  /** Returns false for a key that is out of place, but no longer in the map. */
+  private boolean requireInPlace(BucketCursor<?, ?> cursor, Object key) {
     long bucket = cursor.bucket().id();
     if (map.table.bucketId(KeyHash.of(key)) == bucket) {
-      return;
+      return true;
     }
     // Another thread may have taken the key out since the page was read, and then changed it.
-    if (map.holds(Shared.read(cursor.bucket()), key)) {
+    if (isPresent(Shared.read(cursor.bucket()), key)) {
       stray = new Stray(bucket, key);
       throw refusal(key);
     }
+    return false;
+  }
+
+  private boolean isPresent(Slots bucket, Object key) {
+    CacheRules<?> rules = map.cacheRules;
+    return map.holds(bucket, key) && (rules == null || !rules.hasExpired(map.valueIn(bucket, key)));
   }
 
   private void requireNoStray() {
     Stray last = stray;
     if (last != null) {
       if (map.table.bucketId(KeyHash.of(last.key)) != last.bucket
-          && map.holds(
+          && isPresent(
               node.lookUps.lookUp(node.strand(), map.contents.handle(), last.bucket), last.key)) {
         throw refusal(last.key);
       }

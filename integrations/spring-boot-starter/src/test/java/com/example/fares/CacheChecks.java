@@ -1,0 +1,225 @@
+package com.example.fares;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import io.oneheap.Heap;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import org.assertj.core.util.Throwables;
+import org.springframework.cache.Cache;
+import org.springframework.cache.CacheManager;
+import org.springframework.cache.interceptor.SimpleKey;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.support.ServletUriComponentsBuilder;
+
+/** Uses Spring's caches as its annotations do. Each check has a cache of its own name. */
+@RestController
+class CacheChecks {
+  private final CacheManager caches;
+  private final Heap heap;
+
+  CacheChecks(CacheManager caches, Heap heap) {
+    this.caches = caches;
+    this.heap = heap;
+  }
+
+  @GetMapping("/check/{name}")
+  String check(@PathVariable("name") String name) {
+    Throwable failure =
+        catchThrowable(
+            () ->
+                CacheChecks.class
+                    .getDeclaredMethod(name, Cache.class)
+                    .invoke(this, caches.getCache(name)));
+    return failure == null ? "passed" : Throwables.getStackTrace(failure.getCause());
+  }
+
+  @GetMapping("/evict/{name}")
+  String evict(@PathVariable("name") String name) {
+    return "" + caches.getCache(name).evictIfPresent("York");
+  }
+
+  @SuppressWarnings("serial")
+  private static final class Query extends LinkedHashMap<String, String> {
+    private final String customer;
+
+    Query(String customer) {
+      this.customer = customer;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Query query && customer.equals(query.customer) && super.equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+      return size();
+    }
+  }
+
+  void unequalKeys(Cache cache) {
+    List<Function<String, Object>> keys =
+        List.of(
+            Query::new,
+            customer -> new SimpleKey(1, new Query(customer)),
+            customer -> Collections.unmodifiableMap(new Query(customer)),
+            customer -> new IdentityHashMap<>(Map.of(List.of("open"), 1)),
+            customer -> new SimpleKey(1, customer.equals("ann") ? new int[0] : new long[0]),
+            customer ->
+                new SimpleKey(1, customer.equals("ann") ? new int[] {1} : new Integer[] {1}));
+    for (Function<String, Object> key : keys) {
+      cache.put(key.apply("ann"), "ann");
+      assertThat(cache.get(key.apply("bob"))).isNull();
+      assertThat(cache.get(key.apply("bob"), () -> "bob")).isEqualTo("bob");
+    }
+  }
+
+  void evictedFuture(Cache cache) {
+    for (Runnable eviction : List.<Runnable>of(() -> cache.evict("York"), cache::clear)) {
+      CompletableFuture<String> load = new CompletableFuture<>();
+      CompletableFuture<String> result = cache.retrieve("York", () -> load);
+      eviction.run();
+      load.complete("old");
+      assertThat(result.join()).isEqualTo("old");
+      assertThat(cache.get("York")).isNull();
+    }
+    cache.retrieve("York", () -> completedFuture("new")).join();
+    assertThat(cache.get("York", String.class)).isEqualTo("new");
+  }
+
+  void oppositeOrders(Cache cache) throws Exception {
+    crossing(key -> cache.get(key, () -> key));
+    assertThat(cache.get("York", String.class)).isEqualTo("York");
+    crossing(cache::evictIfPresent);
+    assertThat(cache.get("York")).isNull();
+    crossing(
+        key -> {
+          assertThat(cache.get(key)).isNull();
+          cache.put(key, key);
+          return key;
+        });
+    assertThat(cache.get("Leeds", String.class)).isEqualTo("Leeds");
+  }
+
+  /** Two atomic bodies use two keys, in step and in opposite orders. */
+  private void crossing(Function<String, Object> use) throws Exception {
+    CyclicBarrier inStep = new CyclicBarrier(2);
+    Function<List<String>, FutureTask<Boolean>> start =
+        keys -> {
+          Runnable body =
+              () -> {
+                for (String key : keys) {
+                  assertThat(use.apply(key)).isNotNull();
+                  assertThat(catchThrowable(() -> inStep.await(20, SECONDS))).isNull();
+                }
+              };
+          var task =
+              new FutureTask<>(() -> heap.atomically(List.of(heap.lock(keys.get(0))), body), true);
+          new Thread(task).start();
+          return task;
+        };
+    FutureTask<Boolean> out = start.apply(List.of("York", "Leeds"));
+    start.apply(List.of("Leeds", "York")).get(25, SECONDS);
+    out.get();
+  }
+
+  private void atomically(Runnable body) {
+    heap.atomically(List.of(heap.lock("body")), body);
+  }
+
+  void undoneBody(Cache cache) {
+    cache.put("Hull", "before");
+    Runnable failing =
+        () -> {
+          cache.put("York", "undone");
+          cache.evict("Hull");
+          assertThat(cache.get("York", String.class)).isEqualTo("undone");
+          assertThat(cache.get("Hull")).isNull();
+          throw new IllegalStateException("undo");
+        };
+    assertThatThrownBy(() -> atomically(failing)).hasMessage("undo");
+    assertThat(cache.get("York")).isNull();
+    atomically(
+        () -> {
+          cache.put("York", "kept");
+          assertThatThrownBy(() -> atomically(failing)).hasMessage("undo");
+          assertThat(cache.putIfAbsent("York", "other").get()).isEqualTo("kept");
+        });
+    assertThat(cache.get("York", String.class)).isEqualTo("kept");
+    assertThat(cache.get("Hull", String.class)).isEqualTo("before");
+    atomically(
+        () -> {
+          cache.put("Ely", "cleared");
+          cache.put("Hull", "cleared");
+          cache.clear();
+          cache.put("Hull", "after");
+        });
+    assertThat(cache.get("Ely")).isNull();
+    assertThat(cache.get("Hull", String.class)).isEqualTo("after");
+    atomically(
+        () -> {
+          cache.evict("Hull");
+          assertThat(cache.get("Hull", () -> "loaded")).isEqualTo("loaded");
+        });
+    assertThat(cache.get("Hull", String.class)).isEqualTo("loaded");
+  }
+
+  void evictionDuringBody(Cache cache) throws IOException {
+    URL address =
+        ServletUriComponentsBuilder.fromCurrentContextPath()
+            .path("/evict/" + cache.getName())
+            .build()
+            .toUri()
+            .toURL();
+    URLConnection eviction = address.openConnection();
+    eviction.setReadTimeout(30_000);
+    atomically(
+        () -> {
+          cache.get("York", () -> "old");
+          assertThat(assertDoesNotThrow(eviction::getInputStream)).hasContent("false");
+        });
+    assertThat(cache.get("York")).isNull();
+  }
+
+  private static final class Search {
+    String to = "York";
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Search search && to.equals(search.to);
+    }
+
+    @Override
+    public int hashCode() {
+      return to.hashCode();
+    }
+  }
+
+  void changedKey(Cache cache) {
+    Search search = heap.root("search", Search::new);
+    for (int i = 0; i < 20; i++) {
+      synchronized (search) {
+        search.to = "town " + i;
+      }
+      assertThat(cache.get(search, () -> search.to)).isEqualTo("town " + i);
+    }
+  }
+}
