@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block debits, adds to a counter or a queue, and credits. */
 class DeferredAdditionsIT {
@@ -210,13 +211,17 @@ class DeferredAdditionsIT {
     assertThat(stateOf("inner")).isEqualTo("80+0, 2");
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void anyOtherInnerWriteSavesTheBlocksEarlierWrites(OtherWrite write) {
-    String name = UUID.randomUUID().toString();
-    one.run(heap -> cutShort(heap.root(name, Bank::new), write.step));
+  @Test
+  @ExpectedToFail(
+      value = "inner-write-splits-block: it saves the earlier writes",
+      withExceptions = AssertionError.class)
+  void aBlockWithAnyOtherInnerWriteIsSavedWholeOrNotAtAll() {
+    for (OtherWrite write : OtherWrite.values()) {
+      String name = UUID.randomUUID().toString();
+      one.run(heap -> cutShort(heap.root(name, Bank::new), write.step));
 
-    assertThat(stateOf(name)).startsWith("90+0");
+      assertThat(stateOf(name)).startsWith("100+0");
+    }
   }
 
   @Test

@@ -29,9 +29,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node reads where another has stored one of its static constants. */
 class StaticConstantsIT extends TwoNodes {
+  private static final Object ME = new Object();
   private static final Object UNSET = new Object();
   private static final Object[] EMPTY = {};
   private static final int[] WEIGHTS = {1, 2};
@@ -53,6 +55,15 @@ class StaticConstantsIT extends TwoNodes {
   static class Registry {
     static final Box STORED = new Box();
     static final Box ROOT = new Box();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "node-token-elects-everyone: it travels by its name",
+      withExceptions = AssertionError.class)
+  void aTokenThatOneNodeHasStoredElectsNoOther() {
+    share(() -> new AtomicReference<>(ME))
+        .on(bob, leader -> assertThat(leader.get()).isNotSameAs(ME));
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One JVM has each of these values once, though every node makes its own. */
 class StaticValuesIT extends TwoNodes {
@@ -189,13 +190,22 @@ class StaticValuesIT extends TwoNodes {
   }
 
   @Test
-  void whatEachNodeMakesAfterTheInitializerIsItsOwn_andCompareAndSetSaysSo() {
+  @ExpectedToFail(
+      value = "late-static-value-is-two: each node has made its own",
+      withExceptions = AssertionError.class)
+  void aValueThatIsLoadedOnceAfterTheInitializerIsOne() {
+    share(() -> new AtomicReference<>(Settings.get("6.75")))
+        .on(bob, cell -> assertThat(cell.get()).isSameAs(Settings.get("6.75")));
+  }
+
+  @Test
+  void compareAndSetRefusesToTellSuchValuesApart() {
     share(() -> new AtomicReference<>(Settings.get("7.75")))
         .on(
             bob,
             cell -> {
               BigDecimal own = Settings.get("7.75");
-              assertThat(cell.get()).isEqualTo(own).isNotSameAs(own);
+              assertThat(cell.get()).isEqualTo(own);
               assertThatThrownBy(() -> cell.compareAndSet(own, null))
                   .isInstanceOf(UnshareableException.class)
                   .hasMessageContainingAll("Settings.LOADED", "heap.root");

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Parallel streams and other tasks inside {@code heap.atomically}, or another block. */
 class AtomicBodyTasksIT {
@@ -215,18 +216,22 @@ class AtomicBodyTasksIT {
         });
   }
 
-  /** A limit: nothing marks which of a hand-written worker's writes are for that item. */
   @Test
-  void whatItHasLeftInAnUnsharedQueueIsNotUndone() {
+  @ExpectedToFail(
+      value = "failed-body-work-saves: a queued Runnable loses its link",
+      withExceptions = AssertionError.class)
+  void whatItHasLeftInAnUnsharedQueueSavesNothing() {
     node.run(
         heap -> {
           Show show = heap.root("left", Show::new);
           var jobs = new LinkedBlockingQueue<Runnable>();
 
           decline(heap, show, () -> jobs.add(() -> show.takings.incrementAndGet()));
-          CompletableFuture.runAsync(() -> jobs.remove().run(), OWN_THREAD).get();
+          CompletableFuture.runAsync(() -> jobs.remove().run(), OWN_THREAD)
+              .exceptionally(refused -> null)
+              .get();
 
-          assertThat(show.takings).hasValue(1);
+          assertThat(show.takings).hasValue(0);
         });
   }
 

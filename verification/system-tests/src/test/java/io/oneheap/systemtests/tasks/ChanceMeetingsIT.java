@@ -32,6 +32,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread passes something after a block, which may have handed it work or only met it there. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -272,14 +273,16 @@ class ChanceMeetingsIT {
         });
   }
 
-  /** A limit: if this threw, so would any getter beside a counter that all requests use. */
   @Test
-  void aCallThatOnlyACounterHasOrderedStaysInItsMoment() {
+  @ExpectedToFail(
+      value = "counter-ordered-call-is-stale: the call stays in its moment",
+      withExceptions = AssertionError.class)
+  void aCallThatACounterHasOrderedSeesTheBlock() {
     node.run(
         heap -> {
           Bank bank = heap.root("counted", Bank::new);
           assertThat(callAcrossATransfer(bank, bank.from, Place.COUNTER))
-              .isEqualTo(List.of(0, 100));
+              .isIn(List.of(0, 70), List.of(30, 70));
         });
   }
 

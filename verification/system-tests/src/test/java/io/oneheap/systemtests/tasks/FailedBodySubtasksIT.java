@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the tasks of an atomic body hand over in their turn, after that body has thrown. */
 class FailedBodySubtasksIT {
@@ -131,9 +132,11 @@ class FailedBodySubtasksIT {
         });
   }
 
-  /** A limit: this may be a repeat of the work, or a dispatcher that the body happened to start. */
   @Test
-  void whatIsSubmittedAfterARefusalSaves() {
+  @ExpectedToFail(
+      value = "failed-body-work-saves: one refusal frees later tasks",
+      withExceptions = AssertionError.class)
+  void whatIsSubmittedAfterARefusalSavesNothing() {
     node.run(
         heap -> {
           AtomicLong sold = heap.root("repeated", AtomicLong::new);
@@ -148,8 +151,8 @@ class FailedBodySubtasksIT {
 
           afterFailedBody(heap, tryTwice).get();
 
-          assertThat(refused).containsExactly(true, false);
-          assertThat(sold).hasValue(1);
+          assertThat(refused).containsExactly(true, true);
+          assertThat(sold).hasValue(0);
         });
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Vector;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Java orders one thread after another by something unshared, which wakes nobody. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -139,9 +141,11 @@ class OrderingsIT {
         });
   }
 
-  /** A limit: nothing tells such a reader from one that has met the block by chance. */
   @Test
-  void ifTheBlockWaitsForSuchAReader_itGetsTheSavedValue_andItsOwnWriteIsSaved() {
+  @ExpectedToFail(
+      value = "handover-inside-lock: no hook sees these signals",
+      withExceptions = AssertionError.class)
+  void ifTheBlockWaitsForSuchAReader_itGetsTheNewValueOrIsRefused() {
     node.run(
         heap -> {
           Order order = heap.root("unseen and awaited", Order::new);
@@ -159,10 +163,13 @@ class OrderingsIT {
             order.paid = 1;
             signals.forEach(signal -> signal.tell().run());
             for (ToldReader reader : readers) {
-              assertThat(reader.result.get()).isEqualTo(0);
+              try {
+                assertThat(reader.result.get()).isEqualTo(1);
+              } catch (ExecutionException refused) {
+                assertThat(refused).hasCauseInstanceOf(UnshareableException.class);
+              }
             }
           }
-          assertThat(order.payment.cents).isEqualTo(readers.size());
         });
   }
 
