@@ -26,7 +26,7 @@ public final class StripeDirectories {
    * one, which the server then refuses, and does not wait on an empty directory beside it.
    */
   public static Path find(Path data, int stripe, int count) {
-    if (holdsHeap(data) && (stripe == 0 || StripeId.count(idIn(data)) != 1)) {
+    if (holdsHeap(data) && (stripe == 0 || !hasRoomForOthers(data))) {
       return data;
     }
     return (count == 1 ? within(data).stream() : Stream.<Path>empty())
@@ -52,6 +52,12 @@ public final class StripeDirectories {
     } catch (IOException e) {
       return 0; // Whoever opens it is told what is wrong.
     }
+  }
+
+  /** Stripe 0 lies in the data directory itself if it was ever copied there as the only one. */
+  private static boolean hasRoomForOthers(Path data) {
+    long id = idIn(data);
+    return StripeId.count(id) == 1 || (StripeId.stripe(id) == 0 && !data.endsWith("stripe-0"));
   }
 
   private static boolean holdsHeap(Path directory) {
