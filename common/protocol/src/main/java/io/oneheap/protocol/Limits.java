@@ -23,6 +23,9 @@ public final class Limits {
   /** The ids in one message. */
   public static final int IDS_PER_MESSAGE = 4096;
 
+  /** The idle read grants in a check-in that follows one cut short, and its runs of copies. */
+  public static final int SPARES_IN_SHORT_CHECK_IN = 256;
+
   /** The changes to one object that a node may have pushed before it must ask again. */
   public static final int PUSHES = 63;
 

@@ -3,9 +3,13 @@ package io.oneheap.simulator;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.node.object.Handle;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.world.FakeProcess;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** How locks and copies come through a new connection, to the same active or to a new one. */
@@ -19,6 +23,25 @@ class CheckInScenariosTest extends Story {
 
     succeeds(b.thread().increment(one.field()));
     sees(first.readLocked(one.field()), one.field(), 3);
+  }
+
+  @Test
+  void afterACheckInThatWasCutShortTheNextKeepsFewGrantsAndCopies() {
+    List<Handle> locks = new Random(1).longs(2_000).map(Ids::named).mapToObj(a::handle).toList();
+    a.execute(() -> locks.forEach(lock -> a.core.request(lock, Mode.READ)));
+    a.execute(() -> a.core.prefetch(locks));
+    sim.poll("the copies", () -> locks.stream().allMatch(lock -> lock.followed));
+    aWhile();
+    sim.cues.atNext("checkIn", a, () -> a.lastWire().lose());
+    failOver();
+    succeeds(a.thread().increment(one.field()));
+
+    assertThat(sim.active().status().contents().grants()).isBetween(256L, 260L);
+    assertThat(locks.stream().filter(lock -> lock.followed).count()).isLessThanOrEqualTo(256);
+    long last = locks.get(locks.size() - 1).id();
+    var writer = ran(b.thread().lock(last));
+    var reader = waits(a.thread().lock(last, Mode.READ).unlock(last));
+    succeeds(writer.unlock(last), reader);
   }
 
   @Test // L-inuse

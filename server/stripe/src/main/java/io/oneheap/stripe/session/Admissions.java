@@ -1,5 +1,6 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToNode;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Admissions {
   private static final int MAX_NAME_CHARS = 100;
 
+  /** How long free locks may wait for what check-ins could leave out. */
+  private static final long SPARES_NANOS = 3_000_000_000L;
+
   private final ActiveView active;
   private final SavedState saved;
   private final LeaseLength lease;
@@ -37,6 +41,7 @@ final class Admissions {
   private final List<NodeSession> detached = new ArrayList<>(0);
   private int lastMemberNumber;
   private int awaited;
+  private long awaitedSinceNanos;
 
   /** The view's features must have been built. */
   Admissions(
@@ -45,6 +50,7 @@ final class Admissions {
     this.saved = saved;
     this.lease = lease;
     this.members = members;
+    this.awaitedSinceNanos = active.meters.nowNanos();
     // Each gets a full lease from now, which outlasts any that an earlier view renewed.
     for (Incarnation inherited : saved.roster().live()) {
       add(inherited.id, inherited.name, inherited.lastBatch()).awaited = true;
@@ -120,6 +126,7 @@ final class Admissions {
     }
     node.silence.heard();
     node.unfinished.clear();
+    node.spares = 0;
     active.locks.beginCheckIn(node.locks);
     openStream(session, node);
     return node;
@@ -135,6 +142,26 @@ final class Admissions {
       active.streams.close(node.stream);
       active.copies.close(node.stream);
       node.stream = null;
+    }
+  }
+
+  /**
+   * Counts a check-in's <i>spares</i>: read grants and runs of copies, which mostly just save the
+   * node later round trips. Once locks have waited long, a check-in with many is cut short. Its
+   * node then sends one with few, and that is taken however many it has.
+   */
+  void countSpares(NodeSession session, AdmittedNode node, int count) {
+    node.spares += count;
+    if (node.spares > 2 * Limits.SPARES_IN_SHORT_CHECK_IN) {
+      node.spares = 0;
+      if (node.awaited
+          && !node.wasCutShort
+          && active.meters.nowNanos() - awaitedSinceNanos > SPARES_NANOS) {
+        active.notices.info(
+            "Check-ins are slow, so node {} must give up its cached copies", node.member);
+        node.wasCutShort = true;
+        session.close();
+      }
     }
   }
 
@@ -242,6 +269,7 @@ final class Admissions {
     if (!gained.isEmpty()) {
       nodes.values().forEach(node -> node.awaited = true);
       awaited = nodes.size();
+      awaitedSinceNanos = active.meters.nowNanos();
       active.locks.awaitCheckIns(gained);
       if (awaited == 0) {
         active.locks.allCheckedIn();
@@ -262,6 +290,7 @@ final class Admissions {
   private void stopAwaiting(AdmittedNode node) {
     if (node.awaited) {
       node.awaited = false;
+      node.wasCutShort = false;
       if (--awaited == 0) {
         active.notices.info("Every node of the last view has checked in or expired");
         active.locks.allCheckedIn();

@@ -35,6 +35,10 @@ final class AdmittedNode {
   /** That connection's stream. Until the welcome it serves only the copies that the node keeps. */
   @Nullable NodeStream stream;
 
+  // See Admissions.countSpares.
+  int spares;
+  boolean wasCutShort;
+
   AdmittedNode(MemberNode member, BatchWindow batches, NodeLocks locks) {
     this.member = member;
     this.batches = batches;

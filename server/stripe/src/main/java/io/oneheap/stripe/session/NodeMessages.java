@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.KeptRuns;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
@@ -71,6 +72,9 @@ final class NodeMessages implements ToStripe {
     if (session.isCheckingIn()) {
       expect(mode != Mode.NONE && token >= 0 && token <= Grant.MAX_TOKEN, "a claim of no grant");
       active().locks.holders.claim(claimant, own().check(lock), mode, token);
+      if (mode == Mode.READ) {
+        active().admissions.countSpares(session, session.checkedInNode(), 1);
+      }
     } else {
       expect(mode == Mode.WRITE && token == 0, "a claim");
       active().locks.claimNew(claimant, own().check(lock));
@@ -88,6 +92,7 @@ final class NodeMessages implements ToStripe {
             requireNonNull(node.stream),
             runs,
             lock -> active().isStriped && node.locks.mode(lock) == Mode.WRITE);
+    active().admissions.countSpares(session, node, runs.length / KeptRuns.ENTRY_NUMBERS);
   }
 
   @Override

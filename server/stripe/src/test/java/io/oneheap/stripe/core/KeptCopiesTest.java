@@ -2,13 +2,19 @@ package io.oneheap.stripe.core;
 
 import static io.oneheap.stripe.core.Edits.edits;
 import static io.oneheap.stripe.core.Edits.id;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.KeptRuns;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.copies.CalmObjects;
 import io.oneheap.stripe.settings.GarbageSettings;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeptCopiesTest {
   private final TestStripe stripe =
@@ -32,6 +38,37 @@ class KeptCopiesTest {
 
     writer.hears("saved 2");
     keeper.hears("invalidate #1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongCheckInThatHoldsUpTheViewIsCutShortOnce(boolean namesCopies) {
+    Consumer<ToStripe> many =
+        to -> {
+          for (int n = 1; n <= 2 * Limits.SPARES_IN_SHORT_CHECK_IN + 1; n++) {
+            if (namesCopies) {
+              keep(to, id(n));
+            } else {
+              to.claim(id(n), Mode.READ, 1);
+            }
+          }
+        };
+    stripe.failOver();
+    stripe.pass(100);
+    keeper.checkIn(many);
+    keeper.hears("welcome 0");
+
+    writer.beginCheckIn();
+    for (int second = 0; second < 3; second++) {
+      stripe.pass(1_000);
+      writer.say(ToStripe::ping);
+    }
+    writer.say(many.andThen(ToStripe::checkedIn));
+    assertThat(writer.heard()).doesNotContain("welcome 0");
+
+    writer.checkIn(many); // As a node of an earlier release would.
+    writer.hears("welcome 0");
+    keeper.take(100_000, Mode.WRITE);
   }
 
   private static void keep(ToStripe to, long id) {

@@ -39,7 +39,7 @@ final class Resumption {
   }
 
   private void name(Handle handle, KeptRuns runs) {
-    if (runs.count() == MAX_ENTRIES) {
+    if (runs.count() == owner.link.sparesAllowed(MAX_ENTRIES)) {
       giveUp(handle);
     } else if (handle.followed) {
       if (handle.awaited) { // Any store would dirty an old handle for the processor's cache.

@@ -55,6 +55,9 @@ final class ServerConnection implements Connection.Listener {
   private long sentBytesWhenHeard;
   private boolean isCheckingIn;
 
+  /** The last view in which this server has closed the connection in a check-in, or -1. */
+  long cutShortInView = -1;
+
   /** How many check-ins in a row this server has left unanswered. */
   private int doublings;
 
@@ -181,6 +184,7 @@ final class ServerConnection implements Connection.Listener {
   void onWelcome() {
     isCheckingIn = false;
     doublings = 0;
+    cutShortInView = -1;
     retryNanos = FIRST_RETRY_NANOS;
   }
 
@@ -222,6 +226,9 @@ final class ServerConnection implements Connection.Listener {
   @Override
   public void closed(Connection closed) {
     if (closed == connection) {
+      if (isCheckingIn && role != null) {
+        cutShortInView = role.view();
+      }
       Connection.Failure failure = closed.failure();
       if (failure != null) {
         state = "cannot be used: " + failure.cause();

@@ -102,6 +102,16 @@ public final class StripeLink {
     return servers.stream().filter(server -> server.role != null).count() >= 2;
   }
 
+  /**
+   * Returns how many idle read grants, or runs of copies, a check-in may keep. An active that has
+   * no time for the usual number closes the connection.
+   */
+  public int sparesAllowed(int usually) {
+    return active != null && active.cutShortInView == view
+        ? Limits.SPARES_IN_SHORT_CHECK_IN
+        : usually;
+  }
+
   /** Returns the largest batch that all the stripe's servers have memory for. */
   public long batchBytes() {
     return batchBytes;

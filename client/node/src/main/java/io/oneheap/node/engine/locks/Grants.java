@@ -254,13 +254,14 @@ public final class Grants {
    * have a read grant for each key that it has looked up, so it bounds those that are idle.
    */
   public void claimAll(Membership owner, ToStripe stripe) {
+    int mostIdleReads = owner.link.sparesAllowed(MAX_IDLE_READ_CLAIMS);
     int idleReads = 0;
     for (Lock lock : all) {
       if (lock.stripe != owner.stripe || lock.granted() == Mode.NONE) {
         continue;
       }
       boolean isIdleRead = lock.granted() == Mode.READ && !lock.isInUse();
-      if (isIdleRead && ++idleReads > MAX_IDLE_READ_CLAIMS && mayLeave(lock)) {
+      if (isIdleRead && ++idleReads > mostIdleReads && mayLeave(lock)) {
         lock.handle.disturb();
         lock.reduce(Mode.NONE);
       } else {
