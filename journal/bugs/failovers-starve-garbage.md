@@ -1,4 +1,4 @@
-# Deaths of nodes together with failovers stopped garbage collection (fixed, unless expired nodes also keep rejoining)
+# Deaths of nodes together with failovers stopped garbage collection (fixed)
 
 - **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** with a node dying every 8 s and the active changing every 15 s, nothing was freed, and a node that kept 50 KB was told to remove data.
@@ -8,6 +8,8 @@
 - **Test:** `GarbageTest.norDoFailoversAndDeathsTogether` and the two after it, and `StripeGarbageScenariosTest.garbageGoesThoughNodesKeepExpiringAndActivesKeepFailing`. With real processes, the store of the first case peaked at 62 of its 100 MB.
 - **Cost:** a poll a second while a grace runs, two more fields in the grace's record and in a poll's answer, and two more steps. While doubts stand, an old moment that reaches one of them is lost, as it would be after the verdict.
 - **Wrong guess:** ending all old moments when the doubts stand. On one stripe that failed a slow call which reached no garbage at all.
-- **Left:** a node that rejoins between a failover and the resumed cycle makes the next one start afresh. If that keeps happening beside deaths, nothing is freed. `GarbageTest.norDoTheyIfANodeRejoinsAtEachFailover` is expected to fail. Resuming all the same, with a new grace only if that node expires unreported, is left to try.
+- **Second fix:** a node that rejoined between a failover and the resumed cycle made that cycle start afresh. If that kept happening beside deaths, nothing was freed. The view's first cycle now resumes all the same, and waits for moments as a new one does.
+  The grace starts again only if a member that this view has served expires unreported. `GarbageTest.norDoTheyIfANodeRejoinsAtEachFailover` shows it.
+- **Another wrong guess:** a new grace only if the rejoined node itself expires unreported. It may have passed a doubted object on to any member that is served beside it. `soHasAMemberThatIsServedBesideARejoinedNodeAndExpiresUnreported` guards that.
 - **Options not built:** freeing only what was made since the last death leaks whatever was alive at a death. Ignoring the grace when room is short breaks `intact`.
   Letting each stripe resume by itself is unsafe, since a node that only one stripe still counts may hold another's objects.

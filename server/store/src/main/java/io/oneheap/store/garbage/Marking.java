@@ -218,6 +218,11 @@ public final class Marking {
     return false;
   }
 
+  /** Returns how many steps the last {@link #advance} has left unused, or minus its excess. */
+  public long unusedSteps() {
+    return stepsLeft;
+  }
+
   /** Returns a walk that finds where the saved doubts differ from the marks. */
   public CellWalk compareDoubts(LongConsumer toDoubt, LongConsumer toClear) {
     return new CellWalk(

@@ -195,6 +195,7 @@ public final class Cycles {
       if (marks != null) {
         marks.open(held);
         saved.store().marking().keepAll(ids);
+        collector.followAtOnce(marks);
       }
     }
 

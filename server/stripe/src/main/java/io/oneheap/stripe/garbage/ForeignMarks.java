@@ -159,6 +159,12 @@ final class ForeignMarks implements Marking.Elsewhere {
     }
   }
 
+  void flushAll() {
+    for (int stripe : otherStripes) {
+      flush(stripe);
+    }
+  }
+
   private void flush(int owner) {
     LongArrayList ids = unsent[owner];
     for (int from = 0; from < ids.size(); from += pieceIds) {

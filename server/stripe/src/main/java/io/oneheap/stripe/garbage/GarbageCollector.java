@@ -53,6 +53,9 @@ public final class GarbageCollector {
   private final int steps;
   private int slicesLeft;
 
+  /** What {@link #followAtOnce} may still use in this tick. */
+  private long promptStepsLeft;
+
   /** The cycle that this stripe takes part in, or 0. */
   private long cycle;
 
@@ -138,10 +141,11 @@ public final class GarbageCollector {
       cycles.giveUp();
     }
     slicesLeft = pace.slices(store.usedBytes(), counters.batches);
+    promptStepsLeft = settings.garbage().stepsPerTick();
     return cycle == 0
         && isIdle()
         && (pace.isDueAfter(elapsedNanos, store.usedBytes(), marking.isOutdated())
-            || (grace.doubtsStand() && verdict.hasDoubts()));
+            || (grace.mayResume() && verdict.hasDoubts()));
   }
 
   /** Returns whether an object is doubted, and no member may come to hold it. */
@@ -157,6 +161,20 @@ public final class GarbageCollector {
       pace.worked();
     }
     return worked;
+  }
+
+  /**
+   * Marks what another stripe has just named, and passes on where that leads, if it is little. A
+   * chain that keeps crossing stripes would otherwise wait for two slices at each link.
+   */
+  void followAtOnce(ForeignMarks marks) {
+    boolean isMarking = doubting == null && !hasDoubted && awaitsLog == 0 && marks.mayMark();
+    if (promptStepsLeft > 0 && isMarking && marking.advance(steps)) {
+      promptStepsLeft -= steps - marking.unusedSteps();
+      marks.flushAll();
+    } else {
+      promptStepsLeft = 0; // A backlog goes at the pace of the slices.
+    }
   }
 
   /** Sees a batch just before it is logged, and may log a record ahead of it. */
@@ -211,7 +229,7 @@ public final class GarbageCollector {
 
   /** A node that may hold anything is about to join. */
   public void rejoining() {
-    grace.setDoubtsStand(false);
+    grace.rejoining();
   }
 
   /** The member is about to expire without having left, so it may come back. */
@@ -245,7 +263,7 @@ public final class GarbageCollector {
     stepNanos = 0;
     if (next == Step.READY) {
       answerIfReady();
-    } else if (next == Step.RESUME && !grace.doubtsStand()) {
+    } else if (next == Step.RESUME && !grace.mayResume()) {
       cycles.giveUp();
     } else if (next == Step.BEGIN || next == Step.RESUME) {
       isResumed = next == Step.RESUME;
@@ -323,7 +341,10 @@ public final class GarbageCollector {
     foreign = new ForeignMarks(cycle, marking, others, settings, saved);
     pace.began(store.usedBytes(), saved.lastStamp());
     if (isResumed) {
-      pace.resumed(saved.firstMoment());
+      if (grace.doubtsStand()) { // Or a rejoined node may have linked one, for a moment to see.
+        pace.resumed(saved.firstMoment());
+      }
+      grace.resume();
     } else {
       grace.beginAfresh();
       if (saved.grace().doubtsStand()) {
@@ -412,7 +433,7 @@ public final class GarbageCollector {
                 marksAnswered,
                 verdict.hasDoubts(),
                 grace.holdsUpCycle(),
-                grace.doubtsStand()));
+                grace.mayResume()));
   }
 
   private void doubt(Sweep sweep) {

@@ -57,7 +57,10 @@ final class HeldIdReports {
 
   /** The member is about to expire without having left, so it may come back. */
   void lapsing(MemberNode member) {
-    grace.restart(complete.contains(member.number) || joinedEmpty.contains(member.number));
+    grace.restart(
+        complete.contains(member.number)
+            || joinedEmpty.contains(member.number)
+            || grace.isClear(member));
   }
 
   /** Returns whether every member has reported, after asking those that can be asked. */

@@ -3,6 +3,7 @@ package io.oneheap.stripe.garbage;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Grace;
 import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.member.MemberNode;
 
 /**
  * The time that expired nodes have to rejoin, and report what they still hold. Such a node may only
@@ -13,7 +14,8 @@ import io.oneheap.stripe.log.Records;
  *
  * <p>A cycle that waits for it saves that its doubts <i>stand</i>: every member has reported, and
  * holds none of them. Only a node that rejoins can change that. So a later view resumes the wait,
- * however many members expire meanwhile.
+ * however many members expire meanwhile. It does so even if a node rejoins first. Then a member
+ * that the view has served may hold anything too, until it has reported.
  */
 final class RejoinGrace {
   private static final long SAVE_EVERY_NANOS = 1_000_000_000;
@@ -28,12 +30,19 @@ final class RejoinGrace {
   private boolean doubtsStand;
   private Grace logged;
 
+  /** Whether the doubts stood as the view began, and only nodes that rejoin have shaken them. */
+  private boolean areInherited;
+
+  /** Whether the view has begun to mark. Reports count from then, and are lost with the marks. */
+  private boolean hasResumed;
+
   RejoinGrace(Appender log, long wholeNanos, Grace saved) {
     this.log = log;
     this.wholeNanos = wholeNanos;
     this.leftNanos = saved.leftNanos();
     this.holdNanos = saved.holdNanos();
     this.doubtsStand = saved.doubtsStand();
+    this.areInherited = doubtsStand;
     this.logged = saved;
   }
 
@@ -65,7 +74,31 @@ final class RejoinGrace {
     return doubtsStand;
   }
 
+  /** Returns whether the next cycle may go on with the same doubts and the same wait. */
+  boolean mayResume() {
+    return doubtsStand || (areInherited && !hasResumed);
+  }
+
+  void resume() {
+    hasResumed = true;
+  }
+
+  /** Returns whether a member has had no way to a doubted object since the doubts last stood. */
+  boolean isClear(MemberNode member) {
+    return areInherited && !member.hasBeenWelcomed();
+  }
+
+  /** A node that may hold anything is about to join. */
+  void rejoining() {
+    saveStanding(false);
+  }
+
   void setDoubtsStand(boolean stand) {
+    areInherited &= stand;
+    saveStanding(stand);
+  }
+
+  private void saveStanding(boolean stand) {
     if (doubtsStand != stand) {
       doubtsStand = stand;
       save();

@@ -26,6 +26,7 @@ public final class MemberNode {
 
   private Life life = Life.LIVE;
   private @Nullable NodeStream stream;
+  private boolean hasBeenWelcomed;
 
   public MemberNode(long incarnation, String name, int number) {
     this.incarnation = incarnation;
@@ -58,6 +59,12 @@ public final class MemberNode {
 
   public void setStream(@Nullable NodeStream stream) {
     this.stream = stream;
+    hasBeenWelcomed |= stream != null;
+  }
+
+  /** Returns whether this view has ever served it. */
+  public boolean hasBeenWelcomed() {
+    return hasBeenWelcomed;
   }
 
   @Override

@@ -34,27 +34,31 @@ public final class Edits {
   }
 
   public Edits create(int serial, Object... slots) {
-    beginWithCreation(serial, slots);
+    return createWithId(id(serial), slots);
+  }
+
+  Edits createWithId(long id, Object... slots) {
+    beginWithCreation(id, slots);
     Changes.end(out);
     return this;
   }
 
   /** Creates an object of one slot unless it exists, and then sets that slot. */
   Edits createAndSet(int serial, Object first, Object then) {
-    beginWithCreation(serial, first);
+    beginWithCreation(id(serial), first);
     Changes.set(out, 0);
     Values.write(out, then);
     Changes.end(out);
     return this;
   }
 
-  private void beginWithCreation(int serial, Object... slots) {
+  private void beginWithCreation(long id, Object... slots) {
     Output body = new Output();
     Body.writeHeader(body, Body.VALUES, slots.length);
     for (Object slot : slots) {
       Values.write(body, slot);
     }
-    Changes.begin(out, id(serial));
+    Changes.begin(out, id);
     Changes.create(out, 1, 0, body.toInput());
   }
 

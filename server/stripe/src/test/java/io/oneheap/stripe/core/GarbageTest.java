@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The root refers to a parent, which refers to a map, whose one bucket refers to a value. */
 class GarbageTest {
@@ -191,7 +190,6 @@ class GarbageTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void norDoTheyIfANodeRejoinsAtEachFailover() {
     expireAHolder(3);
     for (int i = 0; i < 8; i++) {
@@ -251,6 +249,26 @@ class GarbageTest {
     brief.frozen = true;
 
     failOver();
+    stripe.pass(TestStripe.LEASE_MILLIS + GRACE_MILLIS - 1000);
+    assertRejoinsInTime();
+  }
+
+  /** The node that rejoins may have passed a doubted object on to that member. */
+  @Test
+  void soHasAMemberThatIsServedBesideARejoinedNodeAndExpiresUnreported() {
+    expireAHolder(3);
+    TestNode served = stripe.node();
+    stripe.pass(GRACE_MILLIS / 2);
+    served.withholdsReport = true;
+    stripe.failOver();
+    TestNode rejoined = stripe.stranger();
+    rejoined.highestStamp = 1;
+    rejoined.checkIn(s -> {});
+    node.checkIn(s -> {});
+    node.heard();
+    served.checkIn(s -> {});
+    served.frozen = true;
+
     stripe.pass(TestStripe.LEASE_MILLIS + GRACE_MILLIS - 1000);
     assertRejoinsInTime();
   }

@@ -1,0 +1,45 @@
+package io.oneheap.stripe.core;
+
+import static io.oneheap.stripe.core.Edits.edits;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Ref;
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.stripe.settings.GarbageSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each object of a chain refers to the next, which lies on the other stripe. */
+class LongChainGarbageTest {
+  private static final int LINKS = 20_000;
+
+  private final TestHeap heap =
+      new TestHeap(2, 1, 1L << 30, ReplicaSettings.DEFAULTS, new GarbageSettings(4096, 0, 0, 0, 0));
+
+  @Test
+  void aCycleFollowsHundredsOfLinksInEachTick() {
+    List<Edits> shares = List.of(edits().create(1, new Ref(link(0))), edits());
+    for (int n = 0; n < LINKS; n++) {
+      shares.get(n % 2).createWithId(link(n), new Ref(link((n + 1) % LINKS)));
+    }
+    heap.stripe(0).node().save(shares.get(0).createWithId(link(LINKS), "garbage"));
+    heap.stripe(1).node().save(shares.get(1));
+
+    int ticks = 0;
+    for (; objectsOn(0) > LINKS / 2 + 1 && ticks < LINKS; ticks++) {
+      heap.tick(ServerCore.TICK_NANOS);
+    }
+
+    assertThat(ticks).isLessThan(LINKS / 200);
+    assertThat(objectsOn(0) + objectsOn(1)).isEqualTo(LINKS + 1);
+  }
+
+  private long objectsOn(int stripe) {
+    return heap.stripe(stripe).status().contents().objects();
+  }
+
+  private static long link(int n) {
+    return Ids.of(Ids.WELL_KNOWN_SERIALS + n, n % 2);
+  }
+}
