@@ -34,6 +34,9 @@ class CallRaceScenariosTest extends StripesStory {
   /** Stands for a call that reads the counter, and writes only the hot object. */
   private static final int GET = -1;
 
+  /** Stands for one that writes nothing at all. */
+  private static final int PEEK = -2;
+
   @Test
   void aLaterCallOfTheSameRunIsAChangeThatTheReadMissed() {
     Adder caller = new Adder(a);
@@ -108,6 +111,25 @@ class CallRaceScenariosTest extends StripesStory {
     isRefused(caller.finish());
   }
 
+  /** No stripe checks that such a caller still has its locks. */
+  @Test
+  void theLockOfACallerThatOnlyReadExcusesNoOtherCallOfItsRun() {
+    Adder caller = new Adder(a);
+    Adder rival = new Adder(join("c"));
+    Adder next = new Adder(join("e")).lock(OWN).readCounter().finish();
+    Adder holder = heatTheLockOnB(caller, rival);
+    caller.lock(ELSEWHERE).call(PEEK).unlock(ELSEWHERE);
+    aWhile();
+    rival.lock(RIVALS).call(100).unlock(RIVALS);
+    aWhile();
+    holder.serve(null);
+    rival.finish();
+    caller.finish();
+    aWhile();
+
+    isRefused(next.lock(ELSEWHERE).set(1).unlock(ELSEWHERE).finish());
+  }
+
   enum EarlierCall {
     NONE,
     BEFORE_THE_SECTION,
@@ -166,12 +188,15 @@ class CallRaceScenariosTest extends StripesStory {
   }
 
   /** An offer that finds the lock on another node warms it, so the next one is shipped. */
-  private Adder heatTheLockOnB(Adder caller) {
+  private Adder heatTheLockOnB(Adder... callers) {
     // The first write to a bucket leaves only a read grant.
     Adder holder = new Adder(b).call(GET).call(GET).finish();
-    caller.call(GET).finish();
-    holder.body(holder.strand, GET);
-    return holder.finish();
+    for (Adder caller : callers) {
+      caller.call(GET).finish();
+      holder.body(holder.strand, GET);
+      holder.finish();
+    }
+    return holder;
   }
 
   private final class Adder extends TillWorker {
@@ -226,7 +251,7 @@ class CallRaceScenariosTest extends StripesStory {
       Handle hot = home.handle(HOT);
       steps.add(() -> core.acquire(runner, hot, Mode.WRITE));
       read(runner, counter.id(), version -> {});
-      steps.add(() -> core.set(runner, value == GET ? hot : counter, 0, value));
+      steps.add(() -> value == PEEK || core.set(runner, value == GET ? hot : counter, 0, value));
       steps.add(() -> core.release(runner, hot));
     }
 

@@ -10,7 +10,7 @@ import java.util.Collection;
  *
  * @param stripe the one that has the calls
  * @param answers a list of {@link Answers}
- * @param writeLocks those that the callers hold, which may excuse a lost update
+ * @param writeLocks those of the callers that it writes for, which may excuse a lost update
  * @param nodes the callers' incarnations on that stripe
  * @param locks all the locks of the callers that it writes for, whose stripes must take part
  */

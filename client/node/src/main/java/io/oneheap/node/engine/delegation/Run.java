@@ -42,6 +42,9 @@ public final class Run {
   /** The locks of the callers whose calls have written. */
   final Set<Origin.Holding> holdings;
 
+  /** Their write locks. Nobody checks that a caller which only reads still has its own. */
+  final Set<Long> writersLocks;
+
   boolean takenBack;
 
   private final Strand strand;
@@ -78,6 +81,7 @@ public final class Run {
     this.answered = unsent == null ? new ArrayList<>() : unsent.answered;
     this.results = unsent == null ? new ArrayList<>() : unsent.results;
     this.holdings = unsent == null ? new LinkedHashSet<>() : unsent.holdings;
+    this.writersLocks = unsent == null ? new LinkedHashSet<>() : unsent.writersLocks;
     this.executor = executor;
     this.strand = strand;
     this.lock = lock;
@@ -186,6 +190,7 @@ public final class Run {
     answered.add(call);
     if (wrote) {
       holdings.addAll(call.origin.locks());
+      writersLocks.addAll(call.callersLocks);
     }
     results.add(values);
     end();

@@ -22,7 +22,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answers of one run. Its calls are saved at one stamp and under all their callers' locks, so
+ * The answers of one run. Its calls are saved at one stamp and under all their writers' locks, so
  * only a {@link Receipt} can tell a caller what later calls have written over.
  */
 final class RunAnswers {

@@ -120,7 +120,7 @@ public final class RunBatches {
     int stripe = run.answered.get(0).membership.stripe;
     return batches.encode(
         run.strand(),
-        new Callers(stripe, run.answers.encoded(), writeLocksOf(run), nodes, run.holdings));
+        new Callers(stripe, run.answers.encoded(), run.writersLocks, nodes, run.holdings));
   }
 
   /** Returns whether the run has written, or has read what is not yet saved. */
@@ -141,14 +141,6 @@ public final class RunBatches {
     taskOrder.published(strand);
     dependents.addHeir(strand); // It goes on reading behind its own unsaved batch.
     return strand.dependencies.newestUnsettled();
-  }
-
-  private static Set<Long> writeLocksOf(Run run) {
-    Set<Long> locks = new LinkedHashSet<>();
-    for (ServedCall call : run.answered) {
-      locks.addAll(call.callersLocks);
-    }
-    return locks;
   }
 
   /** Drops whatever the run wrote and did not publish. */
