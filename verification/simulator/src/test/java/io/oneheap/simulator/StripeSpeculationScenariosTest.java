@@ -3,6 +3,7 @@ package io.oneheap.simulator;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -47,6 +48,27 @@ class StripeSpeculationScenariosTest extends StripesStory {
     finish(startBooking(a, CART, 1));
 
     assertThat(sim.trace.count("refused")).isEqualTo(refused + 1);
+  }
+
+  @Test
+  void aDecidingPartDoesNotLeaveWhileItsWindowIsFull() {
+    openTrain();
+    var bulky = ran(a.thread().lock(one.lock()).pad(one.detail(), Limits.WINDOW_BYTES));
+    Faults.Fault late = holdMessagesTo(a, 1);
+    Traveller traveller = startBooking(a, CART, 1);
+    until("part", a, 1);
+    Runnable save = holdSaves(0);
+    bulky.unlock(one.lock());
+    until("batch", a, 0);
+    long checkIns = sim.trace.count("checkIn");
+
+    late.heal();
+    sim.world.runFor(200 * MILLISECOND);
+    save.run();
+
+    assertThat(sim.trace.count("checkIn")).isEqualTo(checkIns);
+    finish(traveller);
+    succeeds(bulky);
   }
 
   @Test

@@ -46,7 +46,9 @@ final class Attempt {
   /** Nothing can commit the batch without this part, so the node is still free to abort it. */
   private void sendLast(Unsent unsent) {
     last = null;
-    if (owner.isGivenUp() || unsent.window.membership.id() != unsent.incarnation) {
+    if (owner.isGivenUp()
+        || unsent.window.membership.id() != unsent.incarnation
+        || !unsent.window.hasRoom()) {
       decide(Part.ABORTED, false);
     } else {
       SentPart part = new SentPart(unsent.window, unsent.share, this);
