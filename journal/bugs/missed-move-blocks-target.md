@@ -1,6 +1,6 @@
 # A node that missed a move cannot use its target while its source is down
 
-Open. It is a stall of one node, which ends when the source is back. Nothing is lost.
+Partly fixed. It is a stall of one node, which now ends with its time limit, where it lasted until the source was back. Nothing is lost.
 
 **How it showed.** At 91740197, in the simulator's seed 4883800000538 on three stripes, a thread that needs only the healthy stripe 0 gets `HeapUnavailableException`.
 
@@ -19,6 +19,11 @@ These options were reasoned, not tried.
 |---|---|
 | Excuse the wait in the simulator | It would hide that one stripe's outage stops calls that need only another |
 | Send the results of expired nodes along with the partitions | It changes the move's messages and records |
-| Keep the lease, and make only reads, scans and locks of the objects that those batches wrote wait | The one to make. It needs no new message, and the exception would then name the source |
+| Keep the lease, and make only reads, scans and locks of the objects that those batches wrote wait | It needs no new message. But the objects that those batches created are read from their unsaved images, and a map's size counts their entries, so holding back copies is not enough |
 
-**Tests.** `MoveScenariosTest.soItDoesIfItLeftABatchOnTheSource` is expected to fail. `aNodeThatExpiredAndMissedTheMoveUsesTheTargetWhileTheSourceIsDown` tells the same story without the batch, and passes.
+**Done.** The source has expired the node, or it could not have moved anything, so the batches' fates are final. Once their threads have waited out the time limit, and have been told that the outcome is unknown,
+the node gives up those results, as it does a removed stripe's. It then uses the target.
+
+**Tried.** Giving them up after 3 s serves the bystander of the open test. But the writer gets `OutcomeUnknownException` long before its time limit, which the simulator rightly calls a failure without cause.
+
+**Tests.** `MoveScenariosTest.soItDoesIfItLeftABatchOnTheSource` is expected to fail, and the test after it shows the bound. `aNodeThatExpiredAndMissedTheMoveUsesTheTargetWhileTheSourceIsDown` tells the same story without the batch, and passes.

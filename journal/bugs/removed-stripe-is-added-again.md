@@ -1,6 +1,6 @@
-# A removed stripe that is added again never serves or leaves
+# A removed stripe that is added again never served or left (fixed)
 
-Open. It is a stall: the stripe owns nothing, so nothing is lost.
+Found by a model, in a sweep of the simulator. It was a stall: the stripe owns nothing, so nothing is lost.
 
 **How it showed.** At 91740197, the simulator's seed 2022 on two stripes waits in vain for one list of stripes. At the end, stripes 0 and 1 have edition 8, which lists stripe 2 as being removed.
 Stripe 2 has edition 3, which lacks it. Seed 2883800000282 on three stripes ends alike, after its old active was paused.
@@ -23,6 +23,9 @@ The stall follows if the stripe saves its removal before it hears of the next li
 |---|---|
 | Let a removed stripe adopt a later list that names it: drop `logged == 0` in `adopt` | Tried: the test and seed 2022 pass. Not swept, and it revives a stripe whose directories the operator was told to delete |
 | Make the command refuse a stripe whose list is older than stripe 0's | Not tried. It leaves the deposed active |
-| Keep removed ids in `StripeList`, as it keeps former addresses, and refuse them in `StripeEdits.edit` | The one to make, since stripe 0 alone knows for sure. Not tried. It changes the list's encoding |
+| Keep removed ids in `StripeList`, as it keeps former addresses | Not tried. It changes the list's encoding, which nodes read too |
+| **Note the ids that leave the list as it is applied, and refuse them in `StripeEdits.edit`** | Chosen, since stripe 0 alone knows for sure |
 
-**Test.** `GrowthScenariosTest.aRemovedStripeThatIsAddedAgainDoesNotStayListedForGood`, which is expected to fail.
+**Cost.** Eight bytes for each, after the list in a snapshot. The last release passes over those, so a snapshot that it writes forgets them.
+
+**Tests.** `GrowthScenariosTest.aRemovedStripeThatIsAddedAgainDoesNotStayListedForGood` and `SavedStateTest.aSnapshotKeepsWhichStripesWereRemoved`.

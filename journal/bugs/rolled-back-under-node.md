@@ -11,4 +11,4 @@ Fixed.
 - **Test:** `RollbackIT`.
 - **Cost:** one message and two numbers in the check-in; a list at the end of a snapshot's first chunk.
 - **Not chosen:** a flag on the node after a rejection. It misses a node that first checks in after the stamps have passed its own, and keeps it out after the right data is put back. A create whose id exists is still skipped, since batches that share a new object rely on that; no admitted node can now hold a reused id.
-- **Limit:** if the servers' calendar is behind their last era, a lost era's number can be reused, and only the stamps are compared.
+- **A calendar that is behind** the last era makes a lost era's number come again. So an era's name also has the millisecond at which it was opened. `SavedStateTest.anOldCopyThatCountsToTheEraWhichANodeSawDoesNotIncludeIt` shows that.

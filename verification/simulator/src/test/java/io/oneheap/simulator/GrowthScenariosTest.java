@@ -11,7 +11,6 @@ import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stripes come and go, and servers move, while nodes work. */
 class GrowthScenariosTest extends Story {
@@ -96,29 +95,22 @@ class GrowthScenariosTest extends Story {
 
   /** The command gives this order if it asked the stripe just before that heard of its removal. */
   @Test
-  @ExpectedToFail(
-      value = "removed-stripe-is-added-again: stripe 0 keeps no ids of the stripes that it removed",
-      withExceptions = AssertionError.class)
   void aRemovedStripeThatIsAddedAgainDoesNotStayListedForGood() {
-    try {
-      resizeTo(2);
-      StripeList both = sim.list();
-      Resizer resizer = new Resizer(sim, sim.faults);
-      resizer.remove();
-      sim.await("the removal", () -> sim.list().count() == 1);
-      SimulatedServer removed = sim.stripes.get(1).active();
-      sim.poll("the news", () -> removed.status().isRemoved());
-      StripeList again = sim.list().adding(both.id(1), both.topology().servers(1));
-      SimulatedOperator.edit(sim, "adding it again", again);
-      aWhile();
+    resizeTo(2);
+    StripeList both = sim.list();
+    Resizer resizer = new Resizer(sim, sim.faults);
+    resizer.remove();
+    sim.await("the removal", () -> sim.list().count() == 1);
+    SimulatedServer removed = sim.stripes.get(1).active();
+    sim.poll("the news", () -> removed.status().isRemoved());
+    StripeList again = sim.list().adding(both.id(1), both.topology().servers(1));
+    SimulatedOperator.edit(sim, "adding it again", again);
+    aWhile();
 
-      resizer.remove();
-      sim.world.runFor(Simulation.PATIENCE_NANOS);
+    resizer.remove();
+    sim.world.runFor(Simulation.PATIENCE_NANOS);
 
-      assertThat(sim.list().count()).isOne();
-    } finally {
-      beginPlainly(); // A story that stops halfway cannot be audited.
-    }
+    assertThat(sim.list().count()).isOne();
   }
 
   @Test

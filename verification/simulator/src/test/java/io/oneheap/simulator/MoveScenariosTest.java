@@ -5,6 +5,7 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.OutcomeUnknownException;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.operator.Holdings.State;
 import io.oneheap.simulator.cluster.Setup;
@@ -131,6 +132,19 @@ class MoveScenariosTest extends StripesStory {
     } finally {
       beginPlainly(); // A story that stops halfway cannot be audited.
     }
+  }
+
+  @Test
+  void itDoesOnceThatBatchsThreadHasWaitedOutTheTimeLimit_andSeesTheBatchOnce() {
+    begin(plainSetup().withTimeLimit(15 * SECOND));
+    SimulatedThread writer = ran(a.thread().lock(one.lock()).splice(one.list(), 0, 0, 2));
+    holdMessagesTo(a, 0);
+    waits(writer.unlock(one.lock()));
+    sim.faults.cutOff(a);
+    returnAfterTheMoveToFindTheSourceDown();
+
+    sees(a.thread().increment(two.field()).readLocked(one.list()), one.list(), 1);
+    assertThat(writer.failures).singleElement().isInstanceOf(OutcomeUnknownException.class);
   }
 
   @Test

@@ -28,7 +28,7 @@ final class StateSnapshots {
     state.timeline().write(chunks.begin(SnapshotChunks.TIMELINE));
     StripeList list = state.knownStripes().saved();
     if (list != null) {
-      list.write(chunks.begin(SnapshotChunks.STRIPES));
+      state.knownStripes().writeRemoved(list.write(chunks.begin(SnapshotChunks.STRIPES)));
     }
     if (state.hasGivenTokens()) {
       chunks.begin(SnapshotChunks.TOKENS_USED);
@@ -77,7 +77,10 @@ final class StateSnapshots {
           state.inUse(Records.EVERY_STRIPE);
         }
       }
-      case SnapshotChunks.STRIPES -> state.stripesEdited(StripeList.read(chunk));
+      case SnapshotChunks.STRIPES -> {
+        state.stripesEdited(StripeList.read(chunk));
+        state.knownStripes().restoreRemoved(chunk);
+      }
       case SnapshotChunks.TIMELINE -> state.timeline().restore(chunk);
       case SnapshotChunks.TOKENS_USED -> state.tokensUsed();
       case SnapshotChunks.PARTITIONS ->

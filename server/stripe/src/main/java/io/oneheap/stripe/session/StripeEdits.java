@@ -59,6 +59,10 @@ public final class StripeEdits {
       return Optional.of("The list of stripes has changed meanwhile. Try again.");
     } else if (!mayFollow(now, next)) {
       return Optional.of("That list of stripes cannot follow the present one.");
+    } else if (next.count() > now.count()
+        && saved.knownStripes().wasRemoved(next.id(now.count()))) {
+      return Optional.of(
+          "That stripe was removed from the heap, and cannot come back. Delete its servers' directories, and create it anew.");
     } else if (next.count() > now.count() && !others.allAgree()) {
       return Optional.of(
           "Not every stripe is serving with the present list. See `oneheap status`.");

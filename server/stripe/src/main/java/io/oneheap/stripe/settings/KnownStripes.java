@@ -1,10 +1,14 @@
 package io.oneheap.stripe.settings;
 
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.message.ListNews;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,9 @@ public final class KnownStripes {
   private @Nullable Topology settings;
   private @Nullable StripeList list;
   private long ownId;
+
+  /** The stripes that have left the heap. They take no list again, and so can never come back. */
+  private final LongSet removed = new LongLinkedOpenHashSet();
 
   /** A removed stripe keeps these addresses. Its settings may name one that a server has left. */
   private @Nullable Topology lastListed;
@@ -28,6 +35,14 @@ public final class KnownStripes {
   }
 
   public void save(@Nullable StripeList next) {
+    if (next == null) {
+      removed.clear();
+    } else if (saved != null && next.edition() > saved.edition()) {
+      saved.ids().stream()
+          .filter(id -> !next.ids().contains(id))
+          .mapToLong(id -> id)
+          .forEach(removed::add);
+    }
     saved = next;
     if (settings == null) {
       return;
@@ -38,6 +53,21 @@ public final class KnownStripes {
       lastListed = list.topology();
     } else {
       list = StripeList.unknown(next.edition(), lastListed == null ? settings : lastListed);
+    }
+  }
+
+  public boolean wasRemoved(long id) {
+    return removed.contains(id);
+  }
+
+  /** Writes what follows the list in a snapshot. */
+  public void writeRemoved(Output out) {
+    removed.forEach((long id) -> out.writeFixed(id));
+  }
+
+  public void restoreRemoved(Input in) {
+    while (in.hasRemaining()) {
+      removed.add(in.readFixed());
     }
   }
 

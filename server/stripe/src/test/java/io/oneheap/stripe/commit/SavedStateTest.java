@@ -12,13 +12,17 @@ import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Progress;
+import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Grace;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.settings.KnownStripes;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -91,6 +95,20 @@ class SavedStateTest {
     assertThat(state.tokenEra()).isEqualTo(number);
     assertThat(state.includes(new CheckIn(1, 7, false, 1, 0, 0, reopened, "n"))).isTrue();
     assertThat(state.includes(new CheckIn(1, 7, false, 1, 0, 0, lost, "n"))).isFalse();
+  }
+
+  @Test
+  void aSnapshotKeepsWhichStripesWereRemoved() {
+    long added = StripeId.added(7, 1);
+    StripeList both =
+        StripeList.founding(42, new Topology(List.of(List.of(new Address("server", 1)))))
+            .adding(added, List.of(new Address("server", 2)));
+    apply(state, out -> Records.stripes(out, both));
+    apply(state, out -> Records.stripes(out, both.withoutLast()));
+
+    KnownStripes known = restored(state.snapshot()).knownStripes();
+    assertThat(known.wasRemoved(added)).isTrue();
+    assertThat(known.wasRemoved(42)).isFalse();
   }
 
   @Test

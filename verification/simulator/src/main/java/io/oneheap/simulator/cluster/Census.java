@@ -59,6 +59,7 @@ public final class Census {
           "Contention.hottest",
           "Roster.expired",
           "Eras.ended",
+          "KnownStripes.removed",
           "Timeline.leadsByBoot",
           "Timekeeper.logged",
           "Incarnation.unconfirmed",

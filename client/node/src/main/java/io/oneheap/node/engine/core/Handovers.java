@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.core;
 
+import io.oneheap.node.engine.link.Lease;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Ticks;
@@ -58,6 +59,11 @@ final class Handovers {
    */
   private long withheld;
 
+  /** When the node heard of a move that it had missed, and its id on the source then. */
+  private record Missed(long incarnation, long atNanos) {}
+
+  private final Map<Membership, Missed> missed = new LinkedHashMap<>();
+
   Handovers(NodeAssembly node) {
     this.node = node;
     this.memberships = node.memberships;
@@ -105,11 +111,30 @@ final class Handovers {
       lulls.forEach(this::answerIfDue);
       lulls.values().forEach(this::noticeIfSlow);
     }
+    if (owing != 0) {
+      missed.forEach(this::giveUpIfDown);
+    }
     if (owing != 0 && memberships.in(owing).stream().allMatch(node.batches::areOverOn)) {
       memberships.in(withheld).forEach(Membership::renew);
       owing = 0;
+      missed.clear();
       withheld = 0;
       update();
+    }
+  }
+
+  /**
+   * A source moves nothing while a member has batches open, so it has expired the node. Once their
+   * threads have waited out the time limit, the results are not worth keeping it from the targets.
+   */
+  private void giveUpIfDown(Membership source, Missed move) {
+    if (source.id() == move.incarnation
+        && source.hasJoined()
+        && !source.link.hasActive()
+        && node.stalls.hasLasted(source.lease.endNanos())
+        && memberships.nowNanos() - move.atNanos > Lease.AWAY_NANOS
+        && memberships.in(withheld).stream().anyMatch(Membership::isInTouch)) {
+      source.giveUp();
     }
   }
 
@@ -151,7 +176,10 @@ final class Handovers {
       node.unfollowAll(source);
       node.executors.forgetQueues(source);
       lulls.remove(source);
-      owing |= node.batches.areOverOn(source) ? 0 : source.bit();
+      if (!node.batches.areOverOn(source)) {
+        owing |= source.bit();
+        missed.putIfAbsent(source, new Missed(source.id(), memberships.nowNanos()));
+      }
     }
     memberships.route(news, heard);
     long targets = memberships.ownersOf(news);

@@ -46,6 +46,7 @@ final class StripeReceiver implements ToNode {
           lot = null;
         });
     membership.whenRemoved(this::removed);
+    membership.whenGivenUp(() -> loseAll(FORGOTTEN, membership.timeline.through()));
   }
 
   @Override
@@ -139,7 +140,7 @@ final class StripeReceiver implements ToNode {
   /** A node that was out of touch takes it for an expiry whose results are forgotten. */
   private void removed() {
     if (membership.hasJoined() && !membership.lease.isValid()) {
-      loseAll(FORGOTTEN, membership.timeline.through());
+      membership.giveUp();
     }
     node.unfollowAll(membership);
     window.onRemoved();

@@ -43,6 +43,7 @@ public final class Membership {
   private boolean leaving;
   private boolean stopped;
   private Runnable onRemoved = () -> {};
+  private Runnable onGivenUp = () -> {};
 
   /** The highest stamp as of which a covered copy may be read. */
   private volatile long coverLimit;
@@ -204,6 +205,15 @@ public final class Membership {
   void succeed(Membership removed, long highest) {
     lastExpiry = removed.lastExpiry;
     timeline.forgetUpTo(highest);
+  }
+
+  public void whenGivenUp(Runnable action) {
+    onGivenUp = action;
+  }
+
+  /** Acts on an expiry that the stripe cannot tell of, as on one whose results are forgotten. */
+  public void giveUp() {
+    onGivenUp.run();
   }
 
   public void whenRemoved(Runnable action) {
