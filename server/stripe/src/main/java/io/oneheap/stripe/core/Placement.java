@@ -16,7 +16,7 @@ final class Placement {
   private final KnownStripes known;
   private final Directory directory;
 
-  /** Where the log ended when this server was first in step with no list of stripes. */
+  /** Where the log ended when this server was first in step. */
   private long wholeAt = Long.MAX_VALUE;
 
   Placement(ServerSettings settings, KnownStripes known, Directory directory) {
@@ -38,26 +38,27 @@ final class Placement {
    * Returns whether the settings lack some founding stripes, and no list has yet said where they
    * are.
    */
-  boolean lacksStripes() {
+  private boolean lacksStripes() {
     return known.saved() == null && StripeId.count(known.ownId()) > settings.topology().count();
   }
 
-  /** Does {@link #requireStripes} once a mirror has applied the log that it first had. */
+  /** Does {@link #caughtUp} once a mirror has applied the log that it first had. */
   void watchMirror(ReplicaStatus log) {
     if (log.phase() == ReplicaStatus.Phase.MIRROR) {
       wholeAt = Math.min(wholeAt, log.end());
       if (log.applied() >= wholeAt) {
-        requireStripes();
+        caughtUp();
       }
     }
   }
 
-  /** Stops a server that has applied its whole log, if it still {@link #lacksStripes}. */
-  void requireStripes() {
+  /** The server has applied its whole log. It stops if it still {@link #lacksStripes}. */
+  void caughtUp() {
     if (lacksStripes()) {
       String problem = directory + " " + wrongCount() + " List the heap's own stripes.";
       throw new UncheckedIOException(problem, new IOException(problem));
     }
+    known.caughtUp();
   }
 
   /** Returns how many other stripes may know more. Old directories lack those that were added. */

@@ -203,7 +203,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     peers.tick(elapsedNanos);
     replica.workload().count(counters.batches, counters.nodeBytesSent + counters.nodeBytesReceived);
     replica.tick();
-    if (placement.lacksStripes()) {
+    if (!saved.knownStripes().isCaughtUp()) {
       placement.watchMirror(replica.status());
     }
     if (active != null) {
@@ -506,7 +506,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     @Override
     public void activated(long view) {
       announceRole();
-      placement.requireStripes();
+      placement.caughtUp();
       Network network = PeerLink.counting(host.network(), counters);
       OtherStripes others = new OtherStripes(saved.knownStripes(), view, network);
       Appender log = new Appender(replica);

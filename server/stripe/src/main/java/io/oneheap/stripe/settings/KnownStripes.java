@@ -19,6 +19,11 @@ public final class KnownStripes {
   private @Nullable StripeList list;
   private long ownId;
 
+  /** How many stripes the settings may place. They say nothing of one that is added later. */
+  private int placedBySettings = Topology.MAX_STRIPES;
+
+  private boolean isCaughtUp;
+
   /** The stripes that have left the heap. They take no list again, and so can never come back. */
   private final LongSet removed = new LongLinkedOpenHashSet();
 
@@ -49,11 +54,23 @@ public final class KnownStripes {
     } else if (next == null) {
       list = StripeList.founding(ownId, settings);
     } else if (next.ids().contains(ownId)) {
-      list = next.seenWith(settings);
+      placedBySettings = isCaughtUp ? Math.min(placedBySettings, next.count()) : placedBySettings;
+      list = next.seenWith(settings.first(Math.min(settings.count(), placedBySettings)));
       lastListed = list.topology();
     } else {
       list = StripeList.unknown(next.edition(), lastListed == null ? settings : lastListed);
     }
+  }
+
+  /** The server has applied all that was saved before it started. */
+  public void caughtUp() {
+    isCaughtUp = true;
+    int present = list().isKnown() ? list().count() : StripeId.stripe(ownId) + 1;
+    placedBySettings = Math.min(placedBySettings, present);
+  }
+
+  public boolean isCaughtUp() {
+    return isCaughtUp;
   }
 
   public boolean wasRemoved(long id) {

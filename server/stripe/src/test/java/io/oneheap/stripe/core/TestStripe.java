@@ -2,6 +2,7 @@ package io.oneheap.stripe.core;
 
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.storage.DataDirectory;
@@ -142,19 +143,31 @@ final class TestStripe {
     MemoryServer old = active();
     old.kill();
     disksHeld = false;
-    ServerSettings was = old.settings;
-    var settings =
-        new ServerSettings(
-            was.topology(),
-            was.stripe(),
-            was.self(),
-            was.capacityBytes(),
-            maxObjects,
-            leaseNanos,
-            was.replica(),
-            was.garbage());
-    servers.set(was.self(), start(settings, old.directory));
+    var settings = changed(old.settings, old.settings.topology(), maxObjects, leaseNanos);
+    servers.set(settings.self(), start(settings, old.directory));
     awaitServing();
+  }
+
+  private static ServerSettings changed(
+      ServerSettings was, Topology topology, long maxObjects, long leaseNanos) {
+    return new ServerSettings(
+        topology,
+        was.stripe(),
+        was.self(),
+        was.capacityBytes(),
+        maxObjects,
+        leaseNanos,
+        was.replica(),
+        was.garbage());
+  }
+
+  /** Kills a server, and starts it again with another list of stripes in its settings. */
+  void restart(MemoryServer server, Topology topology) {
+    ServerSettings was = server.settings;
+    server.kill();
+    servers.set(
+        was.self(),
+        start(changed(was, topology, was.maxObjects(), was.leaseNanos()), server.directory));
   }
 
   /** Kills a server, and starts it again on a directory. */
