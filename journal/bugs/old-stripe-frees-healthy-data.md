@@ -1,4 +1,4 @@
-# A stripe on older directories had the others free live data (fixed)
+# A stripe on older directories had the others free live data (fixed, unless no other stripe had heard of the difference)
 
 - **Found** by a model acting as a tester of the operator's tools.
 - **Showed:** one of two stripes ran for 30 s on directories from before a move. A garbage cycle freed the other stripe's entries of the maps that it lacked. Back on its latest directories, 28 of 400 entries were gone.
@@ -12,3 +12,7 @@
 - **First try:** leases ran during that wait, so sound nodes expired in 5 of 3,500 simulated seeds, such as 5529 on two stripes. They now stand still while a stripe turns nodes away.
 - **Not chosen:** waiting for every other stripe without a limit. After a power cut, one stripe that stayed down would then keep all the others from serving.
 - **Limit:** nobody can tell while every stripe that saw more is down, or if the copy lacks only the last 0.4 s of an era. The last release saved no progress, so its copies are told only if they are empty.
+- **Why that stays:** a stripe that is down is no danger, since no cycle runs without it, and it shows its progress first. But one batch on stripe 0 alone can link an object of stripe 1, and stripe 1 gets no message.
+  If stripe 0 then starts on a copy from before that batch, every disk in use is as it would be had the node died before sending it. In that case the object must be freed, so no rule can keep it in the other.
+  Saving progress before each verdict, as was proposed, saves only what was heard. Only a witness on another stripe for every batch would tell them apart, and then no stripe could serve alone.
+  `OlderDirectoryTest.norDoesItIfTheCopyLacksOnlyTheLastInstant` is expected to fail.

@@ -12,6 +12,7 @@ import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.replication.base.ReplicaSettings;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchesTest {
   private final TestStripe stripe =
@@ -107,5 +108,31 @@ class BatchesTest {
 
     a.publish(edits().create(3));
     assertThat(a.pipe.isClosed()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "large-batch-stalls-stripe: a record is applied in one step",
+      withExceptions = AssertionError.class)
+  void aSmallBatchDoesNotWaitForAllOfAHugeOne() {
+    TestStripe lone = new TestStripe(1);
+    TestNode loader = lone.node();
+    TestNode other = lone.node();
+    Edits huge = edits();
+    for (int serial = 1; serial <= 200_000; serial++) {
+      huge.create(serial);
+    }
+    lone.holdDisks();
+    loader.publish(huge);
+    other.publish(edits().create(200_001));
+
+    while (lone.status().contents().objects() == 0) {
+      lone.active().runDisk();
+      lone.active().core.flush();
+    }
+
+    assertThat(lone.status().contents().objects())
+        .as("objects made in one pass")
+        .isLessThan(100_000);
   }
 }

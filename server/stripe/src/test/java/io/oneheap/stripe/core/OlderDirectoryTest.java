@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stripe 0 starts from a copy that lacks its latest map, whose one bucket lies on stripe 1. */
 class OlderDirectoryTest {
@@ -34,7 +35,7 @@ class OlderDirectoryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theDetourHarmsNothing(boolean bothRestart) throws IOException {
-    MemoryDirectory older = copyAndGoOn();
+    MemoryDirectory older = copyAndGoOn(1_000);
     MemoryDirectory latest = first.active().directory;
 
     first.restart(first.active(), older);
@@ -58,8 +59,23 @@ class OlderDirectoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "old-stripe-frees-healthy-data: no other stripe had heard of what the copy lacks",
+      withExceptions = AssertionError.class)
+  void norDoesItIfTheCopyLacksOnlyTheLastInstant() throws IOException {
+    MemoryDirectory older = copyAndGoOn(0);
+    MemoryDirectory latest = first.active().directory;
+
+    first.restart(first.active(), older);
+    first.pass(20_000);
+    first.restart(first.active(), latest);
+
+    assertThat(second.status().contents().objects()).isOne();
+  }
+
+  @Test
   void aBackupOfItIsRefused(@TempDir Path folder) throws IOException {
-    MemoryDirectory older = copyAndGoOn();
+    MemoryDirectory older = copyAndGoOn(1_000);
     first.restart(first.active(), older);
     first.awaitServing();
 
@@ -104,12 +120,12 @@ class OlderDirectoryTest {
     onFirst.hears("welcome 0");
   }
 
-  private MemoryDirectory copyAndGoOn() throws IOException {
+  private MemoryDirectory copyAndGoOn(int millis) throws IOException {
     onFirst.save(edits().create(ROOT, 0));
     MemoryDirectory copy = TestStripe.copyOf(first.active().directory);
     onFirst.save(edits().set(id(ROOT), ref(MAP)).create(MAP));
     onSecond.save(edits().set(Ids.bucket(Ids.of(MAP, 1)), ref(MAP), "key", "value"));
-    first.pass(1_000);
+    first.pass(millis);
     onFirst.frozen = true;
     onSecond.frozen = true;
     return copy;
