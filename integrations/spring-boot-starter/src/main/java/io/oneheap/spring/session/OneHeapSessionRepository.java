@@ -2,6 +2,7 @@ package io.oneheap.spring.session;
 
 import io.oneheap.spring.stored.StoredSession;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -59,6 +60,18 @@ public final class OneHeapSessionRepository
       }
     }
     return found;
+  }
+
+  /** Returns the sessions of a principal that are not listed under its name. */
+  List<OneHeapSession> findByAliasesOf(Object principal) {
+    List<String> aliases = Login.aliasesOf(principal);
+    aliases.stream().skip(1).forEach(this::takeTurnIfLoggingIn); // The first goes with its name.
+    return aliases.stream()
+        .flatMap(alias -> store.table().findByAlias(alias).stream())
+        .distinct()
+        .flatMap(stored -> Stream.ofNullable(viewIfLive(stored)))
+        .filter(session -> session.login().isOf(principal))
+        .toList();
   }
 
   /** Counts the sessions in one round trip, with any that have expired and are yet to be ended. */

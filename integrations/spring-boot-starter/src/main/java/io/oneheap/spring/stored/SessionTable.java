@@ -136,24 +136,34 @@ public final class SessionTable {
     }
   }
 
-  /** Takes one key at a time, because two sessions could want two keys in opposite orders. */
-  public void changePrincipal(StoredSession session, @Nullable String principal) {
+  /**
+   * Takes one key at a time, because two sessions could want two keys in opposite orders.
+   *
+   * @param isSetAnew false for a change in place, after which an ousted login stays so
+   */
+  public void changeLogin(
+      StoredSession session, @Nullable String principal, List<String> aliases, boolean isSetAnew) {
     String old = session.principal();
-    if (Objects.equals(old, principal)) {
+    boolean isSameUser = Objects.equals(old, principal);
+    if (isSameUser && aliases.equals(session.aliases())) {
       return;
     }
-    session.principal(principal);
-    if (principal != null) {
+    List<String> left = new ArrayList<>(session.loginKeys());
+    session.login(principal, aliases);
+    for (String key : session.loginKeys()) {
+      left.remove(key);
       byPrincipal.compute(
-          principal,
+          key,
           (name, known) -> {
             Set<StoredSession> sessions = known == null ? new HashSet<>() : known;
             sessions.add(session);
             return sessions;
           });
     }
-    forget(session, old);
-    forgetOusting(session.id(), old);
+    left.forEach(key -> forget(session, key));
+    if (principal == null || (isSetAnew && !isSameUser)) {
+      forgetOusting(session.id(), old);
+    }
   }
 
   /** Returns false, and does nothing, if nobody is logged in there. */
@@ -187,15 +197,22 @@ public final class SessionTable {
   }
 
   public List<StoredSession> findByPrincipal(String principal) {
+    return listedUnder(principal).filter(it -> principal.equals(it.principal())).toList();
+  }
+
+  public List<StoredSession> findByAlias(String alias) {
+    return listedUnder(alias).filter(it -> it.aliases().contains(alias)).toList();
+  }
+
+  private Stream<StoredSession> listedUnder(String key) {
     List<StoredSession> found = new ArrayList<>();
     byPrincipal.computeIfPresent(
-        principal,
+        key,
         (name, sessions) -> {
           found.addAll(sessions);
           return sessions;
         });
-    found.removeIf(session -> !principal.equals(session.principal()));
-    return found;
+    return found.stream();
   }
 
   public void remove(StoredSession session) {
@@ -203,20 +220,18 @@ public final class SessionTable {
         List.of(session),
         () -> {
           byId.remove(session.id(), session);
-          forget(session, session.principal());
+          session.loginKeys().forEach(key -> forget(session, key));
           session.end();
         });
     forgetOusting(session.id(), session.principal());
   }
 
-  private void forget(StoredSession session, @Nullable String principal) {
-    if (principal != null) {
-      byPrincipal.computeIfPresent(
-          principal,
-          (name, sessions) -> {
-            sessions.remove(session);
-            return sessions.isEmpty() ? null : sessions;
-          });
-    }
+  private void forget(StoredSession session, String key) {
+    byPrincipal.computeIfPresent(
+        key,
+        (name, sessions) -> {
+          sessions.remove(session);
+          return sessions.isEmpty() ? null : sessions;
+        });
   }
 }

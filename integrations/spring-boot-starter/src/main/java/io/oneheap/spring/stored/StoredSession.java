@@ -3,7 +3,9 @@ package io.oneheap.spring.stored;
 import io.oneheap.UnshareableException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ public final class StoredSession {
 
   private long timeoutMillis;
   private @Nullable String principal;
+
+  /** Further keys under which its login is listed. Most have none, which is null. */
+  private @Nullable List<String> aliases;
 
   /** How often the timeout has changed. Only the timetable's entry for the latest one counts. */
   private int timeoutChanges;
@@ -114,12 +119,22 @@ public final class StoredSession {
         : Math.min(MOST_SLACK_MILLIS, timeoutMillis / SLACKS_IN_A_TIMEOUT);
   }
 
-  @Nullable String principal() {
+  public @Nullable String principal() {
     return principal;
   }
 
-  void principal(@Nullable String name) {
+  public List<String> aliases() {
+    return aliases == null ? List.of() : aliases;
+  }
+
+  /** Returns all the keys under which its login is listed. */
+  List<String> loginKeys() {
+    return Stream.concat(Stream.ofNullable(principal), aliases().stream()).toList();
+  }
+
+  void login(@Nullable String name, List<String> newAliases) {
     principal = name;
+    aliases = newAliases.isEmpty() ? null : newAliases;
   }
 
   /**

@@ -1,0 +1,147 @@
+package com.example.trips;
+
+import static com.example.trips.TripSite.note;
+import static com.example.trips.TripSite.pause;
+
+import io.oneheap.spring.session.OneHeapSessionRepository;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpSession;
+import java.io.Serializable;
+import java.security.Principal;
+import java.util.List;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.event.EventListener;
+import org.springframework.security.authentication.AbstractAuthenticationToken;
+import org.springframework.security.authentication.UsernamePasswordAuthenticationToken;
+import org.springframework.security.authentication.event.InteractiveAuthenticationSuccessEvent;
+import org.springframework.security.config.annotation.web.builders.HttpSecurity;
+import org.springframework.security.core.Authentication;
+import org.springframework.security.core.context.SecurityContextHolder;
+import org.springframework.security.core.userdetails.User;
+import org.springframework.security.web.SecurityFilterChain;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+/** Logins of the application's own kinds, and what it does after one. */
+@RestController
+class LoginPages {
+  private final OneHeapSessionRepository sessions;
+  private final HttpServletRequest request;
+
+  LoginPages(OneHeapSessionRepository sessions, HttpServletRequest request) {
+    this.sessions = sessions;
+    this.request = request;
+  }
+
+  record Customer(String mail) implements Serializable {
+    @Override
+    public String toString() {
+      return "a customer";
+    }
+  }
+
+  /** Its hash differs between JVMs, since it has an enum of the JDK's. */
+  record Clerk(String mail, Thread.State state) implements Serializable {}
+
+  /** A principal that is shared, so a change to it leaves the login's copy as it is. */
+  static final class Member implements Principal {
+    String name;
+
+    @Override
+    public String getName() {
+      return name;
+    }
+  }
+
+  static final class OwnLogin extends AbstractAuthenticationToken {
+    private final String name;
+    private final Serializable principal;
+
+    OwnLogin(String name, Serializable principal) {
+      super(List.of());
+      this.name = name;
+      this.principal = principal;
+      setAuthenticated(true);
+    }
+
+    @Override
+    public String getName() {
+      return name;
+    }
+
+    @Override
+    public Object getPrincipal() {
+      return principal;
+    }
+
+    @Override
+    public Object getCredentials() {
+      return null;
+    }
+  }
+
+  @Bean
+  static SecurityFilterChain ownLogins(HttpSecurity http) {
+    return http.securityMatcher("/own/**")
+        .csrf(csrf -> csrf.disable())
+        .formLogin(login -> login.loginProcessingUrl("/own/login"))
+        .authenticationManager(attempt -> loginOf(attempt.getName()))
+        .sessionManagement(
+            all ->
+                all.sessionConcurrency(it -> it.maximumSessions(1).maxSessionsPreventsLogin(true)))
+        .build();
+  }
+
+  private static Authentication loginOf(String name) {
+    if (name.startsWith("customer")) {
+      return new OwnLogin(name, new Customer(name));
+    } else if (name.startsWith("clerk")) {
+      return new OwnLogin(name, new Clerk(name, Thread.State.NEW));
+    } else if (name.startsWith("text")) {
+      return new OwnLogin(name, "number of " + name);
+    }
+    Member member = new Member();
+    member.name = name;
+    return UsernamePasswordAuthenticationToken.authenticated(member, null, List.of());
+  }
+
+  @GetMapping("/own/rename")
+  void rename(HttpSession session, String to, boolean inPlace) {
+    var context = SecurityContextHolder.getContext();
+    if (inPlace) {
+      ((Member) context.getAuthentication().getPrincipal()).name = to;
+    } else {
+      context.setAuthentication(
+          UsernamePasswordAuthenticationToken.authenticated(
+              User.withUsername(to).password("").build(), null, null));
+    }
+    takeSeat(session);
+  }
+
+  private static void takeSeat(HttpSession session) {
+    Trip.Train train = Trip.train(session);
+    synchronized (train) {
+      train.free--;
+    }
+  }
+
+  @GetMapping("/sessionsOf")
+  int sessionsOf(String name) {
+    return sessions.findByPrincipalName(name).size();
+  }
+
+  @EventListener
+  void loggedIn(InteractiveAuthenticationSuccessEvent event) {
+    String name = event.getAuthentication().getName();
+    switch (String.valueOf(request.getParameter("then"))) {
+      case "write" -> Trip.train(request.getSession()).free--;
+      case "block" -> takeSeat(request.getSession());
+      case "list" -> note(name + " has " + sessionsOf(name));
+      case "fail" -> Trip.of(request.getSession()).extra = Thread.currentThread();
+      default -> {}
+    }
+    if (request.getParameter("after") != null) {
+      pause(request.getParameter("after"));
+    }
+  }
+}

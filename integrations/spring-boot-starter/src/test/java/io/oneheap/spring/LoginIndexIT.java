@@ -1,0 +1,41 @@
+package io.oneheap.spring;
+
+import static io.oneheap.spring.Client.location;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each user may have one session, whatever kind of login that has. */
+class LoginIndexIT extends OnTripSite {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRenamedLoginIsFoundByItsNewName(boolean inPlace) {
+    assertThat(logsIn(user, a, "old" + gate)).isTrue();
+    user.get(a, "/own/rename?to=new" + gate + "&inPlace=" + inPlace);
+
+    assertThat(b.number("/sessionsOf?name=new" + gate)).isOne();
+    assertThat(b.number("/sessionsOf?name=old" + gate)).isZero();
+    assertThat(logsIn(new Client(), b, "new" + gate)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"customer", "clerk", "text"})
+  void aLoginWithANameOfItsOwnIsLimited(String name) {
+    assertThat(logsIn(user, a, name)).isTrue();
+
+    assertThat(logsIn(new Client(), a, name)).isFalse();
+    assertThat(logsIn(new Client(), b, name)).isFalse();
+    assertThat(logsIn(new Client(), b, name + "2")).as("another user").isTrue();
+    assertThat(b.number("/sessionsOf?name=" + name)).isOne();
+
+    user.get(b, "/invalidate");
+    assertThat(logsIn(new Client(), a, name)).isTrue();
+  }
+
+  private static boolean logsIn(Client client, SiteNode node, String name) {
+    String next = location(client.post(node, "/own/login", "none", Client.credentials(name)));
+    assertThat(next).doesNotStartWith("status");
+    return !next.endsWith("error");
+  }
+}
