@@ -50,6 +50,10 @@ final class TripServlet extends HttpServlet {
         CompletableFuture.runAsync(() -> answer(response, "news\n", null)).join();
         pause(gate);
       }
+      case "/idAfterGate" -> {
+        pause(gate);
+        answer(response, request.getSession().getId(), null);
+      }
       default -> answer(response, "pong", null);
     }
   }

@@ -69,6 +69,11 @@ final class SessionClock {
     return Math.max(published.millis(), offset.get() + monotonicMillis());
   }
 
+  /** Returns what it read at an earlier {@link System#nanoTime}. */
+  long millisAt(long nanos) {
+    return millis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+  }
+
   private static long monotonicMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }

@@ -132,13 +132,22 @@ final class Sweeper implements SmartLifecycle {
       if (!end(session)) {
         timetable.fileSoon(session);
       }
-    } else if (!store.isDue(session) || !end(session)) {
+    } else if (store.clock().millis() < session.removalMillis() || !end(session)) {
       timetable.file(entry);
     }
   }
 
-  /** Returns false if the session is in use, or turns out to be live. */
+  /** Returns false if the session is in use, or turns out to be live, or yet may. */
   private boolean end(StoredSession session) {
-    return store.locks().ifFree(session, () -> !store.isLive(session, session.id()));
+    long askedNanos = System.nanoTime();
+    return store
+        .locks()
+        .ifFree(
+            session,
+            () -> {
+              store.stalls().noteWaitSince(askedNanos);
+              return !(store.isDue(session) && store.stalls().isInGrace())
+                  && !store.isLive(session, session.id(), askedNanos);
+            });
   }
 }

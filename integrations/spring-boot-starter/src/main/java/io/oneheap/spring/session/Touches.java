@@ -1,10 +1,12 @@
 package io.oneheap.spring.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.spring.stored.SessionTable;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -18,7 +20,18 @@ final class Touches {
   private final SessionTable table;
   private final SessionLocks locks;
   private final SessionClock clock;
-  private final Set<String> waiting = ConcurrentHashMap.newKeySet();
+  private final Map<String, Use> waiting = new ConcurrentHashMap<>();
+
+  /** When some requests of one session began and ended, and the longest pause between them. */
+  private record Use(long firstNanos, long lastNanos, long pauseNanos) {
+    Use and(Use other) {
+      long between = Math.max(other.firstNanos - lastNanos, firstNanos - other.lastNanos);
+      return new Use(
+          Math.min(firstNanos, other.firstNanos),
+          Math.max(lastNanos, other.lastNanos),
+          Math.max(between, Math.max(pauseNanos, other.pauseNanos)));
+    }
+  }
 
   Touches(SessionTable table, SessionLocks locks, SessionClock clock) {
     this.locks = locks;
@@ -31,27 +44,28 @@ final class Touches {
   }
 
   /** The caller does the work itself if too much is waiting. */
-  void add(String id) {
+  void add(String id, long arrivedNanos) {
+    Use use = new Use(arrivedNanos, System.nanoTime(), 0);
     if (waiting.size() < MOST_WAITING) {
-      waiting.add(id);
+      waiting.merge(id, use, Use::and);
     } else {
-      touch(id);
+      touch(id, use);
     }
   }
 
   /** Walks a copy, or it could meet those that it puts back for ever. */
   private void settleAll() {
     RuntimeException failure = null;
-    for (String id : List.copyOf(waiting)) {
-      waiting.remove(id);
+    for (String id : List.copyOf(waiting.keySet())) {
+      Use use = requireNonNull(waiting.remove(id));
       try {
-        if (touch(id)) {
+        if (touch(id, use)) {
           continue;
         }
       } catch (RuntimeException e) {
         failure = e;
       }
-      waiting.add(id);
+      waiting.merge(id, use, Use::and);
     }
     if (failure != null) {
       throw failure;
@@ -59,16 +73,20 @@ final class Touches {
   }
 
   /** Returns false if the session is in use. */
-  private boolean touch(String id) {
+  private boolean touch(String id, Use use) {
     StoredSession session = table.find(id);
-    long now = clock.millis();
-    return session == null
-        || !session.needsAccess(now)
+    if (session == null) {
+      return true;
+    }
+    long first = clock.millisAt(use.firstNanos);
+    boolean hasLapsed = Duration.ofNanos(use.pauseNanos).compareTo(session.timeout()) > 0;
+    long last = hasLapsed ? first : clock.millisAt(use.lastNanos);
+    return !session.needsAccess(last)
         || locks.ifFree(
             session,
             () -> {
-              if (!session.hasEnded() && now < session.deadlineMillis()) {
-                session.access(now);
+              if (!session.hasEnded() && first < session.deadlineMillis()) {
+                session.access(last);
               }
               return true;
             });

@@ -113,6 +113,11 @@ public final class StoredSession {
         : accessedMillis + timeoutMillis + slackMillis() + CLOCK_LAG_MILLIS;
   }
 
+  /** Leaves time for a request that came before the deadline, on a node that is held up. */
+  public long removalMillis() {
+    return timeoutMillis <= 0 ? NEVER : deadlineMillis() + slackMillis();
+  }
+
   private long slackMillis() {
     return timeoutMillis <= 0
         ? MOST_SLACK_MILLIS

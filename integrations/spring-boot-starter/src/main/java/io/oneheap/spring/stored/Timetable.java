@@ -102,9 +102,11 @@ public final class Timetable {
     file(new Entry(session, session.timeoutChanges()), session.deadlineMillis(), attempt);
   }
 
-  /** Files an entry for its session's deadline, or for soon if that has passed. */
+  /** Files an entry for its session's deadline, or for its removal if that has passed. */
   public void file(Entry entry) {
-    file(entry, entry.session.deadlineMillis(), BooleanSupplier::getAsBoolean);
+    long deadline = entry.session.deadlineMillis();
+    long next = deadline > clock.getAsLong() ? deadline : entry.session.removalMillis();
+    file(entry, next, BooleanSupplier::getAsBoolean);
   }
 
   /** Files an entry that counts until the session has ended, whatever its timeout becomes. */
