@@ -1,6 +1,7 @@
 package io.oneheap.spring.session;
 
 import jakarta.servlet.ServletContext;
+import java.util.concurrent.Executor;
 
 /**
  * Adds Servlet 6.1's accessor. It is a class apart, since reflection on it fails under Servlet 6.0,
@@ -14,8 +15,8 @@ final class AccessibleSession extends OneHeapHttpSession {
       String id,
       boolean isNew,
       ServletContext context,
-      Runnable whenInvalidated) {
-    super(session, id, isNew, context, whenInvalidated);
+      Executor invalidator) {
+    super(session, id, isNew, context, invalidator);
     this.store = session.store();
   }
 
@@ -32,7 +33,7 @@ final class AccessibleSession extends OneHeapHttpSession {
             id,
             session -> {
               session.access();
-              user.accept(of(session, id, false, context, () -> {}));
+              user.accept(of(session, id, false, context, Runnable::run));
               return true;
             });
   }

@@ -9,6 +9,7 @@ import java.util.ConcurrentModificationException;
 import java.util.Enumeration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
 
@@ -26,7 +27,7 @@ class OneHeapHttpSession implements HttpSession {
   private final OneHeapSession session;
   private final ServletContext context;
   private final boolean isNew;
-  private final Runnable whenInvalidated;
+  private final Executor invalidator;
   private volatile String id;
   private volatile @Nullable Object socketListener;
 
@@ -40,12 +41,12 @@ class OneHeapHttpSession implements HttpSession {
       String id,
       boolean isNew,
       ServletContext context,
-      Runnable whenInvalidated) {
+      Executor invalidator) {
     this.session = session;
     this.id = id;
     this.isNew = isNew;
     this.context = context;
-    this.whenInvalidated = whenInvalidated;
+    this.invalidator = invalidator;
   }
 
   static OneHeapHttpSession of(
@@ -53,10 +54,10 @@ class OneHeapHttpSession implements HttpSession {
       String id,
       boolean isNew,
       ServletContext context,
-      Runnable whenInvalidated) {
+      Executor invalidator) {
     return HAS_ACCESSORS
-        ? new AccessibleSession(session, id, isNew, context, whenInvalidated)
-        : new OneHeapHttpSession(session, id, isNew, context, whenInvalidated);
+        ? new AccessibleSession(session, id, isNew, context, invalidator)
+        : new OneHeapHttpSession(session, id, isNew, context, invalidator);
   }
 
   /** Returns false once the session has ended, or another request has changed its id. */
@@ -204,8 +205,7 @@ class OneHeapHttpSession implements HttpSession {
 
   @Override
   public void invalidate() {
-    live().invalidate();
-    whenInvalidated.run();
+    invalidator.execute(live()::invalidate);
   }
 
   private OneHeapSession live() {

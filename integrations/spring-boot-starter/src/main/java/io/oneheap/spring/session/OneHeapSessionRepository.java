@@ -52,6 +52,10 @@ public final class OneHeapSessionRepository
     Map<String, OneHeapSession> found = new HashMap<>();
     if (PRINCIPAL_NAME_INDEX_NAME.equals(index)) {
       takeTurnIfLoggingIn(value);
+      Visit visit = store.visits().current();
+      if (visit != null) {
+        visit.indexLogin();
+      }
       for (StoredSession stored : store.table().findByPrincipal(value)) {
         OneHeapSession session = viewIfLive(stored);
         if (session != null) {
@@ -94,7 +98,7 @@ public final class OneHeapSessionRepository
   private void takeTurnIfLoggingIn(String principal) {
     Visit visit = store.visits().current();
     if (visit != null && visit.isDispatching() && LoginStep.COUNT_SESSIONS.isUnderWay()) {
-      visit.holdAlso("web sessions/logins of " + principal);
+      visit.holdAlso(store.locks().named("web sessions/logins of " + principal));
     }
   }
 

@@ -31,7 +31,13 @@ final class ReleasedCopies implements Releases {
     if (visit != null) {
       visit.requireUnspoilt();
     }
-    unlessBusy(() -> visits.blocks().publishing(() -> forEachSession(ReleasedCopies::joinBatch)));
+    unlessBusy(
+        () -> {
+          visits.blocks().publishing(() -> forEachSession(ReleasedCopies::joinBatch));
+          if (visit != null) {
+            visit.indexLogin();
+          }
+        });
   }
 
   private static void joinBatch(OneHeapSession session, CopyChanges own) {
@@ -46,6 +52,7 @@ final class ReleasedCopies implements Releases {
 
   @Override
   public void failed(HeapException cause) {
+    released(true);
     visits.blocks().failed();
     unlessBusy(
         () ->
@@ -63,6 +70,14 @@ final class ReleasedCopies implements Releases {
       visits.blocks().failed();
     }
     visits.blocks().left();
+    released(hadFailed);
+  }
+
+  private void released(boolean hasFailed) {
+    Visit visit = visits.entered();
+    if (visit != null) {
+      visit.released(hasFailed);
+    }
   }
 
   private void forEachSession(BiConsumer<OneHeapSession, CopyChanges> action) {

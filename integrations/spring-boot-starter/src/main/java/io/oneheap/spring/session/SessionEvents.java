@@ -125,7 +125,8 @@ record SessionEvents(
   }
 
   private HttpSession view(OneHeapSession session) {
-    return OneHeapHttpSession.of(session, session.getId(), false, servletContext.get(), () -> {});
+    return OneHeapHttpSession.of(
+        session, session.getId(), false, servletContext.get(), Runnable::run);
   }
 
   private void publish(AbstractSessionEvent event) {

@@ -94,6 +94,10 @@ final class Visits {
     return current() == null ? new TaskCopies(visit) : new AtomicCopies(visit);
   }
 
+  @Nullable Visit entered() {
+    return entered.get();
+  }
+
   @Nullable Visit current() {
     Visit visit = entered.get();
     if (visit == null && HAS_SPRING_WEB) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,18 +116,25 @@ public final class SessionTable {
   /** A session that has been ousted stays so, unless this is a new login. */
   public void changeId(StoredSession session, String newId, boolean isLogin) {
     String oldId = session.id();
-    heap.atomically(
-        List.of(session),
-        () -> {
-          if (!byId.remove(oldId, session)) {
-            throw new IllegalStateException("The session has been invalidated.");
-          }
-          byId.put(newId, session);
-          session.id(newId);
-        });
+    heap.atomically(List.of(session), () -> move(session, oldId, newId));
     if (forgetOusting(oldId, session.principal()) && !isLogin) {
       ousted.put(newId, true);
     }
+  }
+
+  /** Makes a change of id that joins the caller's next batch, since it keeps the keys' locks. */
+  public void changeIdUnsaved(StoredSession session, String newId, Consumer<Lock> keep) {
+    keep.accept(hooks.lockOfKey(byId, session.id()));
+    keep.accept(hooks.lockOfKey(byId, newId));
+    move(session, session.id(), newId);
+  }
+
+  private void move(StoredSession session, String oldId, String newId) {
+    if (!byId.remove(oldId, session)) {
+      throw new IllegalStateException("The session has been invalidated.");
+    }
+    byId.put(newId, session);
+    session.id(newId);
   }
 
   public void changeTimeout(StoredSession session, Duration timeout) {

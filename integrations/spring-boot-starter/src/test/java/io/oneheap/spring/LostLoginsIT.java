@@ -1,0 +1,119 @@
+package io.oneheap.spring;
+
+import static io.oneheap.spring.Client.location;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.trips.TripSite;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A login changes the session's id, and only its answer tells the visitor the new one. */
+class LostLoginsIT extends OnTripSite {
+  @Override
+  String[] settings() {
+    return new String[] {"--oneheap.session.copied-attributes=trip", "--server.shutdown=immediate"};
+  }
+
+  @Test
+  void aNodeThatDiesDuringALoginLeavesTheCart_andTheOldIdSeesNothingOfTheLogin() throws Exception {
+    Client other = new Client();
+    other.get(a, "/begin");
+    try (SiteNode doomed = third()) {
+      user.get(doomed, "/add?seat=4C");
+      var unsaved = logIn(user, doomed, "then=write&after=" + gate);
+      var saved = logIn(other, doomed, "then=block&after=" + gate);
+      await(() -> doomed.events("at " + gate) == 2);
+      doomed.process().kill();
+      await(() -> unsaved.isDone() && saved.isDone());
+    }
+
+    assertThat(user.get(b, "/id")).isEqualTo(id);
+    assertThat(user.get(b, "/ousting/name")).isEqualTo("nobody");
+    assertEverywhere("10 4C");
+    assertThat(other.get(b, "/id")).as("once any of the login is saved").isEqualTo("none");
+  }
+
+  @Test
+  void aNodeThatIsStoppedAnswersTheLoginsThatHaveChangedAnId() throws Exception {
+    try (SiteNode leaving = third()) {
+      var login = logIn(user, leaving, "then=block&after=" + gate);
+      await(() -> leaving.events("at " + gate) == 1);
+      Client late = new Client();
+      late.get(leaving, "/begin");
+
+      ProcessHandle.of(leaving.process().pid()).orElseThrow().destroy();
+      await(() -> late.visit(leaving, "/rotate").statusCode() == 503);
+      leaving.get("/release?gate=" + gate);
+
+      assertThat(location(login.join())).endsWith("/");
+      assertEverywhere("9 ");
+      assertThat(late.get(b, "/show")).isEqualTo("10 ");
+    }
+  }
+
+  @Test
+  void aLoginThatAnOutageFailsLeavesTheOldCookie() throws Exception {
+    try (SiteNode hasty =
+        SiteNode.launch(servers, SiteNode.JVM, TripSite.class, "--oneheap.timeout=5s")) {
+      var login = logIn(user, hasty.awaitServing(), "after=" + gate);
+      await(() -> hasty.events("at " + gate) == 1);
+      servers.killAll();
+      try {
+        hasty.get("/release?gate=" + gate);
+        login.join();
+      } finally {
+        hasty.process().kill();
+        servers.startAll();
+      }
+    }
+    assertEverywhere("10 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "block", "list"})
+  void aLoginThatIsAnsweredTakesTheSessionAlong(String then) {
+    Client old = user.copy();
+    var answer = user.post(a, "/login?then=" + then, "none", Client.credentials(gate));
+
+    assertThat(answer.statusCode()).isEqualTo(302);
+    assertThat(old.get(b, "/id")).isEqualTo("none");
+    assertThat(user.get(b, "/name")).isEqualTo(gate);
+    assertThat(b.number("/sessionsOf?name=" + gate)).isOne();
+    assertThat(a.events(gate + " has 1")).isEqualTo(then.equals("list") ? 1 : 0);
+  }
+
+  @Test
+  void aLoginThatCannotBeSavedLeavesTheCart() {
+    Client old = user.copy();
+    assertThat(logIn(user, a, "then=fail").join().statusCode()).isEqualTo(500);
+
+    assertEverywhere("10 ");
+    assertThat(old.get(b, "/ousting/name")).isEqualTo("nobody");
+  }
+
+  @Test
+  @ExpectedToFail("crashed-login-loses-cart")
+  void aLoginWhoseAnswerIsLostLeavesTheCart() {
+    logIn(user.copy(), a, "").join();
+    logIn(user, b, "").join();
+    assertEverywhere("10 ");
+  }
+
+  private SiteNode third() throws IOException {
+    return SiteNode.launch(servers, SiteNode.JVM, TripSite.class, settings()).awaitServing();
+  }
+
+  private static CompletableFuture<HttpResponse<String>> logIn(
+      Client client, SiteNode node, String query) {
+    String path = "/ousting/login?" + Client.credentials("admin") + "&" + query;
+    return client.send(
+        client.request(node, path).POST(BodyPublishers.noBody()), BodyHandlers.ofString());
+  }
+}
