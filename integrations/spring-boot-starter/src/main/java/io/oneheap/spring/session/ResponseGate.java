@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * at its next save.
  */
 final class ResponseGate {
-  private static final long MOST_BYTES_PUT_OFF = 16 << 20;
+  static final long MOST_BYTES_PUT_OFF = 16 << 20;
 
   private final Visit visit;
   private final Fence fence;
@@ -31,6 +32,8 @@ final class ResponseGate {
   private final Runnable save;
   private final JettyOutput jetty;
   private final Duration limit;
+  private final Visits visits;
+  private final Relay relay;
 
   /**
    * Set from when a step is put off, or the queue is being sent, until all have run. Later steps
@@ -48,22 +51,19 @@ final class ResponseGate {
   }
 
   ResponseGate(
-      Visit visit,
-      Fence fence,
-      AsyncPhase async,
-      Runnable save,
-      JettyOutput jetty,
-      Duration limit) {
+      Visit visit, Fence fence, AsyncPhase async, Runnable save, JettyOutput jetty, Store store) {
     this.jetty = jetty;
     this.visit = visit;
     this.fence = fence;
     this.async = async;
     this.save = save;
-    this.limit = limit;
+    this.limit = store.locks().limit();
+    this.visits = store.visits();
+    this.relay = new Relay(store.threads(), limit);
   }
 
   boolean isClosed() {
-    return closed && !Thread.currentThread().equals(sender);
+    return (closed && !Thread.currentThread().equals(sender)) || relay.isHoldingBack();
   }
 
   /** Returns whether this thread is about to send the queue, so other threads' output waits. */
@@ -135,6 +135,7 @@ final class ResponseGate {
   /** Saves, and runs the writes that are held and then {@code step}. */
   void commit(Step step) throws IOException {
     requireUnfailed();
+    followSender();
     visit.saveOtherThread();
     pass(0, step, () -> step);
   }
@@ -145,9 +146,38 @@ final class ResponseGate {
    */
   void write(int length, int room, Step step, Supplier<Step> later) throws IOException {
     requireUnfailed();
+    followSender();
     visit.saveOtherThread(); // The dispatcher, which may send this write, could not.
     if (!hold(Math.max(1, length), room, later)) {
       pass(length, step, later);
+    }
+  }
+
+  /** This thread may work for another request, whose changes its output may confirm. */
+  private void followSender() throws IOException {
+    Visit other = visits.workedFor();
+    if (other == null || other.isWithin(visit)) {
+      return;
+    } else if (other.hasFailedSince(visit.arrivedNanos())) {
+      failWithSender(null);
+      requireUnfailed();
+    } else if (other.isDispatching() && other.isOpenRequest()) {
+      other.save();
+    } else if (other.isOpen()) {
+      CompletableFuture<?> saved = other.saveSoon();
+      if (!saved.isDone() || saved.isCompletedExceptionally()) {
+        relay.holdBackUntil(saved, this::failWithSender);
+      }
+    }
+  }
+
+  private void failWithSender(@Nullable Throwable cause) {
+    RuntimeException failure =
+        new IllegalStateException(
+            "Another request has written to this response, and its changes were not saved.", cause);
+    visit.fail(failure);
+    if (!visit.hasDispatcher()) {
+      async.fail(failure);
     }
   }
 
@@ -208,7 +238,7 @@ final class ResponseGate {
   }
 
   private void pass(int length, Step step, Supplier<Step> later) throws IOException {
-    if (visit.isDispatching() && isClosed()) {
+    if (visit.isDispatching() && closed && !isSending()) {
       open(save);
     }
     List<Step> held = takeOrPutOff(length, later);
@@ -221,11 +251,29 @@ final class ResponseGate {
       requireUnfailed();
       throw e;
     }
-    run(
-        () -> {
-          runAll(held);
-          step.run();
-        });
+    relay.send(length, fenced(held, step), () -> fenced(held, later.get()));
+  }
+
+  private Step fenced(List<Step> held, Step last) {
+    return () ->
+        run(
+            () -> {
+              runAll(held);
+              last.run();
+            });
+  }
+
+  private void send(List<Step> steps) throws IOException {
+    if (!steps.isEmpty()) {
+      relay.send(0, () -> runAll(steps), () -> fenced(steps, () -> {}));
+    }
+  }
+
+  /** Call it before the container ends the response, and with no lock. */
+  void awaitSent() throws IOException {
+    if (relay.isHoldingBack()) {
+      relay.awaitSent();
+    }
   }
 
   /** Returns the writes that come before a step, or null if that has been put off. */
@@ -271,10 +319,10 @@ final class ResponseGate {
     try {
       List<Step> first = take(false);
       firstSave.run();
-      runAll(first);
+      send(first);
       for (List<Step> steps = take(false); !steps.isEmpty(); steps = take(false)) {
         save.run();
-        runAll(steps);
+        send(steps);
       }
     } catch (IOException | RuntimeException | Error e) {
       drop();

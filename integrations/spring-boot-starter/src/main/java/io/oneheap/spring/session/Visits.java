@@ -72,7 +72,7 @@ final class Visits {
   }
 
   /** Returns the {@link #current} request, or else one that started this task or that it serves. */
-  private @Nullable Visit workedFor() {
+  @Nullable Visit workedFor() {
     Visit visit = current();
     if (visit != null) {
       return visit;

@@ -1,0 +1,72 @@
+package io.oneheap.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.cluster.Await;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** An event on one request's stream leaves only once the request that sent it has saved. */
+class EventsIT extends OnTripSite {
+  @Override
+  String[] settings() {
+    return new String[] {"--oneheap.session.copied-attributes=trip"};
+  }
+
+  @CartesianTest
+  void whatAnEventConfirmsIsSaved(
+      @Values(strings = {"shared", "copy"}) String change,
+      @Values(booleans = {false, true}) boolean byWorker,
+      @Values(booleans = {false, true}) boolean completes) {
+    List<String> events = new CopyOnWriteArrayList<>();
+    CompletableFuture<?> end = listen(events);
+    var request =
+        paused(
+            "/feed/take?change=%s&byWorker=%s&completes=%s".formatted(change, byWorker, completes));
+    boolean isConfirmed = Await.within(Duration.ofMillis(500), () -> events.size() > 1);
+    String saved = a.get("/saved?id=" + id);
+
+    assertThat(resume(request).statusCode()).isEqualTo(200);
+    assertThat(isConfirmed && saved.equals("10 ")).as("confirmed and not saved").isFalse();
+    await(() -> events.size() == 3);
+    assertThat(events).containsExactly("open", "taken", "enjoy");
+    if (completes) {
+      end.join();
+    } else {
+      gate += "again";
+      resume(paused("/feed/take?change=shared&completes=true"));
+      end.join();
+      assertThat(events).hasSize(5);
+    }
+  }
+
+  @Test
+  void aStreamBreaksOffIfWhatItWouldConfirmCannotBeSaved() {
+    List<String> events = new CopyOnWriteArrayList<>();
+    CompletableFuture<?> end = listen(events);
+
+    assertThat(resume(paused("/feed/take?change=bad&byWorker=true")).statusCode()).isEqualTo(500);
+    await(() -> end.isDone() || events.size() > 1);
+    assertThat(events).containsExactly("open");
+    assertThat(end).isCompletedExceptionally();
+  }
+
+  private CompletableFuture<?> listen(List<String> events) {
+    Stream<String> lines =
+        user.send(user.request(a, "/feed/open"), BodyHandlers.ofLines()).join().body();
+    return CompletableFuture.runAsync(
+        () ->
+            lines
+                .filter(line -> !line.isEmpty())
+                .map(line -> line.replace("data:", "").strip())
+                .forEach(events::add),
+        work -> new Thread(work).start());
+  }
+}
