@@ -116,19 +116,11 @@ public final class HeapBoxes {
         && MADE_WITH_NEW.get(box) == null;
   }
 
-  /** Equal boxes have one monitor, so it is shared whichever of them has been in the heap. */
-  static boolean hasSharedMonitor(Object value) {
-    return (isCached(value) || cover(value)) && MADE_WITH_NEW.get(value) == null;
-  }
-
-  static Object contentOf(Object box) {
-    return isTime(box) ? box.toString() : (Object) Boxes.bitsOf(box);
-  }
-
   /** Returns the box that has the monitor of one that this {@link #cover covers}. */
   static Object monitorOf(Object box) {
+    Object content = isTime(box) ? box.toString() : (Object) Boxes.bitsOf(box);
     return MADE_WITH_NEW.get(box) == null
-        ? MONITORS.offer(new Key(box.getClass(), contentOf(box)), box)
+        ? MONITORS.offer(new Key(box.getClass(), content), box)
         : box;
   }
 }

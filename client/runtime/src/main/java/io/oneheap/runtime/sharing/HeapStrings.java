@@ -3,7 +3,6 @@ package io.oneheap.runtime.sharing;
 import io.oneheap.protocol.DecodedStrings;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.StringMarks;
-import io.oneheap.runtime.jvm.WeakIdentityMap;
 
 /**
  * A string that has been in the heap stands for the interned one with its text, which is also the
@@ -22,9 +21,6 @@ public final class HeapStrings {
 
   /** It has been in the heap, and keeps its own: it was used before, or is the interned one. */
   private static final int ORIGINAL = 3;
-
-  /** Static strings that are not the interned ones. Like all statics, they are a node's own. */
-  private static final WeakIdentityMap<Boolean> CONSTANTS = new WeakIdentityMap<>(gone -> {});
 
   private HeapStrings() {}
 
@@ -52,16 +48,12 @@ public final class HeapStrings {
     if (!hasBeenInHeap(text)
         && !(HashHeaders.isUnhashed(text) && StringMarks.replace(text, UNMARKED, COPY))) {
       markAsOriginal(text);
-      MonitorLocks.stored(text);
     }
   }
 
   /** Has a static string that was worked out stand for its text in the heap, as a literal does. */
   static void noteConstant(String text) {
     if (text.intern() != text) {
-      if (!hasBeenInHeap(text)) {
-        CONSTANTS.putIfAbsent(text, true);
-      }
       markAsOriginal(text);
     }
   }
@@ -86,19 +78,6 @@ public final class HeapStrings {
     return (first || second)
         && one.equals(other)
         && ((first && second) || (first ? one.intern() == other : other.intern() == one));
-  }
-
-  /** Does {@link #standIn}, and has that count as stored if this one is: the two are one lock. */
-  static String monitorOf(String text) {
-    String standIn = standIn(text);
-    if (standIn != text && !hasBeenInHeap(standIn)) {
-      markAsOriginal(standIn);
-    }
-    return standIn;
-  }
-
-  static boolean hasSharedMonitor(String text) {
-    return hasBeenInHeap(text) && CONSTANTS.get(text) == null;
   }
 
   /** Returns the string whose monitor and identity hash this one has, now and from now on. */

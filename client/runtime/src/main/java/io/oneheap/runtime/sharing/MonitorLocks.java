@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the shared lock behind a monitor. A shared object has its own. A stored value is no object
- * of the heap, so it has a lock that is named by whatever gives it its identity: a string's text, a
- * box's content, or any other value's number. Not for programs.
+ * of the heap, so it has a lock that is named by its number, if it has one. Not for programs.
  */
 public final class MonitorLocks {
   private MonitorLocks() {}
@@ -18,16 +17,19 @@ public final class MonitorLocks {
   /** Takes what {@link StandIns#monitorOf} gives. Returns null if that is this node's own. */
   public static @Nullable Handle of(Object monitor) {
     Handle own = Shared.handleOf(monitor);
-    String identity = own == null && JoinedHeap.exists() ? identityOf(monitor) : null;
-    if (identity == null) {
+    Long number = own == null && JoinedHeap.exists() ? ValueInstances.numberIfAny(monitor) : null;
+    if (number == null) {
       return own;
     }
-    Handle lock = Shared.node().handle(Ids.named(StableHash.ofText(identity)));
+    Handle lock = Shared.node().handle(Ids.named(StableHash.ofText("number " + number)));
     lock.attach("the monitor of a " + monitor.getClass().getSimpleName());
     return lock;
   }
 
-  /** Follows a value's first store. The storing thread may be inside it, and others may wait. */
+  /**
+   * Follows a value's first store. The storing thread may be inside it, and others may wait. No
+   * other node knows the number yet, so the lock is free.
+   */
   static void stored(Object value) {
     if (HeldMonitors.wasEverLocked(value.getClass())) {
       if (HeldMonitors.current().contains(value)) {
@@ -37,15 +39,5 @@ public final class MonitorLocks {
         InheritedMonitor.wakeWaiters(List.of(value));
       }
     }
-  }
-
-  private static @Nullable String identityOf(Object value) {
-    if (value instanceof String text) {
-      return HeapStrings.hasSharedMonitor(text) ? "text " + text : null;
-    } else if (HeapBoxes.hasSharedMonitor(value)) {
-      return value.getClass().getName() + " " + HeapBoxes.contentOf(value);
-    }
-    Long number = ValueInstances.numberIfAny(value);
-    return number == null ? null : "number " + number;
   }
 }

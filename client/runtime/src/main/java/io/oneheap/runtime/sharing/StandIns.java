@@ -17,7 +17,7 @@ public final class StandIns {
   /** Returns the object that has the monitor of another. For nearly all, that is itself. */
   public static Object monitorOf(Object object) {
     if (object instanceof String text) {
-      return JoinedHeap.exists() ? HeapStrings.monitorOf(text) : text;
+      return JoinedHeap.exists() ? HeapStrings.standIn(text) : text;
     }
     return HeapBoxes.cover(object) ? HeapBoxes.monitorOf(object) : ConstantValues.monitorOf(object);
   }

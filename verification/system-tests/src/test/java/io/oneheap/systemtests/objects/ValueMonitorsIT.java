@@ -29,21 +29,47 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ValueMonitorsIT extends TwoNodes {
   private static final Duration LIMIT = Duration.ofSeconds(60);
   private static final int ENTRIES = 100;
+  private static final String WORKER = "worker";
 
   @TempDir File directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"uuid", "string", "small box", "large box", "decimal", "date"})
+  @ValueSource(strings = {"uuid", "decimal"})
   void noTwoThreadsAreInsideAtOnce(String kind) {
     assertThat(meetingsUnder(kind)).isZero();
   }
 
   @Test
   @ExpectedToFail(
-      value = "constant-monitor-is-local: a constant is a static, and each node has its own",
+      value = "value-monitor-is-local: these have no number to name a lock by",
       withExceptions = AssertionError.class)
-  void norAreTheyInAStoredConstant() {
-    assertThat(meetingsUnder("constant")).isZero();
+  void norAreTheyInAValueWithNoNumber() {
+    for (String kind : List.of("string", "small box", "large box", "date", "constant")) {
+      assertThat(meetingsUnder(kind)).as(kind).isZero();
+    }
+  }
+
+  @Test
+  void aNodesOwnLiteralKeepsOutNoOtherNode_thoughItsTextIsStored() {
+    File flag = new File(directory, "both were inside");
+    Pending<Void> working =
+        alice.start(
+            heap -> {
+              heap.root("role", AtomicReference<String>::new).set(WORKER);
+              synchronized (WORKER) {
+                heap.root("works", AtomicBoolean::new).set(true);
+                assertThat(Await.within(LIMIT, flag::exists)).isTrue();
+              }
+            });
+    bob.run(
+        heap -> {
+          heap.root("role", AtomicReference<String>::new).set(WORKER);
+          assertThat(Await.within(LIMIT, heap.root("works", AtomicBoolean::new)::get)).isTrue();
+          synchronized (WORKER) {
+            Files.createFile(flag.toPath());
+          }
+        });
+    working.get();
   }
 
   @Test
@@ -80,9 +106,9 @@ class ValueMonitorsIT extends TwoNodes {
     Pending<Void> storing =
         alice.start(
             heap -> {
-              String id = UUID.randomUUID().toString();
+              UUID id = UUID.randomUUID();
               synchronized (id) {
-                heap.root("id", AtomicReference<String>::new).set(id);
+                heap.root("id", AtomicReference<UUID>::new).set(id);
                 AtomicBoolean isAtDoor = heap.root("at the door", AtomicBoolean::new);
                 assertThat(Await.within(LIMIT, isAtDoor::get)).isTrue();
                 Thread.sleep(300); // Time for the other node to get in, if it could.
@@ -91,7 +117,7 @@ class ValueMonitorsIT extends TwoNodes {
             });
     bob.run(
         heap -> {
-          AtomicReference<String> id = heap.root("id", AtomicReference::new);
+          AtomicReference<UUID> id = heap.root("id", AtomicReference::new);
           assertThat(Await.within(LIMIT, () -> id.get() != null)).isTrue();
           heap.root("at the door", AtomicBoolean::new).set(true);
           synchronized (id.get()) {
