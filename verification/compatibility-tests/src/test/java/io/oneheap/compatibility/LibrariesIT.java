@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.commons.logging.LogFactory;
@@ -246,6 +247,7 @@ class LibrariesIT {
   @DisallowConcurrentExecution
   @PersistJobDataAfterExecution
   public static final class Billing implements Job {
+    private static final AtomicInteger SIGNALS = new AtomicInteger();
     private static final Queue<TriggerFiredBundle> FIRINGS = new ConcurrentLinkedQueue<>();
 
     @Override
@@ -257,8 +259,18 @@ class LibrariesIT {
       store.initialize(
           null,
           (SchedulerSignaler)
-              Proxy.newProxyInstance(type[0].getClassLoader(), type, (self, call, with) -> null));
+              Proxy.newProxyInstance(
+                  type[0].getClassLoader(), type, (self, call, with) -> SIGNALS.incrementAndGet()));
       return store;
+    }
+
+    static void addTo(RAMJobStore store) throws SchedulerException {
+      JobDetail job = newJob(Billing.class).build();
+      OperableTrigger trigger = (OperableTrigger) everySecond("billing");
+      trigger.setJobKey(job.getKey());
+      trigger.computeFirstFireTime(null);
+      trigger.setMisfireInstruction(Trigger.MISFIRE_INSTRUCTION_IGNORE_MISFIRE_POLICY);
+      store.storeJobAndTrigger(job, trigger);
     }
 
     static boolean fire(RAMJobStore store) {
@@ -287,12 +299,7 @@ class LibrariesIT {
     String name = "billing " + nextNode;
     paused.run(
         heap -> {
-          JobDetail job = newJob(Billing.class).build();
-          OperableTrigger trigger = (OperableTrigger) everySecond("billing");
-          trigger.setJobKey(job.getKey());
-          trigger.computeFirstFireTime(null);
-          trigger.setMisfireInstruction(Trigger.MISFIRE_INSTRUCTION_IGNORE_MISFIRE_POLICY);
-          Billing.store(heap, name).storeJobAndTrigger(job, trigger);
+          Billing.addTo(Billing.store(heap, name));
           assertThat(Billing.fire(Billing.store(heap, name))).isTrue();
         });
     paused.process().freeze();
@@ -313,6 +320,23 @@ class LibrariesIT {
     nodes
         .get(nextNode)
         .run(heap -> assertThat(Billing.complete(Billing.store(heap, name), 3)).isEqualTo(3));
+    nodes.forEach(node -> node.process().kill());
+  }
+
+  @Test
+  void anIdleQuartzSchedulerIsWokenForATriggerThatAnotherHasLeft() {
+    List<TestNode> nodes = CLUSTER.nodes(2);
+    TestNode leaving = nodes.get(0);
+    TestNode idle = nodes.get(1);
+    leaving.run(
+        heap -> {
+          RAMJobStore store = Billing.store(heap, "left");
+          Billing.addTo(store);
+          assertThat(store.acquireNextTriggers(Long.MAX_VALUE, 1, 0)).hasSize(1);
+        });
+    idle.run(heap -> assertThat(Billing.fire(Billing.store(heap, "left"))).isFalse());
+    leaving.run(heap -> Billing.store(heap, "left").shutdown());
+    idle.run(heap -> await(() -> Billing.SIGNALS.get() > 0));
     nodes.forEach(node -> node.process().kill());
   }
 

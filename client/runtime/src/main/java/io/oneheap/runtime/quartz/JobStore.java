@@ -8,12 +8,16 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Date;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code RAMJobStore}, by reflection, since Quartz is not on the agent's class path. */
 record JobStore(Class<?> type, Object instance) {
+  /** Two of the pauses between a node's looks. */
+  private static final long SOON_MILLIS = 2000;
+
   Object lock() {
     return requireNonNull(field("lock"));
   }
@@ -58,10 +62,22 @@ record JobStore(Class<?> type, Object instance) {
     }
   }
 
-  void wakeScheduler() {
+  /** Quartz signals only the scheduler that made a change, so the others would sleep through it. */
+  @SuppressWarnings("JavaUtilDate")
+  void wakeSchedulerIfDue() {
+    Collection<?> waiting = (Collection<?>) requireNonNull(field("timeTriggers"));
+    waiting.stream()
+        .findFirst()
+        .map(first -> (Date) call(get(first, "getTrigger"), "getNextFireTime"))
+        .map(Date::getTime)
+        .filter(due -> due < System.currentTimeMillis() + SOON_MILLIS)
+        .ifPresent(this::wakeScheduler);
+  }
+
+  private void wakeScheduler(long dueMillis) {
     Object signaler = field("signaler");
     if (signaler != null) {
-      call(signaler, "signalSchedulingChange", 0L);
+      call(signaler, "signalSchedulingChange", dueMillis);
     }
   }
 

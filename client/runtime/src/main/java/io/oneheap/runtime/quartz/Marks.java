@@ -197,6 +197,7 @@ public final class Marks {
       Presence.pause();
       try {
         done = !takeBack(absences) && stopped;
+        store.wakeSchedulerIfDue();
       } catch (HeapException outage) {
         absences.clear();
       }
@@ -233,6 +234,5 @@ public final class Marks {
         store.free(key);
       }
     }
-    store.wakeScheduler();
   }
 }
