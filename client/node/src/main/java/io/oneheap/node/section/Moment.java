@@ -30,6 +30,9 @@ public final class Moment {
   /** The set of the stripes that have yet to do so. */
   public long unheard;
 
+  /** Whether a stripe was removed before all had answered, so that the rest must be asked anew. */
+  public boolean isVoid;
+
   /** In a sounding, the sets of the stripes that have answered, and of those that must. */
   public long heard;
 

@@ -168,6 +168,12 @@ public final class Watches {
     }
   }
 
+  /** Its buckets' new owners are asked again, and tell of any change meanwhile. */
+  public void onRemoved(Membership stripe) {
+    targets.values().forEach(target -> target.unconfirmed &= ~stripe.bit());
+    wakeWaiting();
+  }
+
   /** A stripe keeps a watch only for as long as the connection. */
   public void onWelcome(Membership from) {
     targets.values().forEach(target -> askLater(target, from.bit()));

@@ -146,7 +146,8 @@ final class StripeReceiver implements ToNode {
     window.onRemoved();
     node.calls.onRemoved(membership);
     node.scans.onMoved(); // The others may have answered before they got its buckets.
-    node.moments.onRemoved(membership);
+    node.moments.onRemoved();
+    node.watches.onRemoved(membership);
     node.gcReporter.onCheckIn(membership);
     node.revalidation.onRemoved(membership);
     node.stalls.wakeAll();

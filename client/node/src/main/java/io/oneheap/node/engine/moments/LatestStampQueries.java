@@ -57,7 +57,7 @@ final class LatestStampQueries {
   boolean sound(Strand strand, long needed) {
     ReadView view = strand.readView();
     Moment question = view.sounding;
-    if (question == null || (needed & ~question.needed) != 0) {
+    if (question == null || question.isVoid || (needed & ~question.needed) != 0) {
       question = new Moment(numbers.getAsLong(), strand, 0);
       question.needed = needed;
       question.askedAt = memberships.nowMicros();
@@ -90,8 +90,13 @@ final class LatestStampQueries {
     }
   }
 
-  void onRemoved(Membership member) {
-    List.copyOf(unanswered.values()).forEach(question -> stopAsking(question, member));
+  void onRemoved() {
+    for (Moment question : List.copyOf(unanswered.values())) {
+      question.isVoid = true;
+      memberships.all().forEach(member -> stopAsking(question, member));
+      question.strand.wake();
+    }
+    unanswered.clear();
   }
 
   void tick() {

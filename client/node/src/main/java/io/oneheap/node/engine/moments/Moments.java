@@ -75,6 +75,9 @@ public final class Moments {
   /** Returns whether the strand's snapshot is open, after asking for its stamp if need be. */
   public boolean openSnapshot(Strand strand) {
     ReadView view = strand.readView();
+    if (view.moment != null && view.moment.isVoid) {
+      closeSnapshot(strand);
+    }
     if (!view.inSnapshot) {
       strand.restartMoment();
       view.seal.breakOpen();
@@ -318,10 +321,15 @@ public final class Moments {
     }
   }
 
-  /** Nobody waits any longer for a removed stripe to open a moment. */
-  public void onRemoved(Membership stripe) {
-    latestStampQueries.onRemoved(stripe);
-    List.copyOf(asking.keySet()).forEach(number -> onOpened(stripe, number));
+  /** The others may have answered before they got the removed stripe's objects and stamps. */
+  public void onRemoved() {
+    latestStampQueries.onRemoved();
+    for (Moment moment : asking.values()) {
+      if (moment.unheard != 0) {
+        moment.isVoid = true;
+        moment.strand.wake();
+      }
+    }
   }
 
   public void onPastCopy(long number, long id, long stamp, int type, int hash, Input body) {

@@ -1,0 +1,77 @@
+package io.oneheap.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.node.engine.cache.Watches;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Partitions;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.Mover;
+import io.oneheap.simulator.faults.Resizer;
+import io.oneheap.simulator.faults.SimulatedOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node has asked both stripes something, and one is removed before its answer comes. */
+class RemovalScenariosTest extends Story {
+  @Override
+  int spares() {
+    return 1;
+  }
+
+  @BeforeEach
+  void moveAllToASecondStripe() {
+    new Resizer(sim, sim.faults).add();
+    sim.poll("the nodes to join", () -> a.hasLease(1) && b.hasLease(1) && a.hasLease());
+    aWhile();
+    SimulatedOperator.move(
+        sim, sim.stripes.get(0), Partitions.where(any -> true), 1, Integer.MAX_VALUE);
+    sim.await("the move", () -> sim.owners.of(one.lock()) == 1);
+    succeeds(a.thread().read(one.detail()));
+  }
+
+  @Test
+  void aSnapshotShowsWhatTheRemovedStripeHadSaved() {
+    sim.faults.stall(a, 1, false, true);
+    for (int i = 0; i < 20; i++) {
+      succeeds(b.thread().increment(one.detail()));
+    }
+    var reader = a.thread();
+    waits(reader.snapshot(() -> reader.read(one.detail())));
+
+    removeItUnseen();
+
+    sees(reader, one.detail(), 20);
+  }
+
+  @Test
+  void aWatchOfAMapBegins() {
+    sim.faults.stall(a, 1, false, true);
+    Strand strand = a.core.newStrand(() -> {});
+    var watcher = new Watches.Watcher(() -> {});
+    Handle map = a.handle(one.lock());
+    a.execute(() -> assertThat(a.core.watches.watchEntries(strand, watcher, map)).isFalse());
+    aWhile();
+
+    removeItUnseen();
+
+    assertThat(a.core.watches.watchEntries(strand, watcher, map)).isTrue();
+    a.core.watches.unwatch(watcher, map);
+  }
+
+  private void removeItUnseen() {
+    Faults.Fault pause = sim.faults.pause(a);
+    sim.servers.forEach(server -> sim.faults.reset(a, server));
+    new Resizer(sim, sim.faults).remove();
+    sim.poll(
+        "the removal",
+        () -> {
+          Mover.drainLast(sim);
+          return sim.stripes.get(1).active().status().isRemoved();
+        });
+    pause.heal();
+    sim.poll("a to join", () -> a.core.memberships().count() == 1 && a.hasLease());
+    aWhile();
+  }
+}
