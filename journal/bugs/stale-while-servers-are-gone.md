@@ -2,7 +2,8 @@
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
-Fixed for connections that close. If servers vanish in silence, only time can tell a node: it stalls after 2 s without an answer, or when its lease lapses.
+Fixed for connections that close. If servers vanish in silence, only time can tell a node: it stalls after 0.4 s without an answer, when a renewal is overdue. That took 2 s at first.
+The shorter time costs a walk of the cache, and a stall of cached reads, whenever the active pauses for that long.
 
 - **Showed:** with all servers killed under writes, a node read values that saved changes had replaced.
 - **Cause:** invalidations leave up to 5 ms after the acknowledgement, and copies served until the lease lapsed.
@@ -21,5 +22,5 @@ The node's state is the same in both, so a read that it answers from the cache i
 | Every unlocked read asks the stripes first | Built in "Ask the stripes before every unlocked read", and removed in the next commit. The story passed. A cached field took 810 µs, and not 49 ns, on a busy machine. That is no cache, which is far worse than the bug |
 | A write is acknowledged only once every node that caches its object has confirmed the invalidation, or lost its lease | Not built. One frozen node would stall every writer for a lease, and each write would wait for up to 200 nodes. Writers must not pay for fan-out |
 
-No fix is possible while unlocked reads come from a cache and no writer waits for them, and none is left to try. The value that such a node gives for up to 2 s is one that it could also have given with the servers alive,
-as the promise `recent` allows. Locked reads are never stale. `LostLinkScenariosTest.itIsServedUntilTheLeaseLapsesIfTheServersVanishInSilence` shows the limit.
+No fix is possible while unlocked reads come from a cache and no writer waits for them, and none is left to try. The value that such a node gives for up to 0.4 s is one that it could also have given with the servers alive,
+as the promise `recent` allows. Locked reads are never stale. `LostLinkScenariosTest.norBeforeThat` is expected to fail, and shows what is left.

@@ -36,19 +36,41 @@ class LostLinkScenariosTest extends Story {
     fails(reader.read(one.detail()), HeapUnavailableException.class);
   }
 
-  /** A limit: only time tells of a loss that closes no connection. */
   @Test
-  void itIsServedUntilTheLeaseLapsesIfTheServersVanishInSilence() {
+  void norOnceARenewalIsOverdueIfTheServersVanishInSilence() {
+    readAfterASilentLoss(500 * MILLISECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stale-while-servers-are-gone: only time tells of a loss that closes no connection",
+      withExceptions = AssertionError.class)
+  void norBeforeThat() {
+    readAfterASilentLoss(30 * MILLISECOND);
+  }
+
+  private void readAfterASilentLoss(long nanos) {
     begin(Setup.PLAIN.withTimeLimit(SECOND));
     var reader = ran(a.thread().read(one.detail()));
     holdMessagesTo(a);
     succeeds(b.thread().increment(one.detail()));
     sim.faults.killStripe(0);
-    aWhile();
+    sim.world.runFor(nanos);
 
-    sees(reader.read(one.detail()), one.detail(), 0);
-    sim.world.runFor(2 * SECOND);
     fails(reader.read(one.detail()), HeapUnavailableException.class);
+  }
+
+  @Test
+  void aReadThatASilenceHasStalledGoesOnWhenThatEnds() {
+    var reader = ran(a.thread().read(one.detail()));
+    Faults.Fault silence = holdMessagesTo(a);
+    succeeds(b.thread().increment(one.detail()));
+    sim.world.runFor(500 * MILLISECOND);
+    waits(reader.read(one.detail()));
+
+    silence.heal();
+
+    sees(reader, one.detail(), 1);
   }
 
   @ParameterizedTest

@@ -40,7 +40,7 @@ public final class SectionChecks {
    */
   public boolean mayRead(Strand strand, Handle object) {
     return mayGoOn(strand, object)
-        && (object.creation != Creation.SAVED || memberships.of(object.id()).isInTouch());
+        && (object.creation != Creation.SAVED || memberships.of(object.id()).keepsCopiesCurrent());
   }
 
   /** Also checks the leases of a set of stripes. */

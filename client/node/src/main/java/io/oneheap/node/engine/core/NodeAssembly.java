@@ -252,6 +252,7 @@ final class NodeAssembly {
       for (Membership membership : memberships.all()) {
         membership.tick();
         hideCopiesIfLapsed(membership);
+        hideCopiesWhileSilent(membership);
       }
       memberships.tick();
       spanning.tick();
@@ -307,6 +308,16 @@ final class NodeAssembly {
   void hideCopiesIfLapsed(Membership membership) {
     if (membership.lease.noticeLapse()) {
       copies.hideAll(membership);
+    }
+  }
+
+  private void hideCopiesWhileSilent(Membership membership) {
+    if (membership.noticeChangeOfSilence()) {
+      if (membership.keepsCopiesCurrent()) {
+        stalls.wakeAll();
+      } else if (membership.isInTouch()) { // Losing the active hides them too.
+        copies.hideAll(membership);
+      }
     }
   }
 

@@ -48,6 +48,8 @@ public final class Membership {
   /** The highest stamp as of which a covered copy may be read. */
   private volatile long coverLimit;
 
+  private boolean isSilent;
+
   /** Whether the stripe was removed while the lease was good. */
   private boolean isReleased;
 
@@ -95,6 +97,18 @@ public final class Membership {
   /** Returns whether invalidations can reach the node: an active has welcomed it, and is there. */
   public boolean isInTouch() {
     return (welcomed && link.hasActive()) || isReleased;
+  }
+
+  /** Returns whether copies may be read. A silent active may have gone with their invalidations. */
+  public boolean keepsCopiesCurrent() {
+    return isInTouch() && !isSilent;
+  }
+
+  /** Returns true once whenever the active falls silent, and once when that ends. */
+  public boolean noticeChangeOfSilence() {
+    boolean before = isSilent;
+    isSilent = link.isActiveSilent();
+    return isSilent != before;
   }
 
   public boolean isLeaving() {
@@ -230,6 +244,7 @@ public final class Membership {
       lease.makeEndless();
     }
     link.hangUpAll();
+    isSilent = false;
     onRemoved.run();
     stopped = true;
     timeline.end();

@@ -138,6 +138,11 @@ final class ServerConnection implements Connection.Listener {
     return silentNanos - pingedAtSilenceNanos >= STALL_NANOS;
   }
 
+  /** Returns whether that has lasted for so long that the answer to a renewal is overdue. */
+  boolean isSilent() {
+    return isStalled() && silentNanos >= PING_NANOS;
+  }
+
   private void heard() {
     if (isStalled()) {
       link.onStallEnded(this);

@@ -97,6 +97,10 @@ public final class StripeLink {
     return active != null && !active.isStalled();
   }
 
+  boolean isActiveSilent() {
+    return active != null && active.isSilent();
+  }
+
   /** Returns whether as many servers answer as it takes to choose an active. */
   boolean hearsTwoServers() {
     return servers.stream().filter(server -> server.role != null).count() >= 2;
