@@ -57,9 +57,6 @@ public final class Seal {
 
   private boolean hasUnprovedBody;
 
-  /** A second run reads one moment whatever its locks have seen, as a snapshot does. */
-  private boolean isRepeated;
-
   /** Whether any output has left the renderer's own buffer. */
   public boolean hasWrittenOut;
 
@@ -84,7 +81,6 @@ public final class Seal {
     passedLock = 0;
     hasUnprovedBody = false;
     hasWrittenOut = false;
-    isRepeated = false;
     isSplitByFault = false;
     habit = null;
     condition = null;
@@ -159,7 +155,7 @@ public final class Seal {
    * have a part in its moment.
    */
   public long stampOwedTo(Lock lock, StripeTime time) {
-    return isRepeated || lock.handle.id() == openedUnder
+    return lock.handle.id() == openedUnder
         ? 0
         : Math.max(
             lock.ownExposures().stampAt(chosenAt),
@@ -199,7 +195,6 @@ public final class Seal {
   /** Begins another run, in the moment in which the last one ended if that is still open. */
   public void runAgain(boolean hasMoment) {
     moments = hasMoment ? 1 : 0;
-    isRepeated = true;
     uses = 0;
   }
 
