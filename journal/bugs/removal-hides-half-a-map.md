@@ -5,4 +5,5 @@
 - **Fix:** a removal asks the remaining stripes afresh, as a move does. `Scans.onRemoved` is gone.
 - **Test:** the case `verification/cases/fixed/removal-hides-half-a-map`.
 - **Cost:** one more round trip for each page that is open at a removal.
-- **Left:** `Moments.onRemoved` and `LatestStampQueries.onRemoved` also stop waiting without asking again. No test has tried those.
+- **Elsewhere:** a snapshot also took a removed stripe to have answered, and then missed what that stripe had saved. It now asks again, as a rendering's round trip does.
+  A watch of a map waited for the removed stripe for ever. `RemovalScenariosTest` shows the snapshot and the watch.

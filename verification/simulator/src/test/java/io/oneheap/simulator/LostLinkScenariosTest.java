@@ -1,5 +1,6 @@
 package io.oneheap.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
