@@ -67,6 +67,7 @@ class CalmScenariosTest extends StripesStory {
   @Test
   void anAnnouncementThatIsForgottenStillPutsTheChangeLater() {
     calmOn(b);
+    b.lastWire(1).trickleFor(SECOND);
     Faults.Fault late = holdMessagesTo(b, 1);
     announce();
     sim.world.runFor(SECOND + 100 * MILLISECOND);

@@ -139,6 +139,7 @@ class CoverScenariosTest extends StripesStory {
   @Test
   void aSilentHolderIsPassedWithinASecond() {
     coverOn(b);
+    b.lastWire(1).trickleFor(SECOND);
     Faults.Fault late = holdMessagesTo(b, 1);
     long start = sim.world.nowNanos();
 

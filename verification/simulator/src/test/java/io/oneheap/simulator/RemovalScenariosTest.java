@@ -57,6 +57,8 @@ class RemovalScenariosTest extends Story {
     removeItUnseen();
 
     assertThat(a.core.watches.watchEntries(strand, watcher, map)).isTrue();
+    assertThat(a.core.watches.nextDue(strand)).containsExactly(watcher);
+    a.core.watches.takeChanged(strand, watcher);
     a.core.watches.unwatch(watcher, map);
   }
 

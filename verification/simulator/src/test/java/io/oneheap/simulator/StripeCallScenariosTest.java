@@ -114,6 +114,7 @@ class StripeCallScenariosTest extends StripesStory {
   @Test // S-expired, M-R17caller
   void aRunIsRefusedIfItsCallerHasExpiredOnTheWalletsStripe() {
     heatTheLock();
+    a.lastWire(1).trickleFor(SECOND);
     Faults.Fault cut = sim.faults.cutOff(a, 1);
     sim.world.runFor(SECOND);
     offerAndHoldUpTheBody();

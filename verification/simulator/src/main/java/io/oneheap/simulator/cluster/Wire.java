@@ -119,6 +119,7 @@ public final class Wire implements Connection, Connection.Listener {
   private final Connection socket;
   private final String name;
   private @Nullable String lastBeforeHold;
+  private long tricklesUntilNanos;
   private boolean greeted;
   private boolean closed;
 
@@ -170,6 +171,16 @@ public final class Wire implements Connection, Connection.Listener {
     }
     greeted = true;
     toServer.pass(() -> socket.send(frame));
+  }
+
+  /** Has the node get the bytes of a large frame for a time, so that the server is not silent. */
+  public void trickleFor(long nanos) {
+    tricklesUntilNanos = cluster.world.nowNanos() + nanos;
+  }
+
+  @Override
+  public long reads() {
+    return Math.min(cluster.world.nowNanos(), tricklesUntilNanos);
   }
 
   @Override

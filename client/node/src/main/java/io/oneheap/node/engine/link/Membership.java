@@ -101,7 +101,7 @@ public final class Membership {
 
   /** Returns whether copies may be read. A silent active may have gone with their invalidations. */
   public boolean keepsCopiesCurrent() {
-    return isInTouch() && !isSilent;
+    return isInTouch() && !link.isActiveSilent();
   }
 
   /** Returns true once whenever the active falls silent, and once when that ends. */
@@ -244,7 +244,6 @@ public final class Membership {
       lease.makeEndless();
     }
     link.hangUpAll();
-    isSilent = false;
     onRemoved.run();
     stopped = true;
     timeline.end();
