@@ -1,5 +1,6 @@
 package io.oneheap.node.api;
 
+import io.oneheap.node.section.Patience;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.FrameworkHooks.Releases;
 import io.oneheap.HeapException;
@@ -96,9 +97,9 @@ public final class CommitListeners {
     }
   }
 
-  /** Returns the failure. */
+  /** Returns the failure. A timed call that has stopped waiting has lost nothing. */
   HeapException releaseFailed(Strand strand, HeapException failure) {
-    if (isHeard(strand)) {
+    if (isHeard(strand) && !(failure instanceof Patience.Ended)) {
       listeners.forEach(listener -> listener.failed(failure));
     }
     return failure;

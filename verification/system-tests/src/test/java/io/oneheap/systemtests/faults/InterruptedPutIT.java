@@ -1,5 +1,11 @@
 package io.oneheap.systemtests.faults;
 
+import io.oneheap.junit.TestNode;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.Vector;
+import io.oneheap.FrameworkHooks;
+import io.oneheap.HeapException;
+import io.oneheap.Heap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.cluster.Await;
@@ -14,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A put is interrupted while it makes the addition that its block had put off. */
+/** An interrupt ends a call on a queue, and is no failure of anything else. */
 class InterruptedPutIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
@@ -38,7 +44,7 @@ class InterruptedPutIT {
   }
 
   @Test
-  void theAdditionIsSaved_andTheNodeGoesOn() {
+  void anAdditionThatThePutWasMakingIsSaved_andTheNodeGoesOn() {
     cluster
         .node()
         .run(
@@ -56,7 +62,7 @@ class InterruptedPutIT {
                   () -> {
                     cart.total.addAndGet(10);
                     Cue.give("kept");
-                    assertThat(Await.within(Duration.ofMinutes(1), () -> waitsToAdd(buyer)))
+                    assertThat(Await.within(Duration.ofMinutes(1), () -> waitsIn(buyer, "Additions.make")))
                         .isTrue();
                     buyer.interrupt();
                     assertThat(Await.within(Duration.ofMinutes(1), () -> !buyer.isInterrupted()))
@@ -70,8 +76,67 @@ class InterruptedPutIT {
             });
   }
 
-  private static boolean waitsToAdd(Thread thread) {
-    return Arrays.toString(thread.getStackTrace()).contains("Additions.make")
+  record FailedReleases(List<HeapException> all) implements FrameworkHooks.Releases {
+    @Override
+    public void entering() {}
+
+    @Override
+    public void publishing() {}
+
+    @Override
+    public void failed(HeapException cause) {
+      all.add(cause);
+    }
+
+    @Override
+    public void left(boolean hadFailed) {}
+  }
+
+  @Test
+  void aPutThatFindsNoRoomBehindAnUnsavedOneTellsNoFrameworkOfAFailure() {
+    TestNode node = cluster.node("-Doneheap.timeout=120s");
+    node.run(
+        heap -> {
+          single(heap).add(0);
+          single(heap).remove();
+        });
+    var filler =
+        node.start(
+            heap -> {
+              BlockingQueue<Integer> queue = single(heap);
+              Cue.give("ready");
+              Cue.await("frozen");
+              FailedReleases failures = new FailedReleases(new Vector<>());
+              ((FrameworkHooks) heap).listen(failures);
+              long batches = heap.statistics().batches();
+              new Thread(() -> queue.add(1)).start();
+              Await.within(Duration.ofSeconds(5), () -> heap.statistics().batches() > batches);
+              FutureTask<Throwable> put = new FutureTask<>(() -> catchThrowable(() -> queue.put(2)));
+              Thread putter = new Thread(put);
+              putter.start();
+              Await.within(Duration.ofSeconds(5), () -> waitsIn(putter, "Hold.close"));
+              putter.interrupt();
+
+              assertThat(put.get()).isInstanceOf(InterruptedException.class);
+              assertThat(failures.all()).isEmpty();
+            });
+    Cue.awaitFrom(node, filler, "ready");
+    var active = cluster.servers().active();
+    cluster.servers().servers().stream().filter(each -> !each.equals(active)).forEach(each -> each.freeze());
+    try {
+      node.run(heap -> Cue.give("frozen"));
+      filler.get();
+    } finally {
+      cluster.servers().servers().forEach(each -> each.thaw());
+    }
+  }
+
+  private static BlockingQueue<Integer> single(Heap heap) {
+    return heap.root("single", () -> new ArrayBlockingQueue<>(1));
+  }
+
+  private static boolean waitsIn(Thread thread, String method) {
+    return Arrays.toString(thread.getStackTrace()).contains(method)
         && thread.getState() != Thread.State.RUNNABLE;
   }
 }
