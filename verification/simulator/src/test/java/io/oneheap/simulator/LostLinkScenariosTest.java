@@ -1,6 +1,5 @@
 package io.oneheap.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -20,6 +19,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node does between losing its link to the active and its next welcome. */
 class LostLinkScenariosTest extends Story {

@@ -1,6 +1,5 @@
 package io.oneheap.node.api;
 
-import io.oneheap.node.section.Patience;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.FrameworkHooks.Releases;
 import io.oneheap.HeapException;
@@ -9,6 +8,7 @@ import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.host.StackRoom;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NodeThread;
+import io.oneheap.node.section.Patience;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.List;

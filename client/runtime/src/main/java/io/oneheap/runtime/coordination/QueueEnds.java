@@ -155,7 +155,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
       throws InterruptedException {
     Runnable end = TaskHooks.awaiting(this);
     try {
-      return lineToTake().awaitOrTry(poll, this::filled, limitNanos);
+      return lineToTake().awaitOrTry(poll, this::filled, limitNanos, gauge);
     } finally {
       end.run();
     }
@@ -200,7 +200,10 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   public boolean offerFirst(E element, long time, TimeUnit unit) throws InterruptedException {
     requireNonNull(element);
     return putters.awaitOrTry(
-            () -> insert(element, QueueEnds::pushOn), () -> capacity - filled(), unit.toNanos(time))
+            () -> insert(element, QueueEnds::pushOn),
+            () -> capacity - filled(),
+            unit.toNanos(time),
+            this)
         != null;
   }
 
@@ -264,7 +267,10 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
       return offerLast(element); // The JDK's never waits, and so ignores interrupts.
     }
     return putters.awaitOrTry(
-            () -> insert(element, Queue::offer), () -> capacity - filled(), unit.toNanos(time))
+            () -> insert(element, Queue::offer),
+            () -> capacity - filled(),
+            unit.toNanos(time),
+            this)
         != null;
   }
 

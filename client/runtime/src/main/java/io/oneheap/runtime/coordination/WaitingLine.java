@@ -1,11 +1,14 @@
 package io.oneheap.runtime.coordination;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.FairLine;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.monitors.Waiters;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Traps;
 import java.util.concurrent.TimeUnit;
@@ -85,11 +88,17 @@ final class WaitingLine {
   /** Does {@link #await} in one order with the threads of all nodes, once the gauge is shared. */
   @Nullable Object awaitInTurn(Supplier<@Nullable Object> attempt, TimeLimit limit)
       throws InterruptedException {
+    return awaitInTurn(attempt, limit, gauge);
+  }
+
+  private @Nullable Object awaitInTurn(
+      Supplier<@Nullable Object> attempt, TimeLimit limit, Assembly owner)
+      throws InterruptedException {
     throwIfInterrupted();
     // Threads that wait as the gauge is shared take their numbers one by one, at the front.
     Supplier<@Nullable Object> step =
-        () -> gauge.oneheapHandle() == null ? attempt.get() : arrive(limit);
-    Object result = gauge.oneheapHandle() == null ? await(step, limit) : arrive(limit);
+        () -> gauge.oneheapHandle() == null ? attempt.get() : arrive(limit, owner);
+    Object result = gauge.oneheapHandle() == null ? await(step, limit) : arrive(limit, owner);
     if (result instanceof FairLine.Place place) {
       try (place) {
         result =
@@ -103,18 +112,22 @@ final class WaitingLine {
   }
 
   /** Returns null if the call gives up. If an interrupt ended it, the thread's flag is set. */
-  private FairLine.@Nullable Place arrive(TimeLimit limit) {
-    Traps.trap("waits its turn at a fair semaphore");
+  private FairLine.@Nullable Place arrive(TimeLimit limit, Assembly owner) {
+    FairLine line = lineOf(owner);
     Handle shared = gauge.settle();
     try {
       return limit.run(
-          Shared.node().strand(),
-          shared,
-          () -> new FairLine(shared).arrive(Mode.WRITE, within(limit)));
+          Shared.node().strand(), shared, () -> line.arrive(Mode.WRITE, within(limit)));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return null;
     }
+  }
+
+  private FairLine lineOf(Assembly owner) {
+    Traps.trap("waits its turn at a fair semaphore or queue");
+    gauge.settle();
+    return new FairLine(requireNonNull(owner.oneheapHandle()));
   }
 
   private @Nullable Object awaitAt(
@@ -198,13 +211,41 @@ final class WaitingLine {
    * Waits for a queue, which says that it is empty or full only if it is. So a thread whose turn in
    * a fair line has not come makes one attempt before it gives up, if more elements or places are
    * {@code available} than threads are waiting.
+   *
+   * @param owner has the {@link FairLine}, and differs for a queue's two ends
    */
-  <T> @Nullable T awaitOrTry(Supplier<@Nullable T> attempt, IntSupplier available, long limitNanos)
+  @SuppressWarnings("unchecked") // A result is the attempt's.
+  <T> @Nullable T awaitOrTry(
+      Supplier<@Nullable T> attempt, IntSupplier available, long limitNanos, Assembly owner)
       throws InterruptedException {
-    T result = await(attempt, limitNanos);
+    if (!front.isFair()) {
+      return await(attempt, limitNanos);
+    }
+    TimeLimit limit = TimeLimit.of(limitNanos);
     Supplier<@Nullable T> spare =
-        () -> gauge.test(() -> available.getAsInt() > length()) ? attempt.get() : null;
-    return result == null && front.isFair() ? gauge.attempt(spare, TimeLimit.of(0)) : result;
+        () -> {
+          long waiting = gauge.oneheapHandle() == null ? length() : lineOf(owner).length();
+          return waiting == 0 || gauge.test(() -> available.getAsInt() > waiting)
+              ? attempt.get()
+              : null;
+        };
+    throwIfInterrupted();
+    boolean isShared = gauge.oneheapHandle() != null;
+    T result =
+        isShared && length() == 0 ? gauge.attempt(() -> ifFirst(attempt, owner), limit) : null;
+    if (result == null && (limitNanos > 0 || !isShared)) {
+      Additions.save(); // Those ahead may be waiting for one.
+      result = (T) awaitInTurn(attempt::get, limit, owner);
+    }
+    result = result == null ? gauge.attempt(spare, TimeLimit.of(0)) : result;
+    if (result == null) {
+      throwIfInterrupted();
+    }
+    return result;
+  }
+
+  private <T> @Nullable T ifFirst(Supplier<@Nullable T> attempt, Assembly owner) {
+    return lineOf(owner).isEmptyFor(Mode.WRITE) ? attempt.get() : null;
   }
 
   static void throwIfInterrupted() throws InterruptedException {

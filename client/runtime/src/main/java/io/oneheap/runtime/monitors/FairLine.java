@@ -5,6 +5,7 @@ import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.OWNER;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
@@ -21,7 +22,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The threads, on all nodes, that wait for one fair lock or semaphore, in order. Not for programs.
+ * The threads, on all nodes, that wait for one fair lock, semaphore or end of a queue, in order.
+ * Not for programs.
  *
  * <p>Each holds a lock of its own as its <i>place</i>, lists that in a bucket, and waits for the
  * places before it. A place comes free when its thread is served, gives up or dies with its node.
@@ -59,6 +61,13 @@ public final class FairLine {
   public boolean isEmptyFor(Mode mode) {
     List<Entry> all = read();
     return all != null && lastInTheWay(all, mode) == null;
+  }
+
+  /** Counts the threads that wait. */
+  public long length() {
+    return requireNonNullElse(read(), List.<Entry>of()).stream()
+        .filter(entry -> !this.<RuntimeException>pass(entry, HeapLock.unlessUsed()))
+        .count();
   }
 
   /** Tells, with no message to another node, that nobody waits and the owner's grant is here. */

@@ -1,18 +1,18 @@
 package io.oneheap.systemtests.faults;
 
-import io.oneheap.junit.TestNode;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.Vector;
-import io.oneheap.FrameworkHooks;
-import io.oneheap.HeapException;
-import io.oneheap.Heap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.oneheap.FrameworkHooks;
+import io.oneheap.Heap;
+import io.oneheap.HeapException;
 import io.oneheap.cluster.Await;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Vector;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
@@ -62,7 +62,9 @@ class InterruptedPutIT {
                   () -> {
                     cart.total.addAndGet(10);
                     Cue.give("kept");
-                    assertThat(Await.within(Duration.ofMinutes(1), () -> waitsIn(buyer, "Additions.make")))
+                    assertThat(
+                            Await.within(
+                                Duration.ofMinutes(1), () -> waitsIn(buyer, "Additions.make")))
                         .isTrue();
                     buyer.interrupt();
                     assertThat(Await.within(Duration.ofMinutes(1), () -> !buyer.isInterrupted()))
@@ -111,7 +113,8 @@ class InterruptedPutIT {
               long batches = heap.statistics().batches();
               new Thread(() -> queue.add(1)).start();
               Await.within(Duration.ofSeconds(5), () -> heap.statistics().batches() > batches);
-              FutureTask<Throwable> put = new FutureTask<>(() -> catchThrowable(() -> queue.put(2)));
+              FutureTask<Throwable> put =
+                  new FutureTask<>(() -> catchThrowable(() -> queue.put(2)));
               Thread putter = new Thread(put);
               putter.start();
               Await.within(Duration.ofSeconds(5), () -> waitsIn(putter, "Hold.close"));
@@ -122,7 +125,9 @@ class InterruptedPutIT {
             });
     Cue.awaitFrom(node, filler, "ready");
     var active = cluster.servers().active();
-    cluster.servers().servers().stream().filter(each -> !each.equals(active)).forEach(each -> each.freeze());
+    cluster.servers().servers().stream()
+        .filter(each -> !each.equals(active))
+        .forEach(each -> each.freeze());
     try {
       node.run(heap -> Cue.give("frozen"));
       filler.get();

@@ -11,8 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.FutureTask;
@@ -74,6 +79,7 @@ class FairnessAndClocksIT extends TwoNodes {
   }
 
   private static final List<Thread> QUEUED = new ArrayList<>();
+  private static final Map<Integer, CompletableFuture<Integer>> TAKEN = new ConcurrentHashMap<>();
   private static final Semaphore LEAVE = new Semaphore(0);
 
   /** Alice queues two threads before Bob's, while a third node has the lock. */
@@ -210,6 +216,55 @@ class FairnessAndClocksIT extends TwoNodes {
             permits.release();
             assertThat(interrupted.take()).isEqualTo(expected);
           }
+        });
+  }
+
+  /** Alice's second thread is behind her first on her node, and Bob's has nobody before it. */
+  @Test
+  void aFairQueueServesThePuttersOfAllNodesInOneOrder() {
+    Root<BlockingQueue<Integer>> root = share(() -> new ArrayBlockingQueue<>(1, true, List.of(-1)));
+    for (int place = 0; place < 6; place++) {
+      int own = place;
+      root.on(
+          place % 3 == 2 ? bob : alice,
+          full -> queueAtAnEnd(() -> full.offer(own, 1, TimeUnit.HOURS)));
+    }
+    root.on(
+        bob,
+        full -> {
+          for (int expected = -1; expected < 6; expected++) {
+            assertThat(full.take()).isEqualTo(expected);
+          }
+        });
+  }
+
+  @Test
+  void andItsTakers() {
+    Root<BlockingQueue<Integer>> root = share(() -> new ArrayBlockingQueue<>(6, true));
+    for (int place = 0; place < 6; place++) {
+      int own = place;
+      root.on(
+          place % 3 == 2 ? bob : alice,
+          empty -> {
+            var taken = new CompletableFuture<Integer>();
+            TAKEN.put(own, taken);
+            queueAtAnEnd(() -> taken.complete(empty.take()));
+          });
+    }
+    root.on(bob, empty -> empty.addAll(List.of(0, 1, 2, 3, 4, 5)));
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(heap -> TAKEN.forEach((place, got) -> assertThat(got.join()).isEqualTo(place)));
+    }
+  }
+
+  private static Thread queueAtAnEnd(Callable<?> wait) throws InterruptedException {
+    return queue(
+        new FutureTask<>(wait),
+        thread -> {
+          String stack = Arrays.toString(thread.getStackTrace());
+          return stack.matches(
+                  ".*(awaitChange|ReentrantLock.*WaitingLine.await\\(|sleepLong.*FairLine.pass.*awaitTurn).*")
+              && !stack.contains("lastInTheWay");
         });
   }
 

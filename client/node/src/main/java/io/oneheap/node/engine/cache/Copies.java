@@ -343,7 +343,8 @@ public final class Copies {
   public void refresh(Handle handle) {
     boolean same = handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
     Membership owner = memberships.of(handle.id());
-    boolean open = same && !owner.lease.isSuspended() && owner.keepsCopiesCurrent() && handle.hasGoodCopy();
+    boolean open =
+        same && !owner.lease.isSuspended() && owner.keepsCopiesCurrent() && handle.hasGoodCopy();
     SlotSource clean = open ? handle.source() : null;
     if (clean == null) {
       handle.close();
