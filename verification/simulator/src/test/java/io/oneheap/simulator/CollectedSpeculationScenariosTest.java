@@ -31,5 +31,6 @@ class CollectedSpeculationScenariosTest extends Story {
 
     assertThat(run.objects).noneMatch(object -> object.isWhole);
     assertThat(a.core.speculations.finish(strand, run, "sell")).isEqualTo(Verdict.UNFIT);
+    freed.isCollected = false; // The audit goes on to use it.
   }
 }
