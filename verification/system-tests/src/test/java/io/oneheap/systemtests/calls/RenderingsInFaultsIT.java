@@ -111,10 +111,11 @@ class RenderingsInFaultsIT {
     assertPrints(way, ONE_MOMENT);
   }
 
+  /** On several stripes, the failover may not be of the lock's stripe. */
   @Test
-  void oneThatCannotThrows() {
-    assertPrints(Way.ONCE_ITERATOR, "cannot start again");
-    assertPrints(Way.ONCE_UNSHARED_COUNTER, "cannot start again");
+  void oneThatCannotThrows_unlessItHasKeptItsMoment() {
+    assertPrints(Way.ONCE_ITERATOR, "cannot start again|100 0");
+    assertPrints(Way.ONCE_UNSHARED_COUNTER, "cannot start again|time 1: 100 0");
   }
 
   @Test

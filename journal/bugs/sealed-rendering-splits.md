@@ -1,0 +1,22 @@
+# A sealed rendering can show two moments with no fault (open)
+
+- **Found** by an independent, model-run check of a record of calls. Of 2,199 renderings of four busy locks, 29 showed no one moment, and 9 showed part of a batch.
+- **Cause:** a lock must show a block that may have set the rendering off. See [slow-rendering-splits.md](slow-rendering-splits.md).
+- **Fixed** for [JSON in a stream](fault-splits-streamed-rendering.md), up to Jackson's buffer.
+- **Left:** longer or other streamed output, an unshared top object that can change, a stripe that goes away, and several locks whose exposed blocks never pause.
+  The last also makes a rendering run up to nine times, which is `repeated-rendering-is-slow`. One JVM can print each of these outputs.
+- **Tests,** expected to fail: `ExposedBlocksIT.soDoesALongOne` and `itRunsNoMoreOftenBesideTwoBusyLocksThanBesideOne`.
+
+## A second run as a snapshot failed
+
+In 848de452, the second run kept its moment at every lock. It then never split, and never ran a third time. 9401b1c4 removed it.
+
+That moment can have the first part of a block that began during the first run. A synchronized getter then printed `1 0` of two fields that are equal whenever their lock is free.
+No JVM prints that, so it is worse than the split. `ExposedBlocksIT.aSecondRunShowsNoPartOfABlockThatBeganDuringTheFirst` shows it.
+
+Two ways were only reasoned:
+
+| Way | Why not yet |
+|---|---|
+| Keep the moment unless the lock's block saves in parts | A grant does not say that, so it needs a new protocol level |
+| Open the moment while holding all the busy locks | It stalls hot locks, and can deadlock with the program's own order |
