@@ -46,6 +46,10 @@ final class GatheredStripes {
       }
       paths.add(path);
     }
+    if (paths.stream().allMatch(path -> listMissedBy(path).isPresent())) {
+      throw new ClusterException(
+          "Nothing was changed: a stripe was removed while all of these servers were away, so none has what was moved from it. Use the directory of a server that saw the removal, or restore a backup.");
+    }
     return paths;
   }
 

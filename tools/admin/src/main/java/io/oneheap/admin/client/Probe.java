@@ -71,24 +71,27 @@ public enum Probe {
     List<Vitals> copies =
         all.stream().flatMap(Optional::stream).filter(one -> one.status().isInStep()).toList();
     long view = copies.get(0).status().view();
+    List<Integer> lagging = laggingAmong(copies, servers, security);
+    int mirrors = copies.size() - 1 - lagging.size();
     boolean inStep =
-        copies.stream().allMatch(one -> one.status().view() == view)
+        lagging.stream().allMatch(server -> server == self)
+            && copies.stream().allMatch(one -> one.status().view() == view)
             && copies.stream()
-                .anyMatch(
-                    one -> one.status().isActive() && one.mirrorsInStep() >= copies.size() - 1)
-            && haveAllThatIsSaved(copies, servers, security);
+                .anyMatch(one -> one.status().isActive() && one.mirrorsInStep() >= mirrors);
     return new Verdict(
         inStep, inStep ? "The other two servers are in step." : "A mirror is not yet in step.");
   }
 
   /** The active's count allows for a short lag, in which a burst may have come. */
-  private static boolean haveAllThatIsSaved(
+  private static List<Integer> laggingAmong(
       List<Vitals> copies, List<Address> servers, Security security) {
     List<ServerStatus> all = copies.stream().map(Vitals::status).toList();
     long saved = all.stream().mapToLong(one -> one.log().savedPosition()).max().orElseThrow();
     return all.stream()
         .filter(one -> one.log().lastPosition() < saved)
-        .allMatch(one -> MirrorLag.soonReaches(servers.get(one.self()), saved, security));
+        .map(ServerStatus::self)
+        .filter(server -> !MirrorLag.soonReaches(servers.get(server), saved, security))
+        .toList();
   }
 
   /** A full disk goes on saving only until the log's present file ends. */
