@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -152,29 +151,6 @@ public final class Blocks {
                 + SNAPSHOT_ATTEMPTS
                 + " times, because more changed meanwhile than the servers keep."
                 + " Read less in one snapshot."));
-  }
-
-  /**
-   * Has another strand save a change for the current thread, whose own drafts stay unpublished. The
-   * change counts as the thread's, which goes on in a moment that shows it.
-   */
-  public <T> T saveAside(Function<Strand, T> work) {
-    Strand own = node.strand();
-    if (own.shipped != null) {
-      runner.run(() -> core.trap(own, "reads a new field for the first time"));
-    }
-    T result =
-        node.apart(
-            other -> {
-              other.reads.author = own.reads;
-              return work.apply(other);
-            });
-    runner.run(
-        () -> {
-          own.readView().seal.breakOpen();
-          own.restartMoment();
-        });
-    return result;
   }
 
   private boolean endSnapshot(Strand strand) {

@@ -46,6 +46,7 @@ public final class Node implements AutoCloseable {
   public final LookUps lookUps;
   public final Walks walks;
   public final Blocks blocks;
+  public final Asides asides;
   public final CommitListeners commitListeners;
   public final LockSets lockSets;
   public final ShippingCalls shipping;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
     lookUps = new LookUps(this, runner);
     walks = new Walks(this, runner);
     blocks = new Blocks(this, runner);
+    asides = new Asides(this, runner);
     commitListeners = new CommitListeners(this, runner);
     lockSets = new LockSets(this, runner);
     shipping = new ShippingCalls(runner);

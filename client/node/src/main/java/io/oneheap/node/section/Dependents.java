@@ -55,7 +55,10 @@ public final class Dependents {
         shown = Lists.plus(shown, strand);
       }
     }
-    return shown;
+    Strand author = batch.author instanceof Reads reads ? reads.heir : null;
+    return author != null && author.inherited.takesAsides && !shown.contains(author)
+        ? Lists.plus(shown, author)
+        : shown;
   }
 
   /** Returns a batch's heirs, with the tasks that depend on it or whose parents do. */

@@ -7,6 +7,7 @@ import io.oneheap.node.object.Slots;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public final class Inheritance implements Timeline.Inherited {
   private @Nullable Long2ObjectOpenHashMap<List<Saved>> changes;
 
   private long highestStamp;
+
+  /** Whether the batches that other strands write for this one are inherited. */
+  boolean takesAsides;
 
   /** Returns the stamp of the latest change that the strand has ever inherited. */
   long highestStamp() {
@@ -50,7 +54,22 @@ public final class Inheritance implements Timeline.Inherited {
     return changes == null;
   }
 
+  /** Sets {@link #takesAsides}, and drops what an earlier moment has left. */
+  public void takeAsidesAfter(long moment) {
+    if (takesAsides && highestStamp <= moment) {
+      clear();
+    }
+    takesAsides = true;
+  }
+
+  /** Takes an edit and some new objects from another's batch, which was saved by some stamp. */
+  public void adopt(Handle edited, Edit edit, Map<Handle, Slots> images, long stamp) {
+    add(edited, new Saved(stamp, stamp, edit, null));
+    images.forEach((handle, image) -> add(handle, new Saved(stamp, stamp, null, image)));
+  }
+
   public void clear() {
+    takesAsides = false;
     changes = null;
   }
 

@@ -33,6 +33,9 @@ public final class Reads {
   /** The reads of the strand that counts as having written this one's batches. */
   public Reads author = this;
 
+  /** The strand itself, once another has written a batch for it. */
+  public @Nullable Strand heir;
+
   /** While the strand serves a call that must report its reads: the stamp that each has shown. */
   private @Nullable Long2LongMap ofCall;
 

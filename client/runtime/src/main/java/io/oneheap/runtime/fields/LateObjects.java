@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
@@ -15,8 +18,10 @@ import io.oneheap.runtime.sharing.Shared;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LateObjects {
   private static final int PLACES_IN_BATCH = 256;
+  private static final int MOST_STARTS = 5;
 
   /** One field of one object. */
   record Place(Handle object, int slot, String label) {}
@@ -46,8 +52,45 @@ public final class LateObjects {
       return requireNonNull(SHOWN.get(moment)).merge(place, made, (first, any) -> first);
     }
     NodeWideState.stopAnySpeculation();
-    Object stored = offer(Map.of(place, encode(place, maker.get()))).get(place);
+    Object own = encode(place, maker.get());
+    Object stored = requireNonNull(offer(Map.of(place, own)).get(place));
+    if (!stored.equals(own) && strand.readView().isOpen()) {
+      showAnothers(place, own, stored);
+    }
     return StoredNull.unmask(Shared.load(stored));
+  }
+
+  /** Another thread was first. What it stored suits any moment, for as long as it is unchanged. */
+  private static void showAnothers(Place place, Object own, Object stored) {
+    Node node = Shared.node();
+    Map<Handle, Slots> versions = new HashMap<>();
+    if (node.apart(strand -> areAlike(strand, own, stored, versions))) {
+      node.asides.adopt(place.object, place.slot, stored, versions);
+    } else {
+      node.asides.endMoment();
+    }
+  }
+
+  /** Compares two slot values all the way down, and collects the stored objects' versions. */
+  private static boolean areAlike(
+      Strand strand, @Nullable Object own, @Nullable Object stored, Map<Handle, Slots> versions) {
+    if (Objects.equals(own, stored)) {
+      return true;
+    } else if (own instanceof Handle ours && stored instanceof Handle theirs) {
+      Slots first = Shared.node().read(strand, ours);
+      Slots version = Shared.node().read(strand, theirs);
+      return versions.putIfAbsent(theirs, version) != null
+          || (ours.type() == theirs.type()
+              && first.length() == version.length()
+              && IntStream.range(0, first.length())
+                  .allMatch(i -> areAlike(strand, first.boxed(i), version.boxed(i), versions)));
+    }
+    return own instanceof Composite ours
+        && stored instanceof Composite theirs
+        && ours.type() == theirs.type()
+        && ours.parts().size() == theirs.parts().size()
+        && IntStream.range(0, ours.parts().size())
+            .allMatch(i -> areAlike(strand, ours.parts().get(i), theirs.parts().get(i), versions));
   }
 
   private static Object momentOf(Strand inSnapshot) {
@@ -60,7 +103,7 @@ public final class LateObjects {
 
   /**
    * Runs a snapshot. It could not read an object that is stored after its moment, so those are
-   * stored at its end. It starts again if another thread was first, since it may have returned one.
+   * stored at its end. It starts again if another thread was first with one that it has let out.
    */
   public static <T extends @Nullable Object> T snapshot(Supplier<T> body) {
     Node node = Shared.node();
@@ -68,7 +111,7 @@ public final class LateObjects {
     if (strand.isInSnapshot()) {
       return body.get();
     }
-    while (true) {
+    for (int starts = 1; ; starts++) {
       Object[] moment = new Object[1];
       T result =
           node.blocks.snapshot(
@@ -82,23 +125,31 @@ public final class LateObjects {
         return result;
       }
       SHOWN.remove(moment[0]);
-      if (storeAll(shown)) {
+      Place passed = storeAll(shown);
+      if (passed == null || !UnsavedObjects.areReachedFrom(result, body)) {
         return result;
+      } else if (starts == MOST_STARTS) {
+        throw new HeapUnavailableException(
+            ("A snapshot had to start again %d times, because it hands out the first object of the new"
+                    + " field %s, and other threads kept storing theirs first. Hand out a copy.")
+                .formatted(MOST_STARTS, passed.label));
       }
     }
   }
 
-  /** Returns whether every place was still empty. */
-  private static boolean storeAll(Map<Place, Object> made) {
+  /** Returns one of the places that were no longer empty, if any. */
+  private static @Nullable Place storeAll(Map<Place, Object> made) {
     List<Map.Entry<Place, Object>> all = List.copyOf(made.entrySet());
-    boolean wereEmpty = true;
+    Place passed = null;
     for (int from = 0; from < all.size(); from += PLACES_IN_BATCH) {
       Map<Place, Object> offers = new HashMap<>();
       all.subList(from, Math.min(all.size(), from + PLACES_IN_BATCH))
           .forEach(each -> offers.put(each.getKey(), encode(each.getKey(), each.getValue())));
-      wereEmpty &= offer(offers).equals(offers);
+      for (Map.Entry<Place, Object> held : offer(offers).entrySet()) {
+        passed = held.getValue().equals(offers.get(held.getKey())) ? passed : held.getKey();
+      }
     }
-    return wereEmpty;
+    return passed;
   }
 
   private static Object encode(Place place, Object value) {
@@ -110,7 +161,7 @@ public final class LateObjects {
     // The program may assign a field meanwhile, under its own lock. Each can refuse this once.
     for (int left = offers.size(); ; left--) {
       try {
-        return Shared.node().blocks.saveAside(strand -> fill(strand, offers));
+        return Shared.node().asides.save(strand -> fill(strand, offers));
       } catch (BatchRefusedException e) {
         if (left == 0) {
           throw Shared.node().fail(Shared.node().strand(), e);

@@ -5,16 +5,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.Gson;
 import io.oneheap.Heap;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alice has the old version of each class. Bob and Carol have the new one, with more fields. */
 class AddedFieldsIT extends TwoVersions {
@@ -194,6 +206,108 @@ class AddedFieldsIT extends TwoVersions {
                     Heap.connect()
                         .snapshot(() -> list.stream().map(it -> it.get().size()).toList()))
                 .containsOnly(4));
+  }
+
+  private static final String WITH_TWO_SIDES =
+      """
+      implements java.util.function.Function<Runnable, String> {
+        final List<String> tags = new ArrayList<>();
+        final List<String> log = Collections.synchronizedList(new ArrayList<>());
+        int twin = 1;
+        public String peek() { return "" + tags; }
+        public synchronized void raise() { id++; twin++; }
+        public synchronized void tag() { tags.add("t"); }
+        public String apply(Runnable midway) {
+          int first = id;
+          midway.run();
+          return first + "" + tags.size() + tags + (log != null) + twin;
+        }
+      }
+      """;
+
+  /** Carol makes her calls in the midst of Bob's, which is his first to read the new fields. */
+  private void assertKeepsItsMoment(String name, String... calls) throws Exception {
+    release(name, WITH_TWO_SIDES);
+    Root<Box> old = madeBy(alice);
+    File paused = directory.resolve("paused").toFile();
+    Pending<String> reader =
+        bob.submit(
+            heap -> {
+              Function<Runnable, String> sides = heap.<Box>root(old.name(), () -> null).get();
+              return sides.apply(() -> pause(paused));
+            });
+    assertThat(Await.within(Duration.ofMinutes(1), paused::exists)).isTrue();
+    for (String method : calls) {
+      old.on(carol, box -> call(box, method));
+    }
+    Files.delete(paused.toPath());
+    assertThat(reader.get()).isEqualTo("10[]true1");
+  }
+
+  /** Waits in a way that starts no new moment, unlike a sleep or a loop. */
+  private static void pause(File until) {
+    String script = "touch \"$0\"; while [ -e \"$0\" ]; do sleep 0.05; done";
+    try {
+      new ProcessBuilder("sh", "-c", script, until.getPath())
+          .start()
+          .getInputStream()
+          .readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void aFirstReadKeepsItsCallsMoment() throws Exception {
+    assertKeepsItsMoment("First", "raise");
+  }
+
+  @Test
+  void soDoesOneThatAnotherReaderHasJustPassed() throws Exception {
+    assertKeepsItsMoment("Second", "raise", "peek");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new-field-ends-moment: no server keeps the first version of a younger object",
+      withExceptions = AssertionError.class)
+  void soItDoesIfThatReaderHasChangedTheObjectToo() throws Exception {
+    assertKeepsItsMoment("Changed", "raise", "tag");
+  }
+
+  /** Each run reads another object's list, which another thread then stores first. */
+  private static <T> T passedSnapshot(
+      List<Supplier<List<String>>> all, int[] runs, Function<List<String>, T> result) {
+    return Heap.connect()
+        .snapshot(
+            () -> {
+              Supplier<List<String>> next = all.get(runs[0]++);
+              List<String> tags = next.get();
+              CompletableFuture.supplyAsync(next, task -> new Thread(task).start()).join();
+              return result.apply(tags);
+            });
+  }
+
+  @Test
+  void aPassedSnapshotStartsAgainOnlyIfItLetsTheObjectOut_andFiveTimesAtMost() throws Exception {
+    release("Passed", WITH_TAGS);
+    manyOld()
+        .on(
+            bob,
+            all -> {
+              int[] runs = {0};
+              List<Integer> sizes =
+                  passedSnapshot(all, runs, tags -> new ArrayList<>(List.of(tags.size())));
+              assertThat(sizes).containsExactly(0);
+              assertThat(runs[0]).isOne();
+              assertThatThrownBy(() -> passedSnapshot(all, runs, Optional::of))
+                  .isInstanceOf(HeapUnavailableException.class)
+                  .hasMessageContaining("Passed#tags");
+              assertThat(runs[0]).isEqualTo(1 + 5);
+              List<Object> captured = new ArrayList<>();
+              assertThatThrownBy(() -> passedSnapshot(all, runs, captured::add))
+                  .isInstanceOf(HeapUnavailableException.class);
+            });
   }
 
   @Test
