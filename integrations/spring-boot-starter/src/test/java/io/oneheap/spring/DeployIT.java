@@ -52,10 +52,45 @@ class DeployIT {
     }
   }
 
+  @Test
+  void aNewFieldOfACopyHasItsInitializersValue_orIsRefused(@TempDir Path directory)
+      throws IOException {
+    String added =
+        "int percent = 100; java.util.List<String> tags = new java.util.ArrayList<>(); String none;";
+    try (LocalCluster servers =
+            LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
+        SiteNode old = launch(servers, directory.resolve("old"), withFields("", "0"));
+        SiteNode next =
+            launch(servers, directory.resolve("next"), withFields(added, "percent + tags + none"));
+        SiteNode vague =
+            launch(
+                servers,
+                directory.resolve("vague"),
+                withFields("long made = System.nanoTime();", "made"))) {
+      Client user = new Client();
+      user.get(old.awaitServing(), "/begin");
+      assertThat(user.get(old, "/fare")).isEqualTo("0");
+      assertThat(user.get(next.awaitServing(), "/fare")).isEqualTo("100[]null");
+      assertThat(user.visit(vague.awaitServing(), "/fare").statusCode()).isEqualTo(500);
+      assertThat(Files.readString(vague.process().log())).contains("Fare#made = default");
+    }
+  }
+
+  private static String withFields(String fields, String shown) {
+    return FARES.formatted("student = new Fare()", "unused")
+        + "class Fare implements java.io.Serializable { int uses; %s public String toString() { return \"\" + %s; } }"
+            .formatted(fields, shown);
+  }
+
   private static SiteNode launch(LocalCluster servers, Path classes, String first, String second)
       throws IOException {
+    return launch(servers, classes, FARES.formatted(fare(first), fare(second)));
+  }
+
+  private static SiteNode launch(LocalCluster servers, Path classes, String code)
+      throws IOException {
     Path source = Files.createDirectories(classes).resolve("Fares.java");
-    Files.writeString(source, FARES.formatted(fare(first), fare(second)));
+    Files.writeString(source, code);
     String[] arguments = {"-proc:none", "-d", classes.toString(), source.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
     List<String> path = List.of(classes.toString(), System.getProperty("java.class.path"));

@@ -2,6 +2,7 @@ package io.oneheap.runtime.boot;
 
 import io.oneheap.FrameworkHooks;
 import io.oneheap.runtime.collections.Substitute;
+import io.oneheap.runtime.fields.AddedFields;
 import io.oneheap.runtime.fields.LazyEntities;
 import io.oneheap.runtime.fields.LocalClasses;
 import io.oneheap.runtime.jvm.Installation;
@@ -10,12 +11,14 @@ import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.types.Kinds;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the store of web sessions of renames, and of what the JDK's collections hide. */
 final class KnownClasses implements FrameworkHooks.Classes {
@@ -61,6 +64,11 @@ final class KnownClasses implements FrameworkHooks.Classes {
   @Override
   public void requireSameOrigin(Class<?> type) {
     LocalClasses.requireSameOrigin(type, storedName(type.getTypeName()), renames);
+  }
+
+  @Override
+  public @Nullable Object initialValue(Class<?> type, Field field) {
+    return AddedFields.valueInCopy(type, field);
   }
 
   @Override

@@ -4,21 +4,32 @@ import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.runtime.jvm.Constructors;
 import io.oneheap.runtime.jvm.Initializer;
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says what an empty slot means for each of a class's fields. If the type table has the field as
  * {@linkplain TypeTableFormat.Field#isAlwaysFilled always filled}, the object's maker lacked it,
- * and it has its {@link InitialValue}. Otherwise it is null or zero. Thread-safe.
+ * and it has its {@link InitialValue}. Otherwise it is null or zero. Thread-safe. Not for programs.
  */
-final class AddedFields {
+public final class AddedFields {
+  private static final ClassValue<Map<Field, InitialValue>> IN_COPIES =
+      new ClassValue<>() {
+        @Override
+        protected Map<Field, InitialValue> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
   private final Class<?> type;
   private final Field[] fields;
 
@@ -68,6 +79,21 @@ final class AddedFields {
       marked.set(number, new TypeTableFormat.Field(field.name(), field.type(), isFilled));
     }
     return marked;
+  }
+
+  /** Returns the value of a field that the stored copy of a session's attribute lacks. */
+  public static @Nullable Object valueInCopy(Class<?> type, Field field) {
+    InitialValue value = IN_COPIES.get(type).get(field);
+    if (value == null) {
+      value = InitialValue.of(field, type);
+      IN_COPIES.get(type).put(field, value);
+    }
+    // A library's class is made for serialization, which leaves a new field at null or zero.
+    boolean isOwn = Installation.get().packages().contain(field.getDeclaringClass());
+    return (value instanceof InitialValue.Refused && !isOwn
+            ? InitialValue.nullOrZero(field)
+            : value)
+        .make();
   }
 
   /** Returns the slot value for a null. */

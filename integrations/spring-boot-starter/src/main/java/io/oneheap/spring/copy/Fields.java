@@ -4,6 +4,7 @@ import static io.oneheap.spring.copy.Shape.cast;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.FrameworkHooks.Classes;
+import io.oneheap.UnshareableException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -43,6 +44,8 @@ final class Fields {
   private final List<StoredField> all = new ArrayList<>();
 
   private final @Nullable SourcePlace madeIn;
+  private final Class<?> type;
+  private final Classes classes;
 
   /** The topmost class that is not the JDK's, if there is one. */
   private Class<?> top;
@@ -53,6 +56,8 @@ final class Fields {
 
   /** Throws {@link IllegalArgumentException}, with the reason, if fields do not tell all. */
   Fields(Class<?> type, Classes classes) {
+    this.type = type;
+    this.classes = classes;
     madeIn = SourcePlace.of(type);
     top = type;
     for (base = type; !Shapes.isJdk(base); base = requireNonNull(base.getSuperclass())) {
@@ -163,8 +168,9 @@ final class Fields {
   }
 
   /**
-   * Takes the fields that the class lacks out of the parts, and returns their names and values.
-   * Throws {@link IllegalArgumentException}, with the reason, if a match is doubtful.
+   * Takes the fields that the class lacks out of the parts, and returns their names and values. It
+   * adds those that the parts lack. Throws {@link IllegalArgumentException}, with the reason, if a
+   * match is doubtful.
    */
   List<@Nullable Object> removeUnknown(List<@Nullable Object> parts) {
     List<@Nullable Object> pairs = parts.subList(1, end(parts));
@@ -180,10 +186,29 @@ final class Fields {
     unknown.keySet().removeIf(name -> accepted.containsKey(name) || name.equals(MADE_IN));
     known.keySet().removeAll(unknown.keySet());
     all.forEach(field -> field.requireClearMatch(known, unknown));
+    addMissing(known);
     pairs.clear();
     pairs.addAll(pairsOf(known));
     parts.set(0, known.size());
     return pairsOf(unknown);
+  }
+
+  private void addMissing(Map<String, @Nullable Object> values) {
+    if (values.keySet().containsAll(stored.keySet())) {
+      return;
+    }
+    Map<String, Field> missing = new LinkedHashMap<>(stored);
+    values.keySet().forEach(name -> missing.values().remove(accepted.get(name)));
+    missing.forEach(
+        (name, field) -> {
+          try {
+            values.put(name, classes.initialValue(type, field));
+          } catch (UnshareableException unknown) {
+            if (!type.isRecord()) { // A record's constructor runs, and so works it out.
+              throw unknown;
+            }
+          }
+        });
   }
 
   private static List<@Nullable Object> pairsOf(Map<String, @Nullable Object> values) {

@@ -1,6 +1,8 @@
 package io.oneheap.spring.copy;
 
 import io.oneheap.FrameworkHooks;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -56,4 +58,9 @@ record ReflectedClasses(Map<String, String> renames) implements FrameworkHooks.C
 
   @Override
   public void requireNoChangeableConstant(Object instance) {} // Only the agent knows constants.
+
+  @Override
+  public Object initialValue(Class<?> type, Field field) {
+    return Array.get(Array.newInstance(field.getType(), 1), 0);
+  }
 }
