@@ -6,7 +6,8 @@
 - **Fix:** `LocalClasses` keeps each numbered class's method, supertype and place in the type table, and throws if they differ. `FieldNames` throws when a field starts or stops hiding another. Each error names the line that settles it.
 - **Test:** `EditedNamesIT`.
 
-An older heap has no origins, so the first node that uses a class records its own.
+An older heap has no origins. The first node that used a class recorded its own, and so missed a swap in that very deploy.
+It now throws if the class has a sibling of the same method and supertype, until a line says that they have kept their order (`anAnonymousClassWithNoRecordedOriginMayHaveSwapped`).
 
 Two classes of one method and supertype are told apart by a digest of their code. A node throws if both have new code, and asks for a line that says whether they moved.
 

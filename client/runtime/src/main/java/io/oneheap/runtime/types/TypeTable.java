@@ -66,6 +66,11 @@ public final class TypeTable {
     }
   }
 
+  public boolean has(String name) {
+    Slots table = latest();
+    return table.get(nameSlot(typeOf(table, name))) != null;
+  }
+
   public Watch watch(String name) {
     return new Watch(name);
   }
