@@ -5,4 +5,6 @@
 - **Cause:** the check before a miss skips the keys that the node cannot read, as being of other classes. These were of the very class that it looked for.
 - **Fix:** on meeting such a key, it matches the sought key's classes with the type table, which throws and names the field.
 - **Test:** `EditedKeysIT.aMissThrowsIfAPartOfTheKeyHasAnotherTypeNow`.
-- **Limit:** the check is a sample, and is left out while a stripe is away.
+
+That check was a sample, and was left out while a stripe was away, as a model-run reading of this page pointed out.
+A node now matches a key's classes with the type table before it first places one, so no miss passes unchecked. That costs one look-up for each class. `EditedKeysIT.soItDoesIfNoSampleMeetsSuchAKey` shows it.

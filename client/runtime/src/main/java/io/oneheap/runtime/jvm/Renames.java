@@ -125,6 +125,10 @@ public final class Renames {
     return heapNames.get(type.getName() + "#" + name);
   }
 
+  public boolean lists(String className, String member) {
+    return heapNames.containsKey(className + "#" + member);
+  }
+
   /** Returns a static field's first class and first name, with a {@code #} between them. */
   public String ofStaticField(Class<?> type, String name) {
     String first = heapNames.getOrDefault(type.getName() + "#" + name, name);

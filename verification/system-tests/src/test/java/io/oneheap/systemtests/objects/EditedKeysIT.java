@@ -9,6 +9,7 @@ import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import java.time.Duration;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,8 +67,12 @@ class EditedKeysIT extends TwoVersions {
             .replace("int id;", "int id; Level level = Level.HIGH;");
   }
 
-  private void deployKey(TestNode node, String name, String key) throws Exception {
-    deploy(node, name, "{ " + key + " public static Object key(int id) { return new Key(id); } }");
+  private void deployKey(TestNode node, String name, String key, String... lines) throws Exception {
+    deploy(
+        node,
+        name,
+        "{ " + key + " public static Object key(int id) { return new Key(id); } }",
+        lines);
   }
 
   static Object key(int id) throws ReflectiveOperationException {
@@ -137,6 +142,49 @@ class EditedKeysIT extends TwoVersions {
   }
 
   record Unedited(int id) {}
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEditedEnumConstantIsNoticedThoughNoSampleMeetsItsKey(boolean isRenamed) throws Exception {
+    String key =
+        "enum Level { HIGH(1); final int code; Level(int code) { this.code = code; } }"
+            + hashing(isRenamed ? "id + level.name().hashCode()" : "id + level.code")
+                .replace("int id;", "int id; Level level = Level.values()[0];");
+    String name = "Constant" + isRenamed;
+    deployKey(alice, name, key);
+    if (isRenamed) {
+      deployKey(bob, name, key.replace("HIGH", "TOP"), "~" + name + "$Level#TOP = HIGH");
+    } else {
+      deployKey(bob, name, key.replace("HIGH(1)", "HIGH(2)"));
+    }
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(bob, map -> assertThat(map.get(new Unedited(0))).isNull());
+    root.on(alice, map -> map.put(key(1), 1));
+    root.on(bob, map -> assertRefused(() -> map.containsKey(key(1)), "would not find"));
+  }
+
+  record Price(Currency currency, int amount) {}
+
+  @Test
+  void aCurrencyIsAKeyLikeAnyValue() {
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    Currency euro = Currency.getInstance("EUR");
+    root.on(alice, map -> map.putAll(Map.of(euro, 1, new Price(euro, 5), 2)));
+    root.on(
+        bob,
+        map ->
+            assertThat(List.of(map.get(euro), map.get(new Price(euro, 5)))).containsExactly(1, 2));
+  }
+
+  @Test
+  void soItDoesIfNoSampleMeetsSuchAKey() throws Exception {
+    deployKey(alice, "Unsampled", RECORD);
+    deployKey(bob, "Unsampled", "record Key(String id) { Key(int id) { this(\"\" + id); } }");
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(bob, map -> assertThat(map.get(new Unedited(0))).isNull());
+    root.on(alice, map -> map.put(key(1), 1));
+    root.on(bob, map -> assertRefused(() -> map.containsKey(key(1)), "keeps its type"));
+  }
 
   @Test
   void anEditedKeyBehindManyOthersIsFoundOrThrows() throws Exception {

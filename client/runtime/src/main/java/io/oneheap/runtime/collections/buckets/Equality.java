@@ -5,6 +5,7 @@ import io.oneheap.runtime.jvm.OwnCode;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Currency;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
@@ -27,7 +28,8 @@ record Equality(boolean isIdentity, @Nullable List<Method> accessors) {
             Method.setAccessible(accessors, true);
             return new Equality(false, List.of(accessors));
           }
-          return new Equality(OwnCode.comparesByIdentity(type), null);
+          // A currency is a value, though it has no equals: there is only one of each.
+          return new Equality(OwnCode.comparesByIdentity(type) && type != Currency.class, null);
         }
       };
 

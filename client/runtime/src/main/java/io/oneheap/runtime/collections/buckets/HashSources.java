@@ -4,8 +4,10 @@ import static org.objectweb.asm.Opcodes.ACC_ENUM;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 
 import io.oneheap.runtime.jvm.CodeText;
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.types.StableHash;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,8 +23,9 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Sums up what a class's {@code hashCode} can be seen to rest on: the code that it reaches, the
- * order of the enums that it meets, and the JDK if it meets a {@code Locale}. Another sum means
- * only that the stored keys have to be checked, so it errs towards a change.
+ * order, the renames and the fields of the enums that it meets, and the JDK if it meets a {@code
+ * Locale}. Another sum means only that the stored keys have to be checked, so it errs towards a
+ * change.
  */
 final class HashSources {
   /** A library's helper may lead to all of that library. */
@@ -51,8 +54,12 @@ final class HashSources {
     ClassNode node = Packages.isReserved(owner) ? null : OwnCode.read(type, owner);
     if (node == null) {
       return;
-    } else if ((node.access & ACC_ENUM) != 0 && name.equals("ordinal")) {
-      node.fields.forEach(field -> text.append(field.name).append(' '));
+    } else if ((node.access & ACC_ENUM) != 0) {
+      Renames renames = Installation.get().renames();
+      node.fields.stream()
+          .filter(
+              field -> name.equals("ordinal") || renames.lists(owner.replace('/', '.'), field.name))
+          .forEach(field -> text.append(field.name).append(' '));
     }
     for (MethodNode method : node.methods) {
       if (method.name.equals(name) && method.desc.equals(descriptor)) {
@@ -69,7 +76,7 @@ final class HashSources {
       addMethod(call.owner, call.name, call.desc);
     } else if (step instanceof FieldInsnNode field) {
       addHashOf(field.desc);
-      if (field.getOpcode() == GETSTATIC) {
+      if (field.getOpcode() == GETSTATIC || isEnum(field.owner)) {
         addMethod(field.owner, "<clinit>", "()V");
       }
     } else if (step instanceof InvokeDynamicInsnNode call) {
@@ -81,6 +88,11 @@ final class HashSources {
         }
       }
     }
+  }
+
+  private boolean isEnum(String name) {
+    ClassNode node = OwnCode.read(type, name);
+    return node != null && (node.access & ACC_ENUM) != 0;
   }
 
   private void addHashOf(String descriptor) {

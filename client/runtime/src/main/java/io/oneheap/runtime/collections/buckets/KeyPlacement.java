@@ -7,6 +7,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.TypeTable;
@@ -29,10 +30,11 @@ final class KeyPlacement {
       new ClassValue<>() {
         @Override
         protected KeyPlacement computeValue(Class<?> type) {
-          return new KeyPlacement(Kinds.heapNameOf(type), wayOf(type));
+          return new KeyPlacement(type);
         }
       };
 
+  private final Class<?> type;
   private final String className;
   private final String way;
 
@@ -44,9 +46,10 @@ final class KeyPlacement {
   /** The names of the marks, by stripe. */
   private final Map<Integer, String> marks = new ConcurrentHashMap<>();
 
-  private KeyPlacement(String className, String way) {
-    this.className = className;
-    this.way = way;
+  private KeyPlacement(Class<?> type) {
+    this.type = type;
+    className = Kinds.heapNameOf(type);
+    way = wayOf(type);
   }
 
   /** Returns those of the classes in a key that a release may edit. */
@@ -61,6 +64,9 @@ final class KeyPlacement {
     if (listed == null) {
       TypeTable types = JoinedHeap.get().types();
       try {
+        if (Kinds.of(type) instanceof KindWithFields kind) {
+          kind.register(); // It throws if this node could not read the stored keys of this class.
+        }
         types.register("keys of " + className, List.of(new Field(way, "placement")));
       } catch (BatchRefusedException full) {
         return true; // A full store takes no new way, but must still be read and emptied.

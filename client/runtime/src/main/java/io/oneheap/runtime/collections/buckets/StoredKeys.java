@@ -11,8 +11,6 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
-import io.oneheap.runtime.spi.KindWithFields;
-import io.oneheap.runtime.types.Kinds;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -94,7 +92,7 @@ final class StoredKeys {
     boolean isOutage = walkIfDisputed(key, ways);
     // A sample needs every stripe, and a repeated one would send a shipped section back.
     boolean maySample = !isOutage && (nextSample == 0 || ExecutorThread.guarded() == null);
-    if (maySample && ++misses >= nextSample && sampleUnlessOutage(key)) {
+    if (maySample && ++misses >= nextSample && sampleUnlessOutage()) {
       nextSample = INTERVAL_GROWTH * misses;
     }
   }
@@ -136,8 +134,7 @@ final class StoredKeys {
   private void walkUnlessChecked(List<KeyPlacement> ways) {
     if (!ways.isEmpty() && !checked.include(ways)) {
       ways.forEach(way -> way.markIfDisputed(node));
-      fences.close(
-          ways, () -> checked.add(ways, () -> check(Long.MAX_VALUE, Long.MAX_VALUE, () -> {})));
+      fences.close(ways, () -> checked.add(ways, () -> check(Long.MAX_VALUE, Long.MAX_VALUE)));
     }
   }
 
@@ -206,14 +203,11 @@ final class StoredKeys {
     return isDisputed;
   }
 
-  private boolean sampleUnlessOutage(Object sought) {
+  private boolean sampleUnlessOutage() {
     long everyStripe = -1;
     Patience patience = new Patience(node.strand(), everyStripe, System.nanoTime(), 0, false);
     try {
-      return TimedCalls.run(
-              node.strand(),
-              patience,
-              () -> check(MOST_ENTRIES, KEYS_SAMPLED, () -> requireReadable(sought)))
+      return TimedCalls.run(node.strand(), patience, () -> check(MOST_ENTRIES, KEYS_SAMPLED))
           != null;
     } finally {
       CallMoments.renew(); // A page fixes the moment, which the look-up had only just started.
@@ -221,7 +215,7 @@ final class StoredKeys {
   }
 
   /** Throws unless the first keys are in place, and returns the ways that placed them. */
-  private Set<KeyPlacement> check(long mostEntries, long mostKeys, Runnable ifUnreadable) {
+  private Set<KeyPlacement> check(long mostEntries, long mostKeys) {
     Set<KeyPlacement> used = new HashSet<>();
     BucketCursor<?, ?> cursor = new BucketCursor<>(map, null);
     long keys = 0;
@@ -229,9 +223,7 @@ final class StoredKeys {
       cursor.advance();
       Object key = readableKey(cursor);
       List<KeyPlacement> ways = key == null ? List.of() : KeyPlacement.allIn(key);
-      if (key == null) {
-        ifUnreadable.run();
-      } else if (!ways.isEmpty()) {
+      if (!ways.isEmpty()) {
         if (requireInPlace(cursor, key)) {
           used.addAll(ways);
         }
@@ -239,15 +231,6 @@ final class StoredKeys {
       }
     }
     return used;
-  }
-
-  /** Throws if this node cannot read stored keys of the very classes that it looks for. */
-  private static void requireReadable(Object sought) {
-    for (Class<?> type : KeyHash.editableClassesIn(sought)) {
-      if (Kinds.of(type) instanceof KindWithFields kind) {
-        kind.register();
-      }
-    }
   }
 
   /** A key that this node cannot read is equal to none that it has. */
