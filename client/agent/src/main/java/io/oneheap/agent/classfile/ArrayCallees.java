@@ -87,8 +87,7 @@ public final class ArrayCallees {
 
   /** Tells whether a callee might read the elements of an array that it takes as an object. */
   public static boolean mayLookInside(String owner, String method) {
-    return !owner.startsWith("java/")
-        || owner.startsWith("java/io/")
+    return !(owner.startsWith("java/lang/") || owner.startsWith("java/util/"))
         || method.equals("deepEquals")
         || copiesElements(owner, method);
   }
@@ -116,6 +115,8 @@ public final class ArrayCallees {
   public static boolean takesArrayAsObject(String owner, String method, String descriptor) {
     return switch (method) {
       case "arraycopy", "deepEquals", "writeObject", "writeUnshared" -> owner.startsWith("java/");
+      case "format", "formatToCharacterIterator" ->
+          owner.equals("java/text/Format") || owner.equals("java/text/MessageFormat");
       default ->
           owner.equals(UNSAFE)
               || indexesObject(owner, descriptor)

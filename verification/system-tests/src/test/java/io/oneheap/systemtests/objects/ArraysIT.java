@@ -19,6 +19,7 @@ import java.io.OutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.text.MessageFormat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -406,5 +407,15 @@ class ArraysIT extends TwoNodes {
     root.locked(bob, ArraysIT::throughOwnStreams);
     byte[] plain = throughOwnStreams(new byte[10]);
     root.locked(alice, page -> assertThat(page.clone()).isEqualTo(plain));
+  }
+
+  @Test
+  void aFormatReadsAnArrayThatItIsGivenAsAnObject() {
+    share(() -> new Box(new Object[] {"7C", 40}))
+        .locked(
+            bob,
+            box ->
+                assertThat(new MessageFormat("{0} costs {1}").format(box.value))
+                    .isEqualTo("7C costs 40"));
   }
 }
