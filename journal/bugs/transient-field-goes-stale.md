@@ -48,3 +48,12 @@ So a rule that lets the write pass must save something.
 
 The claim is written as a volatile field is, and read as a plain one, so a reader waits for nothing. Under a write lock it would split the block, so there the write is refused.
 The price is a later exception: at the second node's use, or after a restart, when the value has gone. So a field that its class does use, such as a flag or a counter that every node's calls will reach, is refused at its first write.
+
+## A cache whose source changes
+
+A model-run reading of the limits did not accept the comparison with a deserialized copy: one JVM has one object, and one answer.
+A write to a shared object's field now throws if an unlisted cache is worked out from it (`LocalStateIT.aFieldThatACacheIsFilledFromCannotChange`, which had asserted the two answers).
+That also refuses a program that sets the field after sharing, and before any node's first use. Each write costs one more load.
+
+It stays open for a change to another object, such as a list that the cache is made from. Refusing every cache that reads one would fail the right programs whose list never changes.
+`aCacheOfAListThatChangesIsTheSameOnAllNodes_orIsRefused` is expected to fail.

@@ -26,6 +26,7 @@ import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.Woven;
 import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.Set;
 import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Type;
@@ -131,6 +132,12 @@ final class Accessors {
     watched.stream()
         .filter(field -> outline.cachingOf(field.name).isLazy())
         .forEach(field -> lazy.visit(null, field.name));
+    AnnotationVisitor sources = woven.visitArray("cacheSources");
+    for (FieldNode field : watched) {
+      for (String source : outline.sources().getOrDefault(field.name, Set.of())) {
+        sources.visit(null, field.name + " " + source);
+      }
+    }
     AnnotationVisitor names = woven.visitArray("watchedFields");
     for (FieldNode field : watched) {
       names.visit(null, field.name);

@@ -291,7 +291,7 @@ public final class Hierarchy {
       }
       Map<String, Caching> watched = new HashMap<>(transients.watched());
       watched.keySet().removeAll(shared.keySet());
-      return outline.sharing(Map.copyOf(shared), Map.copyOf(watched));
+      return outline.sharing(Map.copyOf(shared), Map.copyOf(watched), transients.sources());
     } finally {
       parsing.remove(name);
     }

@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -21,6 +22,7 @@ import org.objectweb.asm.tree.FieldNode;
  * @param methods access flags, by name and descriptor
  * @param exceptions whether a field is shared, where {@link Transients} or {@link ListedFields} say
  * @param watched the transient fields of which neither says anything, and how each is used
+ * @param sources for each of those that is a cache, the fields that it is worked out from
  */
 public record Outline(
     String name,
@@ -32,7 +34,8 @@ public record Outline(
     Map<String, Integer> methods,
     long checksum,
     Map<String, Boolean> exceptions,
-    Map<String, Caching> watched) {
+    Map<String, Caching> watched,
+    Map<String, Set<String>> sources) {
 
   public static Outline of(byte[] classFile, Reach reach) {
     ClassNode node = new ClassNode();
@@ -48,12 +51,24 @@ public record Outline(
             .collect(Collectors.toMap(each -> each.name + each.desc, each -> each.access)),
         Checksum.of(classFile),
         Map.of(),
+        Map.of(),
         Map.of());
   }
 
-  Outline sharing(Map<String, Boolean> decided, Map<String, Caching> undecided) {
+  Outline sharing(
+      Map<String, Boolean> decided, Map<String, Caching> undecided, Map<String, Set<String>> read) {
     return new Outline(
-        name, superName, interfaces, reach, access, fields, methods, checksum, decided, undecided);
+        name,
+        superName,
+        interfaces,
+        reach,
+        access,
+        fields,
+        methods,
+        checksum,
+        decided,
+        undecided,
+        read);
   }
 
   /** Tells whether this is an interface such as Collection, Map or a library's Multimap. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
@@ -69,13 +70,15 @@ final class Transients {
    * A class's transient fields, apart from those that are known to be caches.
    *
    * @param watched those that may or may not be state, and how each is used
+   * @param sources for each of those, the fields that it is worked out from
    */
-  record Verdict(Set<String> shared, Map<String, Caching> watched) {}
+  record Verdict(
+      Set<String> shared, Map<String, Caching> watched, Map<String, Set<String>> sources) {}
 
   static Verdict in(Outline outline, byte[] classFile, Hierarchy hierarchy) {
     return outline.shareable() && outline.fields().stream().anyMatch(Transients::isTransient)
         ? new Transients(outline, classFile, hierarchy).find()
-        : new Verdict(Set.of(), Map.of());
+        : new Verdict(Set.of(), Map.of(), Map.of());
   }
 
   static boolean isTransient(FieldNode field) {
@@ -92,6 +95,7 @@ final class Transients {
     Set<String> cached = code.fieldsIn(code.stepsFrom(OwnCode::isHashCode), PUTFIELD);
     Set<String> shared = new HashSet<>();
     Map<String, Caching> watched = new HashMap<>();
+    Map<String, Set<String>> sources = new HashMap<>();
     for (FieldNode field : node.fields) {
       boolean isInt = field.desc.equals("I");
       boolean isState =
@@ -104,9 +108,10 @@ final class Transients {
         shared.add(field.name);
       } else if (isTransient(field) && !isCache && !isGenerated(field)) {
         watched.put(field.name, isUnused(field) ? Caching.UNUSED : cachingOf(field));
+        sources.put(field.name, sourcesOf(field));
       }
     }
-    return new Verdict(shared, watched);
+    return new Verdict(shared, watched, sources);
   }
 
   private boolean isUnused(FieldNode field) {
@@ -129,12 +134,19 @@ final class Transients {
     if (fillers.isEmpty() || !fillers.stream().allMatch(each -> worksOut(each, field))) {
       return Caching.NONE;
     }
-    Set<String> sources = new HashSet<>();
-    fillers.forEach(filler -> sources.addAll(fieldsReadBy(stepsOf(filler, true))));
-    node.fields.stream().filter(Transients::isTransient).forEach(each -> sources.remove(each.name));
+    Set<String> sources = sourcesOf(field);
     return isCollection(field) && code.methods().anyMatch(each -> changesBoth(each, field, sources))
         ? Caching.MIRRORED
         : Caching.DERIVED;
+  }
+
+  private Set<String> sourcesOf(FieldNode cache) {
+    Set<String> sources = new TreeSet<>();
+    code.methods()
+        .filter(each -> fillsLazily(each, cache))
+        .forEach(filler -> sources.addAll(fieldsReadBy(stepsOf(filler, true))));
+    node.fields.stream().filter(Transients::isTransient).forEach(each -> sources.remove(each.name));
+    return sources;
   }
 
   private boolean isCollection(FieldNode field) {

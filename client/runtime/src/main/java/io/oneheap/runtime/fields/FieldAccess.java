@@ -82,6 +82,7 @@ public final class FieldAccess {
 
   public static void set(Handle handle, int number, @Nullable Object value) {
     Layout layout = layoutOf(handle);
+    layout.requireUncached(number);
     if (layout.isVolatile(number)) {
       Guard.change(
           handle,

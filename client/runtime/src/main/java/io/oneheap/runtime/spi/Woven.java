@@ -38,4 +38,7 @@ public @interface Woven {
 
   /** Returns the primitives and strings among the {@link #watchedFields} that it never uses. */
   String[] unusedFields() default {};
+
+  /** Returns pairs with a space between: a lazy field, and a field that it is worked out from. */
+  String[] cacheSources() default {};
 }

@@ -27,6 +27,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transient fields and lambdas, of which each node has its own. */
 class LocalStateIT extends TwoNodes {
@@ -274,12 +275,44 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
-  void eachNodeFillsACacheFromTheObjectAsItThenIs() {
+  void aFieldThatACacheIsFilledFromCannotChange() {
     Root<Hold> root = share(Hold::new);
     root.on(alice, Hold::row);
-    root.locked(alice, hold -> hold.seat = "8C");
-    root.locked(alice, hold -> assertThat(hold.row()).isEqualTo("7"));
-    root.locked(bob, hold -> assertThat(hold.row()).isEqualTo("8"));
+    assertRefused(() -> root.locked(bob, hold -> hold.seat = "8C"), "Hold.seat", "= shared");
+    root.locked(bob, hold -> assertThat(hold.row()).isEqualTo("7"));
+  }
+
+  static class Party {
+    final List<String> names = new ArrayList<>(List.of("Ann"));
+    int views;
+    transient String label;
+
+    String label() {
+      if (label == null) {
+        label = String.join(", ", names);
+      }
+      return label + ++views;
+    }
+  }
+
+  @Test
+  void anyOtherFieldOfItsMethodCan() {
+    Root<Party> root = share(Party::new);
+    root.locked(alice, Party::label);
+    root.locked(bob, party -> assertThat(party.label()).isEqualTo("Ann2"));
+  }
+
+  @Test
+  @ExpectedToFail("transient-field-goes-stale: nothing ties a list to a cache of its holder")
+  void aCacheOfAListThatChangesIsTheSameOnAllNodes_orIsRefused() {
+    Root<Party> root = share(Party::new);
+    try {
+      root.locked(alice, Party::label);
+      root.locked(alice, party -> party.names.add("Bob"));
+      root.locked(bob, party -> assertThat(party.label()).isEqualTo("Ann2"));
+    } catch (UnshareableException e) {
+      assertThat(e).hasMessageContaining("Party#label");
+    }
   }
 
   static class Once {
