@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry point of {@code -javaagent:oneheap-agent.jar=packages=com.a,com.b}. */
 public final class Agent {
+  private static final Set<Integer> TESTED_JAVAS = Set.of(17, 21, 25);
+
   private Agent() {}
 
   public static void premain(@Nullable String options, Instrumentation instrumentation)
@@ -40,6 +42,7 @@ public final class Agent {
       OtherAgents.hideOneHeap(instrumentation); // Before any class of hooks loads.
       Lookup insider = insider(instrumentation);
       List<String> jvmOptions = jvmOptions(insider);
+      refuseUntestedJava();
       refuseTraining(jvmOptions);
       Packages packages = Packages.fromAgentOptions(options);
       WovenLibraries libraries = new WovenLibraries();
@@ -76,6 +79,15 @@ public final class Agent {
             "getRuntimeArguments",
             MethodType.methodType(String[].class));
     return List.of(Objects.requireNonNullElse((String[]) arguments.invokeExact(), new String[0]));
+  }
+
+  /** A release can keep a hooked method and add a way round it, which only tests would find. */
+  private static void refuseUntestedJava() {
+    if (!TESTED_JAVAS.contains(Runtime.version().feature())) {
+      throw new HeapSetupException(
+          "The OneHeap agent is not tested on Java %s, where it could miss locks and writes. Use HotSpot 17, 21 or 25."
+              .formatted(Runtime.version()));
+    }
   }
 
   /** The JVM that assembles an AOT cache crashes on a run that this agent has rewritten. */

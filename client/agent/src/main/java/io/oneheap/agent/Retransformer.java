@@ -9,6 +9,7 @@ import io.oneheap.agent.application.NativeWeaver;
 import io.oneheap.agent.classfile.UnweavableException;
 import io.oneheap.agent.jdk.AtomicWeaver;
 import io.oneheap.agent.jdk.Bridge;
+import io.oneheap.agent.jdk.Definitions;
 import io.oneheap.agent.jdk.DeserializationWeaver;
 import io.oneheap.agent.jdk.EnumWeaver;
 import io.oneheap.agent.jdk.FutureWeaver;
@@ -98,6 +99,8 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     Bridge.WEAVE_HIDDEN.set(new HiddenClasses(transformer));
     TaskWeaver.connect();
     FutureWeaver.connect();
+    JdkComparisonWeaver.connectLibraries();
+    Definitions.passMissedTo(type -> weaveMissed(type, transformer));
     instrumentation.addTransformer(transformer);
     instrumentation.setNativeMethodPrefix(transformer, NativeWeaver.PREFIX);
     List<Class<?>> early = transformer.findEarlyClasses();
@@ -146,6 +149,22 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
           "The OneHeap agent cannot weave the classes that were loaded before it ("
               + e
               + "). List its -javaagent before the others.");
+    }
+  }
+
+  /** It takes no lock, since its thread holds one of a class loader. */
+  private void weaveMissed(Class<?> missed, Transformer transformer) {
+    try {
+      transformer.noteEarly(missed);
+      retransform(
+          List.of(missed),
+          (type, classFile) -> transformer.transformEarly(type, classFile, Set.of()));
+    } catch (Throwable e) {
+      System.err.printf(
+          "OneHeap ends this process: it cannot weave %s, whose writes would be lost (%s). A class loader"
+              + " loaded it while serving the agent a class file. Load it earlier.%n",
+          missed.getName(), e);
+      Runtime.getRuntime().halt(1);
     }
   }
 
@@ -283,11 +302,19 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
    * A call that began before the rewriting runs on in the old code, which would not notice that its
    * atomic is shared. Such methods are short and never block, but a function of theirs may.
    */
-  private static void awaitOldCalls(Class<?> atomic) throws InterruptedException {
+  private static void awaitOldCalls(Class<?> atomic) {
+    boolean isInterrupted = false;
     for (Thread thread : JdkInternals.allThreads()) {
       while (isInside(thread, atomic)) {
-        Thread.sleep(1);
+        try {
+          Thread.sleep(1);
+        } catch (InterruptedException e) {
+          isInterrupted = true;
+        }
       }
+    }
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -382,14 +409,20 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   }
 
   private void changeEach(List<Class<?>> types, Change change) throws Throwable {
-    if (changed.containsAll(types)) {
-      return;
+    if (!changed.containsAll(types)) {
+      retransform(types, change);
+      changed.addAll(types);
     }
-    if (changes.isEmpty()) {
-      instrumentation.addTransformer(this, true);
-    }
-    for (Class<?> type : types) {
-      changes.put(type, change);
+  }
+
+  private void retransform(List<Class<?>> types, Change change) throws Throwable {
+    synchronized (changes) {
+      if (changes.isEmpty()) {
+        instrumentation.addTransformer(this, true);
+      }
+      for (Class<?> type : types) {
+        changes.put(type, change);
+      }
     }
     failure = null;
     try {
@@ -397,7 +430,6 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     } catch (ClassFormatError e) {
       throw Objects.requireNonNullElse(failure, e);
     }
-    changed.addAll(types);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.oneheap.agent;
 
+import io.oneheap.HeapSetupException;
 import io.oneheap.agent.classfile.Reach;
 import io.oneheap.agent.classfile.UnweavableException;
 import io.oneheap.agent.jdk.Definitions;
+import io.oneheap.agent.jdk.JdkComparisonWeaver;
 import io.oneheap.agent.jdk.JdkHooks;
 import io.oneheap.agent.jdk.LoaderWeaver;
 import io.oneheap.agent.jdk.SeenClasses;
@@ -61,7 +63,7 @@ final class Transformer implements ClassFileTransformer {
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
     if (given != null && Reach.isNeverWoven(given) && !reflectsForBeans(given)) {
-      return transformReserved(given, redefined, classFile);
+      return transformReserved(module, given, redefined, classFile);
     } else if (redefined != null && early.contains(redefined)) {
       return null; // The retransformer comes next, and weaves it.
     }
@@ -82,12 +84,15 @@ final class Transformer implements ClassFileTransformer {
 
   /** Of the JDK's classes and OneHeap's own, only a few change. */
   private static byte @Nullable [] transformReserved(
-      String name, @Nullable Class<?> redefined, byte[] classFile) {
-    if (redefined == null && !name.startsWith(ProxyWeaver.PREFIX)) {
+      Module module, String name, @Nullable Class<?> redefined, byte[] classFile) {
+    boolean isLibrary = isStandardLibrary(module);
+    if (!isLibrary && redefined == null && !name.startsWith(ProxyWeaver.PREFIX)) {
       return null;
     }
     try {
-      if (redefined == null) {
+      if (isLibrary) {
+        return JdkComparisonWeaver.weaveLibrary(classFile);
+      } else if (redefined == null) {
         return ProxyWeaver.weave(classFile);
       }
       byte[] woven = weaveJdk(redefined, classFile);
@@ -95,6 +100,15 @@ final class Transformer implements ClassFileTransformer {
     } catch (RuntimeException | Error e) {
       return refuse(name, e);
     }
+  }
+
+  /** The agent itself runs on the two modules that are left out. */
+  private static boolean isStandardLibrary(Module module) {
+    String name = module.getName();
+    return name != null
+        && name.startsWith("java.")
+        && !name.equals("java.base")
+        && !name.equals("java.instrument");
   }
 
   /** Says why, and returns a class file that the JVM rejects. */
@@ -161,16 +175,25 @@ final class Transformer implements ClassFileTransformer {
     Set<String> woven = Objects.requireNonNull(seen);
     for (Class<?> type : instrumentation.getAllLoadedClasses()) {
       String name = Type.getInternalName(type);
-      if (!Reach.isNeverWoven(name)
+      if (type.isHidden() && !type.isSynthetic() && installation.packages().contain(type)) {
+        throw new HeapSetupException(
+            "The OneHeap agent cannot weave the hidden class %s, which was defined before it started. List its -javaagent before the others."
+                .formatted(type.getName()));
+      } else if (!Reach.isNeverWoven(name)
           && instrumentation.isModifiableClass(type)
           && !woven.contains(name)) {
-        early.add(type);
-        SeenClasses.add(type.getClassLoader(), name);
-        weaver.noteEarly(name);
+        noteEarly(type);
       }
     }
     seen = null;
     return List.copyOf(early);
+  }
+
+  /** Notes a class that was loaded with no call of this transformer. */
+  void noteEarly(Class<?> type) {
+    early.add(type);
+    SeenClasses.add(type.getClassLoader(), Type.getInternalName(type));
+    weaver.noteEarly(Type.getInternalName(type));
   }
 
   /** Weaves an early class. It throws if a thread would go on using fields in the old code. */

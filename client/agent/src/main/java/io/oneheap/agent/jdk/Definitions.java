@@ -13,7 +13,9 @@ import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Reach;
 import io.oneheap.node.host.StackRoom;
 import java.lang.ref.Reference;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -44,6 +46,8 @@ public final class Definitions {
               + " its writes would be lost. Raise -Xmx, and restart.\n")
           .getBytes(US_ASCII);
 
+  private static volatile @Nullable Consumer<Class<?>> lateWeaver;
+
   private static final class Definition {
     final @Nullable Definition outer;
     boolean awaitsTransformer;
@@ -72,7 +76,15 @@ public final class Definitions {
   /** The JVM calls no transformer for a class that the transformer itself loads. */
   private boolean transforming;
 
+  /** Those of such classes that are yet to be woven. A loader's code may need them. */
+  private final Queue<Class<?>> missed = new ArrayDeque<>(0);
+
   private Definitions() {}
+
+  /** Sets what weaves a loaded class, before any transformer runs. */
+  public static void passMissedTo(Consumer<Class<?>> weaver) {
+    lateWeaver = weaver;
+  }
 
   /** Links the hooks first, since they cannot load classes of their own later. */
   public static void connect() throws ReflectiveOperationException {
@@ -136,6 +148,21 @@ public final class Definitions {
       throw definition.failure; // Unlike a ClassFormatError, this lets a later use load the class.
     } else if (outcome instanceof Class<?> type && definition.hasMissed(type)) {
       haltForUnwovenClass();
+    } else if (!thread.transforming) {
+      thread.weaveMissed();
+    } else if (outcome instanceof Class<?> type
+        && definition.sought == null
+        && !type.isHidden()
+        && !Reach.isNeverWoven(type.getName().replace('.', '/'))) {
+      thread.missed.add(type);
+    }
+  }
+
+  private void weaveMissed() {
+    for (Class<?> type = missed.poll(); type != null; type = missed.poll()) {
+      transforming = true;
+      requireNonNull(lateWeaver).accept(type);
+      transforming = false;
     }
   }
 

@@ -31,6 +31,8 @@ import java.util.function.BiPredicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -44,7 +46,10 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Has {@link Comparisons} decide for the JDK's classes whose job is to compare by identity. */
+/**
+ * Has {@link Comparisons} decide for the JDK: for the classes of {@code java.base} whose job is to
+ * compare by identity, and for the other modules of Java SE.
+ */
 public final class JdkComparisonWeaver {
   /** They keep objects by their identity hashes. */
   private static final List<String> TABLES =
@@ -82,8 +87,32 @@ public final class JdkComparisonWeaver {
     return classes;
   }
 
-  public static void connect() throws ReflectiveOperationException {
+  /** Precedes {@link #weaveLibrary}. */
+  public static void connectLibraries() throws ReflectiveOperationException {
     Bridge.IS_SAME.set((BiPredicate<@Nullable Object, @Nullable Object>) Comparisons::isSame);
+  }
+
+  /** Hooks each {@code ==} in a class of a module such as Swing's. Returns null if it has none. */
+  public static byte @Nullable [] weaveLibrary(byte[] classFile) {
+    ClassNode node = new ClassNode();
+    new ClassReader(classFile).accept(node, 0);
+    int sizeBefore = sizeOf(node);
+    for (MethodNode method : node.methods) {
+      for (AbstractInsnNode step : method.instructions.toArray()) {
+        if (step.getOpcode() == IF_ACMPEQ || step.getOpcode() == IF_ACMPNE) {
+          ask(Bridge.IS_SAME, method, (JumpInsnNode) step);
+        }
+      }
+    }
+    if (sizeOf(node) == sizeBefore) {
+      return null;
+    }
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    node.accept(writer);
+    return writer.toByteArray();
+  }
+
+  public static void connect() throws ReflectiveOperationException {
     Bridge.IS_SAME_KEY.set(
         (BiPredicate<@Nullable Object, @Nullable Object>) Comparisons::isSameKey);
     BiFunction<Reference<?>, Object, Object> referent = WatchedValues::referentFor;

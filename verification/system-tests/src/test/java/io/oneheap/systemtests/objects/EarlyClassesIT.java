@@ -76,6 +76,11 @@ class EarlyClassesIT extends TwoNodes {
   @ParameterizedTest
   @ValueSource(classes = {Unlisted.class, Listed.class, EarlyNative.class})
   void aNativeMethodThatAnEarlierAgentLoadedStopsTheStart(Class<?> earlier) throws IOException {
+    assertThat(refusalAfter(earlier))
+        .contains("native methods of " + earlier.getName(), "before the others");
+  }
+
+  private static String refusalAfter(Class<?> earlier) throws IOException {
     try (Program program =
         Program.java(
             directory,
@@ -86,8 +91,7 @@ class EarlyClassesIT extends TwoNodes {
             "-version")) {
       Outcome outcome = program.finish();
       assertThat(outcome.exitCode()).isOne();
-      assertThat(outcome.err())
-          .contains("native methods of " + earlier.getName(), "before the others");
+      return outcome.err();
     }
   }
 
@@ -103,6 +107,58 @@ class EarlyClassesIT extends TwoNodes {
                 .hasMessageContaining("native methods of " + Unlisted.class.getName());
           }
         });
+  }
+
+  /** An agent that defines a hidden class. */
+  public static final class Hiding {
+    static Class<?> hidden;
+
+    public static void premain(String options) throws Exception {
+      try (InputStream in = Hiding.class.getResourceAsStream("EarlierAgent.class")) {
+        hidden = MethodHandles.lookup().defineHiddenClass(in.readAllBytes(), true).lookupClass();
+      }
+    }
+  }
+
+  @Test
+  void aHiddenClassThatAnEarlierAgentDefinedStopsTheStart() throws IOException {
+    assertThat(refusalAfter(Hiding.class)).contains("EarlierAgent/", "before the others");
+  }
+
+  @Test
+  void aClassThatALoaderLoadsWhileItServesTheAgentIsWoven() throws Exception {
+    TwoVersions.deploy(
+        directory,
+        bob,
+        "Serving",
+        """
+        extends ClassLoader implements java.util.function.Consumer<int[]> {
+          public static class Helper { static int served; static void raise(int[] all) { all[0]++; } }
+          public static class Base { public int count; }
+          public static class Plugin { int of(Base base) { return base.count; } }
+          public java.net.URL getResource(String name) {
+            Helper.served++;
+            return Serving.class.getClassLoader().getResource(name);
+          }
+          public void accept(int[] all) {
+            try (var in = Serving.class.getResourceAsStream("Serving$Plugin.class")) {
+              byte[] file = in.readAllBytes();
+              defineClass(null, file, 0, file.length);
+            } catch (java.io.IOException e) { throw new java.io.UncheckedIOException(e); }
+            if (Helper.served > 0) { Helper.raise(all); }
+          }
+        }
+        """);
+    Root<int[]> root = share(() -> new int[1]);
+    root.locked(
+        bob,
+        all -> {
+          Class<?> loader = TwoVersions.deployed;
+          loader
+              .getMethod("accept", int[].class)
+              .invoke(loader.getConstructor().newInstance(), all);
+        });
+    root.locked(alice, all -> assertThat(all[0]).isOne());
   }
 
   @Test
@@ -147,6 +203,37 @@ class EarlyClassesIT extends TwoNodes {
                 .isInstanceOf(TimeoutException.class);
           }
           assertThat(sharing.get()).isInstanceOf(AtomicReference.class);
+        });
+  }
+
+  @Test
+  void thatWaitOutlastsAnInterrupt_andKeepsIt() {
+    alice.run(
+        heap -> {
+          StringBuffer gate = new StringBuffer();
+          Thread inside = new Thread(new AtomicReference<>(gate)::toString);
+          FutureTask<Boolean> sharing =
+              new FutureTask<>(
+                  () -> {
+                    Thread.currentThread().interrupt();
+                    heap.root("interrupted", AtomicReference::new);
+                    return Thread.interrupted();
+                  });
+          Thread sharer = new Thread(sharing);
+          synchronized (gate) {
+            inside.start();
+            while (inside.getState() != Thread.State.BLOCKED) {
+              Thread.sleep(1);
+            }
+            sharer.start();
+            while (!sharing.isDone()
+                && !List.of(sharer.getStackTrace()).toString().contains("awaitOldCalls")) {
+              Thread.sleep(1);
+            }
+            assertThatThrownBy(() -> sharing.get(1, TimeUnit.SECONDS))
+                .isInstanceOf(TimeoutException.class);
+          }
+          assertThat(sharing.get()).isTrue();
         });
   }
 }

@@ -1,0 +1,8 @@
+# Classes that the JVM never showed to the agent lost their writes (fixed)
+
+- **Found** by a model-run reading of the manual's limits. A class loader's helper raised an element of a shared array, and no other node saw it.
+- **Cause:** the JVM calls no transformer for a class that loads inside one, as when a loader serves the agent a class file. Nor can a hidden class be changed, if an earlier agent has defined it.
+- **Fix:** `Definitions` notes the first kind, and has it woven before the outer definition returns. Its instances cannot be shared, which throws. The second kind ends the JVM at the start, if it is in the named packages.
+- **Left:** an earlier agent's hidden classes and running calls outside those packages, which are that agent's own.
+- **Cost:** one retransformation for each such class.
+- **Tests:** `EarlyClassesIT.aClassThatALoaderLoadsWhileItServesTheAgentIsWoven` and `aHiddenClassThatAnEarlierAgentDefinedStopsTheStart`.
