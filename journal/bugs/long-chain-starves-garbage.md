@@ -1,4 +1,4 @@
-# A long chain across stripes slowed garbage collection until the store filled (fixed, but for a trip at each link)
+# A long chain across stripes slowed garbage collection until the store filled (fixed)
 
 **Found** by an independent, model-run test of the servers.
 
@@ -6,10 +6,15 @@
 
 **Cause:** at each link that crossed stripes, marking waited for one slice to follow it and another to send the next id. A tick has 1 to 24 slices, however little each does.
 
-**Fix:** a stripe follows the ids that it is told at once, and sends on what they lead to. That is charged by the steps that it takes, up to an idle tick's 4,096, and ends for the tick as soon as there is a backlog.
+**First fix:** a stripe follows the ids that it is told at once, and sends on what they lead to. That is charged by the steps that it takes, up to an idle tick's 4,096, and ends for the tick as soon as there is a backlog.
 
-**Test:** `LongChainGarbageTest`. A chain of 20,000 took 3,336 ticks, and now takes under 100.
+That took a chain of 20,000 from 3,336 ticks to under 100. But each link still took a trip over the network, and on a very busy machine the store filled all the same: 225 of 3,665 writes were refused.
 
-**Cost:** up to 0.8 ms more of each 5 ms on a busy stripe, while it follows such a chain.
+**Second fix:** marking too much is safe. A stripe that is following a long chain, and is running out of room, takes all its objects that refer to other stripes as live. The chain's pieces are then marked side by side.
+After two such cycles in a row that free little, the next follows the chain to its end.
 
-**Left:** each crossing still takes one trip over the network, so a store needs room for the garbage of that time. Ending that needs each stripe to publish which foreign ids each of its objects reaches, in new messages. That was not tried.
+**Not tried:** having each stripe publish which foreign ids each of its objects reaches. That is exact, but needs new messages.
+
+**Test:** `LongChainGarbageTest` has one for each fix.
+
+**Cost:** up to 0.8 ms more of each 5 ms on a busy stripe, while it follows such a chain. Garbage that itself refers to another stripe still waits for a cycle that follows the whole chain, so a store needs room for that much of it.

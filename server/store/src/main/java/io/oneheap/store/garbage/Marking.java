@@ -61,6 +61,7 @@ public final class Marking {
 
   private Input values = body.toInput();
   private @Nullable Elsewhere elsewhere;
+  private @Nullable CellWalk crossings;
   private boolean running;
   private boolean outdated = true;
   private long lastRoot;
@@ -94,6 +95,7 @@ public final class Marking {
   public void end() {
     running = false;
     elsewhere = null;
+    crossings = null;
     stack.truncate(0);
     oldBodies.clear();
     body.clear();
@@ -139,6 +141,31 @@ public final class Marking {
    */
   public void keepBucketsOf(long map) {
     push(map);
+  }
+
+  /**
+   * Takes every object that refers to another stripe's as live, so that no chain need be followed
+   * to it. Buckets are left out, since most refer to a map elsewhere.
+   */
+  public void keepCrossings(Elsewhere others) {
+    crossings = new CellWalk(cells, cell -> keepIfCrossing(cell, others));
+  }
+
+  private boolean keepIfCrossing(Cell cell, Elsewhere others) {
+    long id = cell.id();
+    if (cell.mark() >= rootedMark || Ids.isBucket(id) || cell.isLeaf() || !cell.holdsValues()) {
+      return false;
+    }
+    scratch.clear();
+    cell.copy(0, cell.size(), scratch);
+    Body.skip(
+        scratch.toInput(),
+        reference -> {
+          if (others.has(reference)) {
+            keep(id);
+          }
+        });
+    return true;
   }
 
   /** Returns whether an object is here, and known to be live. */
@@ -211,6 +238,9 @@ public final class Marking {
         open(oldBodies.remove().duplicate());
       } else if (lastRoot < NO_MORE_ROOTS) {
         nextRoot();
+      } else if (crossings != null) {
+        crossings = crossings.advance((int) stepsLeft) ? null : crossings;
+        stepsLeft = 0;
       } else {
         return true;
       }

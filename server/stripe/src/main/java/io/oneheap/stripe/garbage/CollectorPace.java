@@ -17,6 +17,12 @@ final class CollectorPace {
   /** A node needs this many cycles to hear of garbage, and for its JVM to let go of it. */
   private static final int CYCLES_TO_LET_GO = 4;
 
+  /** A cycle that has followed this many links one by one has met a long chain. */
+  private static final int LONG_CHAIN_LINKS = 256;
+
+  /** The first may have begun before the garbage was made. */
+  private static final int MAX_VAIN_SHORT_CUTS = 2;
+
   private final GarbageSettings settings;
   private final long capacityBytes;
   private long restedNanos;
@@ -36,6 +42,11 @@ final class CollectorPace {
   private long bytesAtEnd;
   private long heldBytes;
   private long heldUpNanos;
+  private long links;
+  private boolean isCutShort;
+
+  /** The cycles in a row that were cut short, and freed little. */
+  private int vainShortCuts;
 
   /** The cycles in a row that found much to be held by nodes alone, and freed little. */
   private int fruitless;
@@ -107,6 +118,22 @@ final class CollectorPace {
     grownBytes = 0;
     workNanos = 0;
     heldUpNanos = 0;
+    links = 0;
+    isCutShort = false;
+  }
+
+  /**
+   * Counts a link of a chain across stripes. Returns true, once in a cycle, if the store has no
+   * room to wait for the chain's end. If that has not helped lately, the cycle waits all the same.
+   */
+  boolean cutsShortAfterLink(long usedBytes) {
+    boolean cuts =
+        ++links >= LONG_CHAIN_LINKS
+            && !isCutShort
+            && vainShortCuts < MAX_VAIN_SHORT_CUTS
+            && (isNearlyFull(usedBytes) || 2 * grownBytes >= allowedGrowthBytes());
+    isCutShort |= cuts;
+    return cuts;
   }
 
   /** The cycle that has just begun goes on from one that ended the moments before this stamp. */
@@ -149,6 +176,8 @@ final class CollectorPace {
 
   void ended(long usedBytes, long freedBytes, long stillHeldBytes) {
     hasEndedOne = true;
+    boolean isVain = isCutShort && freedBytes < Math.max(LEAST_GAIN_BYTES, grownBytes / 2);
+    vainShortCuts = isVain ? vainShortCuts + 1 : 0;
     restedNanos = 0;
     bytesAtEnd = usedBytes;
     heldBytes = stillHeldBytes;

@@ -172,6 +172,9 @@ public final class GarbageCollector {
     if (promptStepsLeft > 0 && isMarking && marking.advance(steps)) {
       promptStepsLeft -= steps - marking.unusedSteps();
       marks.flushAll();
+      if (pace.cutsShortAfterLink(store.usedBytes())) {
+        marking.keepCrossings(marks);
+      }
     } else {
       promptStepsLeft = 0; // A backlog goes at the pace of the slices.
     }

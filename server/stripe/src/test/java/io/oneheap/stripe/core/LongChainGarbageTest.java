@@ -15,16 +15,11 @@ class LongChainGarbageTest {
   private static final int LINKS = 20_000;
 
   private final TestHeap heap =
-      new TestHeap(2, 1, 1L << 30, ReplicaSettings.DEFAULTS, new GarbageSettings(4096, 0, 0, 0, 0));
+      new TestHeap(2, 1, 16 << 20, ReplicaSettings.DEFAULTS, new GarbageSettings(4096, 0, 0, 0, 0));
 
   @Test
   void aCycleFollowsHundredsOfLinksInEachTick() {
-    List<Edits> shares = List.of(edits().create(1, new Ref(link(0))), edits());
-    for (int n = 0; n < LINKS; n++) {
-      shares.get(n % 2).createWithId(link(n), new Ref(link((n + 1) % LINKS)));
-    }
-    heap.stripe(0).node().save(shares.get(0).createWithId(link(LINKS), "garbage"));
-    heap.stripe(1).node().save(shares.get(1));
+    saveChain(heap.stripe(0).node());
 
     int ticks = 0;
     for (; objectsOn(0) > LINKS / 2 + 1 && ticks < LINKS; ticks++) {
@@ -33,6 +28,33 @@ class LongChainGarbageTest {
 
     assertThat(ticks).isLessThan(LINKS / 200);
     assertThat(objectsOn(0) + objectsOn(1)).isEqualTo(LINKS + 1);
+  }
+
+  @Test
+  void garbageGoesThoughEachLinkTakesATick() {
+    TestNode node = heap.stripe(0).node();
+    heap.holdLinks(true);
+    saveChain(node);
+    node.save(edits().create(2, 0));
+
+    for (int cart = 1; cart <= 4_000; cart++) {
+      long id = link(2 * (LINKS + cart));
+      node.publish(edits().set(Edits.id(2), new Ref(id)).createWithId(id, "x".repeat(5_000)));
+      heap.letOneTripThrough();
+      heap.tick(ServerCore.TICK_NANOS);
+    }
+
+    assertThat(node.heard().stream().filter(line -> line.startsWith("refused")).count()).isZero();
+    assertThat(objectsOn(1)).isEqualTo(LINKS / 2);
+  }
+
+  private void saveChain(TestNode onFirst) {
+    List<Edits> shares = List.of(edits().create(1, new Ref(link(0))), edits());
+    for (int n = 0; n < LINKS; n++) {
+      shares.get(n % 2).createWithId(link(n), new Ref(link((n + 1) % LINKS)));
+    }
+    onFirst.save(shares.get(0).createWithId(link(LINKS), "garbage"));
+    heap.stripe(1).node().save(shares.get(1));
   }
 
   private long objectsOn(int stripe) {

@@ -83,6 +83,15 @@ final class TestHeap {
     settle();
   }
 
+  /** Delivers what the held links have now, and holds what that causes. */
+  void letOneTripThrough() {
+    linksBetweenStripes.forEach(link -> link.hold(false));
+    for (int left = events.size(); left > 0; left--) {
+      events.remove().run();
+    }
+    holdLinks(true);
+  }
+
   /** Lets time pass until something is true. */
   void await(BooleanSupplier condition) {
     for (int ticks = 0; !condition.getAsBoolean(); ticks++) {
