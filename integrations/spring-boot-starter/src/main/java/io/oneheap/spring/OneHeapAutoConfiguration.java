@@ -29,10 +29,14 @@ import org.springframework.core.env.Environment;
 @AutoConfiguration
 @ConditionalOnBooleanProperty(name = "oneheap.enabled", matchIfMissing = true)
 public final class OneHeapAutoConfiguration {
+  @Bean
+  static SettingsHandover oneheapSettingsHandover() {
+    return new SettingsHandover();
+  }
+
   @Bean(destroyMethod = "") // The agent leaves the heap at exit.
   @ConditionalOnMissingBean
-  Heap heap(Environment environment) {
-    nodeSettings(environment).forEach(System::setProperty);
+  Heap heap() {
     return Heap.connect();
   }
 

@@ -1,0 +1,40 @@
+package io.oneheap.spring;
+
+import io.oneheap.HeapSetupException;
+import io.oneheap.SettingsHooks;
+import java.util.List;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.core.PriorityOrdered;
+import org.springframework.core.env.Environment;
+
+/** Gives the node Spring's settings before any bean can call {@code Heap.connect}. */
+final class SettingsHandover
+    implements BeanFactoryPostProcessor, BeanPostProcessor, PriorityOrdered {
+  @Override
+  public void postProcessBeanFactory(ConfigurableListableBeanFactory beans) {
+    OneHeapAutoConfiguration.nodeSettings(
+            beans.getBean(ConfigurableApplicationContext.ENVIRONMENT_BEAN_NAME, Environment.class))
+        .forEach(System::setProperty);
+  }
+
+  @Override
+  public Object postProcessBeforeInitialization(Object bean, String name) {
+    List<String> missed = bean instanceof SettingsHooks node ? node.missedSettings() : List.of();
+    if (!missed.isEmpty()) {
+      throw new HeapSetupException(
+          ("Heap.connect() was called before Spring had read its settings, so this node joined"
+                  + " without Spring's %s. Call it in a bean, or give that as a system property"
+                  + " with -D.")
+              .formatted(String.join(" and ", missed)));
+    }
+    return bean;
+  }
+
+  @Override
+  public int getOrder() {
+    return LOWEST_PRECEDENCE;
+  }
+}
