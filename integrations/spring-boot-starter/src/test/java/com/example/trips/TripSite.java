@@ -16,6 +16,9 @@ import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.web.servlet.ServletRegistrationBean;
 import org.springframework.context.annotation.Bean;
+import org.springframework.http.server.ServerHttpRequest;
+import org.springframework.http.server.ServerHttpResponse;
+import org.springframework.http.server.ServletServerHttpRequest;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.core.session.SessionInformation;
 import org.springframework.security.core.session.SessionRegistry;
@@ -28,6 +31,7 @@ import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.servlet.support.RequestContextUtils;
 import org.springframework.web.socket.TextMessage;
+import org.springframework.web.socket.WebSocketHandler;
 import org.springframework.web.socket.WebSocketSession;
 import org.springframework.web.socket.config.annotation.EnableWebSocket;
 import org.springframework.web.socket.config.annotation.WebSocketConfigurer;
@@ -101,6 +105,26 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
           }
         };
     registry.addHandler(echo, "/echo").addInterceptors(new HttpSessionHandshakeInterceptor());
+    registry
+        .addHandler(echo, "/pass")
+        .addInterceptors(
+            new HttpSessionHandshakeInterceptor() {
+              @Override
+              public boolean beforeHandshake(
+                  ServerHttpRequest request,
+                  ServerHttpResponse response,
+                  WebSocketHandler handler,
+                  Map<String, Object> attributes) {
+                Trip.train(((ServletServerHttpRequest) request).getServletRequest().getSession())
+                    .free--;
+                return true;
+              }
+            })
+        .setHandshakeHandler(
+            (request, response, handler, attributes) -> {
+              pause(((ServletServerHttpRequest) request).getServletRequest().getParameter("gate"));
+              return false;
+            });
   }
 
   @Bean

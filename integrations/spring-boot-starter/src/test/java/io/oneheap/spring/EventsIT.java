@@ -58,6 +58,12 @@ class EventsIT extends OnTripSite {
     assertThat(end).isCompletedExceptionally();
   }
 
+  /** Jetty opens a socket without asking the request. */
+  @Test
+  void aHandshakeSavesBeforeTheContainerOpensItsSocket() {
+    assertThat(savedDuring("/pass")).isEqualTo("9 ");
+  }
+
   private CompletableFuture<?> listen(List<String> events) {
     Stream<String> lines =
         user.send(user.request(a, "/feed/open"), BodyHandlers.ofLines()).join().body();

@@ -64,6 +64,7 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
               throw refusal(name, value);
             }
           });
+      exchange.prepareResponse(); // Jetty opens the socket even if a later save fails.
     }
     return true;
   }
