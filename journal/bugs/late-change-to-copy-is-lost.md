@@ -1,4 +1,4 @@
-# A change to a copy was lost once its request had ended (fixed by a rule)
+# A change to a copy was lost once its request had ended (partly fixed)
 
 [Attributes are shared or refused](../decisions/rule-share-or-refuse.md) has the fix, and what is left. This page has the earlier attempts, and the tests of that time.
 
@@ -49,5 +49,15 @@ The last two could be mended. The first four come from the design. One write doe
 is looking again, and cannot refuse. Refusing only writes to objects that are known to be outdated keeps the first failure, and misses those that the node has not yet heard of.
 Those faults are commoner than the loss, so the barrier was removed. `CopiesIT.anObjectOfTheNodes…`, `aWorkersFirstWrite…` and `aWorkerMayChange…` keep such programs working.
 
-**No fix is left to try.** A write that returns with no hook cannot be refused or saved before a crash, and a hook on each write broke the programs above.
+A write that returns with no hook cannot be refused or saved before a crash, and a hook on each write broke the programs above.
 A barrier only under shared locks misses these writes, which take none. Merging an outdated object's change into the newer copy would invent a state: two threads that each add one to a count both write the same number.
+
+## A write to an outdated object throws
+
+The hooks that tie a copy to a block see these writes too. `CopyWatcher` now throws at one if the session has a newer version of that copy.
+The catalog's object stays writable, since the refusal covers only objects that the node unpacked, and writes by a task of a request that had the attribute.
+
+- **Cost:** each write to a copy looks up the thread's request. One after the response also reads the stored copy's version.
+- **Tests:** `CopiesIT.aChangeInPlaceAfterTheResponseIsRefusedIfTheObjectIsOutdated`, which replaces a test that asserted the loss, and `soIsOneByAThreadThatWorksForNoRequest`.
+- **Left:** a write that races with another node's request, or with a crash. Refusing every write outside a request would end "get, change, `setAttribute`", which the manual teaches.
+  `oneThatRacesWithAnotherNodesRequestIsSavedOrRefused` is expected to fail.

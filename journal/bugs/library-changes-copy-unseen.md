@@ -42,3 +42,7 @@ That would tax every write in the JVM for the sake of attributes that can be sha
 ## Also found in the earlier fix
 
 A method that the hooks take past 64 KB loses them in silence. Refusing it would stop large pages that work today, so the limit names it.
+
+## Still open
+
+`HandedCopiesIT.aChangeThroughWhatTheJdkHasKeptIsSavedWithItsBlock` demands the whole batch, and is expected to fail. It replaces a test that asserted the split. No new fix was built.

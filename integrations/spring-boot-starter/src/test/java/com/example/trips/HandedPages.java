@@ -260,6 +260,11 @@ class HandedPages {
           train.free--;
           if (how.equals("kept")) {
             kept.put(new int[] {7});
+          } else if (how.equals("raced")) {
+            IntBuffer handed = IntBuffer.wrap(parts.numbers);
+            Runnable write = () -> parts.numbers[1] = 1;
+            CompletableFuture.runAsync(write, work -> new Thread(work).start()).join();
+            handed.put(new int[] {7});
           } else {
             new LinkedBlockingQueue<>(List.of("c")).drainTo(parts.list);
             throw new IllegalStateException("The card was declined");
@@ -297,6 +302,23 @@ class HandedPages {
         });
     read.acquireUninterruptibly();
     parts.list.add("c");
+  }
+
+  @GetMapping("/handed/addLate")
+  void addLate(HttpSession session, String gate) {
+    Trip trip = Trip.of(session);
+    hand(
+        gate,
+        () -> {
+          pause(gate);
+          trip.seats.append("9Z");
+        });
+  }
+
+  @GetMapping("/handed/addAndHold")
+  void addAndHold(HttpSession session, String gate) {
+    Trip.of(session).seats.append("2B");
+    pause(gate);
   }
 
   @GetMapping("/handed/free")

@@ -12,6 +12,7 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two releases of an application, side by side. */
 @Timeout(180)
@@ -35,6 +36,48 @@ class DeployIT {
         }
       }
       """;
+
+  private static final String TICKETS =
+      """
+      package com.example.trips;
+
+      import jakarta.servlet.http.HttpSession;
+      import org.springframework.web.bind.annotation.*;
+
+      @RestController
+      class Fares {
+        static class Ticket implements java.io.Serializable { int uses; %s }
+
+        @GetMapping("/ticket")
+        static String ticket(HttpSession session, String meal) {
+          if (Trip.of(session).extra == null) {
+            Trip.of(session).extra = new Ticket();
+          }
+          Ticket ticket = (Ticket) Trip.of(session).extra;
+          return %s;
+        }
+      }
+      """;
+
+  @Test
+  @ExpectedToFail("old-node-strips-part-of-copy")
+  void aPartOfACopyThatAnOldNodeSharesKeepsItsNewFields(@TempDir Path directory)
+      throws IOException {
+    String sharing =
+        TICKETS.formatted("", "\"\" + io.oneheap.Heap.connect().root(\"sold\", () -> ticket).uses");
+    String withMeal =
+        TICKETS.formatted("String meal;", "meal == null ? ticket.meal : (ticket.meal = meal)");
+    try (LocalCluster servers =
+            LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
+        SiteNode old = launch(servers, directory.resolve("old"), sharing);
+        SiteNode next = launch(servers, directory.resolve("next"), withMeal)) {
+      Client user = new Client();
+      user.get(next.awaitServing(), "/begin");
+      user.get(next, "/ticket?meal=soup");
+      user.visit(old.awaitServing(), "/ticket");
+      assertThat(user.get(next, "/ticket")).isEqualTo("soup");
+    }
+  }
 
   @Test
   void anonymousClassesThatSwapPlacesAreRefusedInACopy(@TempDir Path directory) throws IOException {

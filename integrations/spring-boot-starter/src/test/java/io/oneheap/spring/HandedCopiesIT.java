@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A block's change to a copy is saved with that block or not at all, whoever handed it over. */
 class HandedCopiesIT extends OnTripSite {
@@ -54,11 +55,22 @@ class HandedCopiesIT extends OnTripSite {
     assertThat(savedAroundCall("throw", 500)).containsOnly("10 0[2, 1][a, b]{k=v}0 0");
   }
 
-  /** A limit: the block hands nothing over, and the JDK writes with no hook. */
   @Test
-  void aChangeThroughWhatTheJdkHasKeptIsSavedAfterItsBlock() {
-    assertThat(savedAroundCall("kept", 200))
-        .containsExactly("9 0[2, 1][a, b]{k=v}0 0", "9 0[7, 1][a, b]{k=v}0 0");
+  @ExpectedToFail("library-changes-copy-unseen")
+  void aChangeThroughWhatTheJdkHasKeptIsSavedWithItsBlock() {
+    assertThat(savedAroundCall("kept", 200)).containsOnly("9 0[7, 1][a, b]{k=v}0 0");
+  }
+
+  @Test
+  @ExpectedToFail("library-write-counts-as-anothers")
+  void soIsTheJdksChangeToAnObjectThatAnotherThreadHasJustWritten() {
+    assertThat(savedAroundCall("raced", 200)).containsOnly("9 0[7, 1][a, b]{k=v}0 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kept", "raced"})
+  void suchAChangeIsSavedWithTheResponseAtTheLatest(String how) {
+    assertThat(savedAroundCall(how, 200)).endsWith("9 0[7, 1][a, b]{k=v}0 0");
   }
 
   /** Returns what is saved after the block, and after the response. */

@@ -81,7 +81,7 @@ final class BlockCopies {
   }
 
   /** The locks that a request keeps for its whole dispatch make no block. */
-  private boolean isInBlock() {
+  boolean isInBlock() {
     int locks = hooks.situation().locks();
     Visit visit = locks == 0 ? null : visits.current();
     return locks > (visit == null ? 0 : visit.requestsLocks());

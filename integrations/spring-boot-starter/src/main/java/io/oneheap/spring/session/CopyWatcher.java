@@ -1,6 +1,7 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.FrameworkHooks.Watcher;
+import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.Watch;
 import io.oneheap.spring.session.Loan.Graph;
 import io.oneheap.spring.stored.StoredSession;
@@ -13,6 +14,7 @@ final class CopyWatcher implements Watcher {
   final Store store;
   final StoredSession session;
   final Origin origin;
+  private final Watcher unpacked = new Unpacked();
   private volatile WeakReference<@Nullable Loan> loan = new WeakReference<>(null);
 
   private CopyWatcher(Store store, StoredSession session, Origin origin) {
@@ -31,7 +33,12 @@ final class CopyWatcher implements Watcher {
     if (!first.equals(watcher.loan()) || first.watched != graph) {
       watcher.loan = new WeakReference<>(first);
       first.watched = graph;
-      graph.watch().leadingToChange().forEach(object -> store.hooks().watchWrites(object, watcher));
+      Watcher forNew = known == null && first.isUnpacked ? watcher.unpacked : watcher;
+      for (Object object : graph.watch().leadingToChange()) {
+        if (!watcher.unpacked.equals(store.hooks().watcherOf(object))) {
+          store.hooks().watchWrites(object, forNew);
+        }
+      }
     }
   }
 
@@ -49,7 +56,18 @@ final class CopyWatcher implements Watcher {
 
   @Override
   public void writing(Object object, @Nullable Object stored) {
+    writing(object, stored, false);
+  }
+
+  private void writing(Object object, @Nullable Object stored, boolean isUnpacked) {
     if (!store.hooks().isShared(object)) {
+      if (wouldBeLost(object, isUnpacked)) {
+        throw new ConcurrentModificationException(
+            ("This %s is part of a copied session attribute, which another request has changed"
+                    + " since. Get the attribute again, and change it in"
+                    + " OneHeapSessionRepository.withLock.")
+                .formatted(object.getClass().getTypeName()));
+      }
       store.visits().blocks().writing(this, object);
       Loan now = loan();
       if (stored != null && now != null) {
@@ -62,6 +80,50 @@ final class CopyWatcher implements Watcher {
   public void handing(Object object) {
     if (!store.hooks().isShared(object)) {
       store.visits().blocks().handing(this, object);
+    }
+  }
+
+  /**
+   * Tells whether no save could take or refuse a write. An object that the program made may be its
+   * own too, such as a product in a catalog. So that counts only in a task of a request that had
+   * it.
+   */
+  private boolean wouldBeLost(Object object, boolean isUnpacked) {
+    Visit visit = store.visits().workedFor();
+    Copies copies = visit == null ? null : visit.copiesOf(session);
+    boolean wasLent = copies != null && copies.has(loan());
+    return (visit != null && wasLent ? !visit.isOpen() : isUnpacked)
+        && !Copier.isSecuritys(
+            object) // A task may change its inherited context, to run as another.
+        && !store.visits().blocks().isInBlock()
+        && !store.hooks().situation().isInMoment()
+        && store.hooks().isServed()
+        && store.hooks().ownReads(this::isOutdated);
+  }
+
+  private boolean isOutdated() {
+    // Only under the lock is that sure: this node may be saving these very objects.
+    return !origin.isCurrent()
+        && store
+            .locks()
+            .ifFree(
+                session,
+                () -> {
+                  OneHeapSession view = origin.isCurrent() ? null : store.view(session, null);
+                  return view != null && view.copies().isInSession(origin);
+                });
+  }
+
+  /** Watches the objects that the node has made from the stored copy. */
+  private final class Unpacked implements Watcher {
+    @Override
+    public void writing(Object object, @Nullable Object stored) {
+      CopyWatcher.this.writing(object, stored, true);
+    }
+
+    @Override
+    public void handing(Object object) {
+      CopyWatcher.this.handing(object);
     }
   }
 

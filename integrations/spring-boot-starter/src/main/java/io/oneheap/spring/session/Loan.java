@@ -21,6 +21,9 @@ final class Loan {
   /** The graph that {@link CopyWatcher} has last been given. */
   volatile @Nullable Graph watched;
 
+  /** Whether the node made its first objects, and not the program. */
+  volatile boolean isUnpacked;
+
   /** The later request that has taken it over, until that leaves it in turn. */
   volatile @Nullable Copies heir;
 
@@ -68,6 +71,7 @@ final class Loan {
         graph.loans().add(new Loan(pairs[i + 1], origin, graph, store.hooks()));
       }
     }
+    graph.loans().forEach(loan -> loan.isUnpacked = true);
     return graph.loans().stream().filter(it -> it.origin.copy.equals(copy)).findAny().orElseThrow();
   }
 
