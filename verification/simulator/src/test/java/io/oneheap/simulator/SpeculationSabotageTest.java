@@ -66,13 +66,18 @@ class SpeculationSabotageTest {
   }
 
   @Test
-  void unlessItsReadsAreReservedAWriterGetsInBeforeTheOutcome() {
+  void unlessItsReadsAreReservedAWriterGetsInBeforeTheOutcome() throws ClassNotFoundException {
+    var earlierNode =
+        new Sabotage.Cut(
+            "node.engine.delegation.Speculations", "send", "isOnlyReadElsewhere", false);
     var cut =
         new Sabotage.Cut(
             "stripe.commit.BatchLogger", "logPart", "withReads", new Sabotage.Argument(0));
     String story = "whatItHasOnlyReadOnAnotherStripeStaysUntilTheOutcome";
+    new Sabotage(earlierNode).play(StripeSpeculationScenariosTest.class, story);
 
-    assertThatThrownBy(() -> new Sabotage(cut).play(StripeSpeculationScenariosTest.class, story))
+    assertThatThrownBy(
+            () -> new Sabotage(earlierNode, cut).play(StripeSpeculationScenariosTest.class, story))
         .hasMessageContaining("is done");
   }
 

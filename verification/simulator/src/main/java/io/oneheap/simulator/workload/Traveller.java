@@ -181,6 +181,14 @@ public final class Traveller extends Worker {
     return seen.subList(TIPS + 1, seen.size());
   }
 
+  /** Changes a cart alone, and leaves it as it was. */
+  public void rewrite(long cart) {
+    begin(null);
+    steps.add(() -> calls.acquire(strand, node.handle(cart), Mode.WRITE));
+    read(strand, cart, version -> set(cart, NOTE, requireNonNull(version.get(NOTE)), false));
+    release(cart);
+  }
+
   public void tip(long cart) {
     begin(null);
     steps.add(() -> calls.acquire(strand, node.handle(cart), Mode.WRITE));

@@ -232,6 +232,8 @@ public final class Speculations {
     for (SpeculatedObject object : run.objects) {
       if (!object.isWhole && !isBeside(run, object.handle)) {
         return false; // One of them has moved since the run.
+      } else if (isOnlyReadElsewhere(strand, run, object)) {
+        return false;
       }
       stripes |= object.creation == Creation.SAVED ? memberships.of(object.handle.id()).bit() : 0;
       if (object.isKnown) { // The thread may have made or written it, and never read it.
@@ -266,6 +268,17 @@ public final class Speculations {
     strand.dependencies = before;
     run.sentAtMicros = strand.holds.count() > 0 ? memberships.nowMicros() : 0;
     return true;
+  }
+
+  /**
+   * Another stripe would have to keep such an object unchanged until the lock's stripe decides, and
+   * so for as long as that is down. A shipped section reserves only what it writes.
+   */
+  private boolean isOnlyReadElsewhere(Strand strand, Speculation run, SpeculatedObject object) {
+    return !isBeside(run, object.handle)
+        && object.creation == Creation.SAVED
+        && !object.isWritten()
+        && strand.drafts.get(object.handle) == null;
   }
 
   /** The writes to single slots have no overlay, and one of the thread's locks may cover them. */
