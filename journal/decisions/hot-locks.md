@@ -50,7 +50,7 @@ So twice Hazelcast is missed, and so is 80% with 1% in place.
 
 ## What is left
 
-- One call's conflict refuses its whole run, which declines all its calls. On several stripes they now come back after random pauses, so that few take the lock with it. That was run only in the simulator.
+- One call's conflict refuses its whole run, which declines all its calls. On several stripes they now come back after random pauses, so that few take the lock with it. That was run only in the simulator. The holder has [since learnt to find that call](../bugs/one-conflict-fails-whole-run.md).
 - Each move of a busy lock costs about a second on a slow network, and each caller that gives up makes one.
 - A holder could keep a recalled lock for a few saves while calls flow. On paper that gives `--in-place 1` about 70%.
 - Refusals during a check-in count towards a rest, so busy locks ship for 4 s after a failover, and crowded ones for longer.

@@ -2,6 +2,7 @@ package io.oneheap.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.engine.delegation.Run;
@@ -16,7 +17,9 @@ import io.oneheap.protocol.Premises;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +34,23 @@ final class SeatRush {
   private static final int FREE = 0;
   private static final int MAX_RUNS = 16;
 
+  /** The slot of a cart in which steps conflict. */
+  private static final int NOTE = 1;
+
   int stepsDone;
 
   boolean speculates = true;
+  boolean delegates;
+
+  /**
+   * Whether each buyer reads the map ahead of its lock, so that the stripe must check each call.
+   */
+  boolean readsFirst;
+
+  /** This many of the next steps overwrite a change that they have missed. */
+  int conflictsToCome;
+
+  int stepsRefused;
 
   /** One section in this many must run in place, or with 0 none. */
   int inPlaceOneIn;
@@ -44,10 +61,15 @@ final class SeatRush {
   long bodyNanos;
 
   private final Simulation sim;
+  private final List<SimulatedNode> nodes;
   private final List<Buyer> buyers = new ArrayList<>();
   private long lastSerial = 1000;
   private final long map = Ids.of(++lastSerial, 0);
   private final long seats = Ids.of(++lastSerial, 0);
+
+  /** Where a conflicting step has run. The threads that follow it in the lock may fail with it. */
+  private final Set<SimulatedNode> conflicted = new HashSet<>();
+
   private boolean isOver;
   private boolean spoilsNext;
 
@@ -56,8 +78,7 @@ final class SeatRush {
 
   SeatRush(Simulation sim, int nodeCount, int threads) {
     this.sim = sim;
-    List<SimulatedNode> nodes =
-        IntStream.range(0, nodeCount).mapToObj(i -> sim.node("n" + i)).toList();
+    nodes = IntStream.range(0, nodeCount).mapToObj(i -> sim.node("n" + i)).toList();
     sim.await("the nodes", () -> nodes.stream().allMatch(SimulatedNode::hasLease));
     for (SimulatedNode node : nodes) {
       new Buyer(node).serve(null);
@@ -66,7 +87,7 @@ final class SeatRush {
       }
     }
     buyers.get(0).create(map, seats, Slots.values(SEATS, seat -> FREE));
-    buyers.forEach(buyer -> buyer.create(buyer.session, buyer.cart, Slots.of(-1)));
+    buyers.forEach(buyer -> buyer.create(buyer.session, buyer.cart, Slots.of(-1, 0)));
     awaitBuyers();
   }
 
@@ -105,7 +126,7 @@ final class SeatRush {
   }
 
   /** What a section is given. With a {@code seat} in its cart, the buyer frees that. */
-  private record Order(int buyer, long cart, int seat) {}
+  private record Order(int buyer, long cart, int seat, boolean conflicts) {}
 
   private final class Buyer extends TillWorker {
     final int number = buyers.size() + 1;
@@ -114,6 +135,11 @@ final class SeatRush {
     private final SimulatedNode home;
     private final List<Object> kept = new ArrayList<>();
     private @Nullable Run serving;
+
+    /** Whether it has served a call that may fail its run, and has yet to meet that failure. */
+    private boolean hasSpoiledRun;
+
+    private boolean mustBeRefused;
 
     Buyer(SimulatedNode node) {
       super(sim, node, sim.tills);
@@ -150,9 +176,26 @@ final class SeatRush {
       lock(strand, session);
       get(strand, cart, 0, unused -> {});
       get(strand, session, 0, revision -> set(strand, session, 0, revision + 1));
-      Order order = new Order(number, cart, (int) world.between(0, SEATS - 1));
+      if (readsFirst) {
+        get(strand, map, 0, unused -> {});
+      }
+      mustBeRefused = conflictsToCome > 0;
+      if (mustBeRefused) {
+        conflictsToCome--;
+        conflicted.add(home);
+        awaitChangeUnderAnotherLock();
+      }
+      Order order = new Order(number, cart, (int) world.between(0, SEATS - 1), mustBeRefused);
       if (inPlaceOneIn > 0 && world.oneIn(inPlaceOneIn)) {
         locked(strand, order);
+      } else if (delegates) {
+        await(
+            () -> core.call(strand, home.handle(map), parcelOf(order)),
+            answer -> {
+              if (answer.length == 0) {
+                locked(strand, order);
+              }
+            });
       } else {
         run(() -> attempt(order, speculates ? MAX_RUNS : 0));
       }
@@ -161,11 +204,36 @@ final class SeatRush {
       run(this::goOn);
     }
 
+    private void awaitChangeUnderAnotherLock() {
+      Buyer other = new Buyer(nodes.get((nodes.indexOf(home) + 1) % nodes.size()));
+      boolean[] isSaved = {false};
+      run(
+          () -> {
+            other.lock(other.strand, cart);
+            other.run(
+                () ->
+                    other.get(
+                        other.strand,
+                        cart,
+                        NOTE,
+                        note -> other.set(other.strand, cart, NOTE, note + 1)));
+            other.unlock(other.strand, cart);
+            other.run(() -> isSaved[0] = true);
+            other.run(steps::wake);
+          });
+      steps.add(() -> isSaved[0]);
+    }
+
+    private Object[] parcelOf(Order order) {
+      return new Object[] {
+        "step", order.buyer, home.handle(order.cart), order.seat, order.conflicts
+      };
+    }
+
     private void attempt(Order order, int runsLeft) {
       Handle lock = home.handle(map);
       if (runsLeft == 0 || !core.speculations.arePromising(strand, lock)) {
-        Object[] parcel = {"step", order.buyer, home.handle(order.cart), order.seat};
-        offer(map, parcel, answer -> {}, () -> locked(strand, order));
+        offer(map, parcelOf(order), answer -> {}, () -> locked(strand, order));
         return;
       }
       Speculation run =
@@ -189,7 +257,13 @@ final class SeatRush {
     }
 
     private void section(Strand runner, Order order) {
+      if (order.conflicts) {
+        get(runner, order.cart, NOTE, unused -> set(runner, order.cart, NOTE, 0));
+      }
       get(runner, map, 0, revision -> set(runner, map, 0, revision + 1));
+      if (delegates) {
+        return; // The holder would fetch each cart while all other calls wait.
+      }
       get(
           runner,
           order.cart,
@@ -274,7 +348,12 @@ final class SeatRush {
       steps.add(() -> world.nowNanos() >= dueNanos);
       locked(
           run.strand(),
-          new Order((Integer) parcel[1], ((Handle) parcel[2]).id(), (Integer) parcel[3]));
+          new Order(
+              (Integer) parcel[1],
+              ((Handle) parcel[2]).id(),
+              (Integer) parcel[3],
+              (Boolean) parcel[4]));
+      hasSpoiledRun |= parcel[1].equals(spoiler) || (Boolean) parcel[4];
       if (parcel[1].equals(spoiler)) { // As if its caller had missed every change to the map.
         run.strand()
             .reads
@@ -289,11 +368,21 @@ final class SeatRush {
     @Override
     public void failed(HeapException failure, long sinceNanos) {
       Run run = serving;
-      if (run == null) {
+      if (!(failure instanceof BatchRefusedException
+          && (hasSpoiledRun || conflicted.contains(home)))) {
         throw failure;
+      } else if (run != null) {
+        hasSpoiledRun = false;
+        run.undo(); // The run before it was refused.
+        serveAll(run);
+      } else if (strand.holds(home.handle(map))) {
+        unlock(strand, map);
+      } else if (strand.holds(home.handle(session))) {
+        unlock(strand, session); // A failed section's every release throws.
+      } else {
+        stepsRefused += mustBeRefused ? 1 : 0;
+        goOn();
       }
-      run.undo(); // The run before it was refused.
-      serveAll(run);
     }
   }
 }

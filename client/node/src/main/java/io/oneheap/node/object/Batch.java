@@ -57,6 +57,9 @@ public final class Batch {
   /** Whether its stripe has refused it as one to send again. */
   public boolean isTurnedAway;
 
+  /** Whether a stripe has refused it for a change that its writer never saw. */
+  public boolean hasConflicted;
+
   /** When it was published, by the node's count of changes. */
   public long publishedAt;
 

@@ -9,6 +9,7 @@ import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Creation;
+import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.section.Failures;
@@ -225,6 +226,16 @@ public final class Batches {
 
   private static int homeOf(long stripes) {
     return Long.bitCount(stripes) == 1 ? Long.numberOfTrailingZeros(stripes) : Batch.SEVERAL;
+  }
+
+  /** Sends a batch on which nothing is to depend. Returns it, or null if it has not left. */
+  public @Nullable Batch publishAlone(@Nullable EncodedBatch encoded) {
+    if (encoded == null || publish(encoded) != null) {
+      return null;
+    }
+    Batch batch = encoded.strand.dependencies.newestUnsettled();
+    encoded.strand.dependencies = Dependencies.NONE;
+    return batch;
   }
 
   /** Sends a batch, on which its strand then depends, or returns why not. */

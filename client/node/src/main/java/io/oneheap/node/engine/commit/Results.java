@@ -107,6 +107,7 @@ public final class Results {
   }
 
   Supplier<HeapException> explain(Batch batch, Share share, Refusal reason) {
+    batch.hasConflicted |= reason == Refusal.CONFLICT;
     if (reason == Refusal.STORE_FULL) {
       for (Membership stripe : memberships.all()) {
         if (memberships.isStriped() && !stripe.link.hasActive()) {

@@ -166,9 +166,10 @@ public final class CallCheck {
    * Returns a write of a run that would replace an unsaved change which its caller never saw, or
    * null. It adds to {@code unseen} what the stripe must check.
    */
-  ServedWrites.@Nullable Write check(Strand run, Collection<Unseen> unseen) {
-    unseen.addAll(run.reads.servedWrites.unseen);
-    for (ServedWrites.Write write : run.reads.servedWrites.all()) {
+  public ServedWrites.@Nullable Write check(
+      Strand run, ServedWrites served, Collection<Unseen> unseen) {
+    unseen.addAll(served.unseen);
+    for (ServedWrites.Write write : served.all()) {
       Handle handle = write.handle();
       List<Long> locks = new ArrayList<>(HeldLock.ids(run.holds.writeLocks(), lock -> true));
       locks.addAll(write.locks());

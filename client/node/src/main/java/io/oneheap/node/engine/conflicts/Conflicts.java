@@ -63,7 +63,9 @@ public final class Conflicts {
       }
     }
     ServedWrites.Write served =
-        strand.reads.servedWrites.isEmpty() ? null : calls.check(strand, unseen);
+        strand.reads.servedWrites.isEmpty()
+            ? null
+            : calls.check(strand, strand.reads.servedWrites, unseen);
     return served == null
         ? null
         : Failures.conflict(

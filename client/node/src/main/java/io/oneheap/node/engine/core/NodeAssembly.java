@@ -20,6 +20,7 @@ import io.oneheap.node.engine.delegation.CallExecutors;
 import io.oneheap.node.engine.delegation.CallNeeds;
 import io.oneheap.node.engine.delegation.Calls;
 import io.oneheap.node.engine.delegation.CarriedDrafts;
+import io.oneheap.node.engine.delegation.DoubtfulCalls;
 import io.oneheap.node.engine.delegation.InnerLocks;
 import io.oneheap.node.engine.delegation.NewObjects;
 import io.oneheap.node.engine.delegation.Offers;
@@ -143,7 +144,7 @@ final class NodeAssembly {
     objects = newObjectAccess();
     innerLocks = new InnerLocks(checks, locks, sections, clock);
     CallNeeds needs = new CallNeeds(memberships, cache, copies);
-    executors = newExecutors(dependents, needs);
+    executors = newExecutors(dependents, needs, callCheck);
     calls =
         new Calls(
             memberships,
@@ -194,16 +195,35 @@ final class NodeAssembly {
         draftWaits);
   }
 
-  private CallExecutors newExecutors(Dependents dependents, CallNeeds needs) {
+  private CallExecutors newExecutors(Dependents dependents, CallNeeds needs, CallCheck callCheck) {
     CarriedDrafts carried = new CarriedDrafts(cache, copies, objects);
     RunBatches runs =
         new RunBatches(
-            checks, batches, drafting, taskOrder, dependents, changes, carried, innerLocks);
+            checks,
+            batches,
+            drafting,
+            taskOrder,
+            dependents,
+            changes,
+            carried,
+            innerLocks,
+            callCheck);
     SetAsideCalls setAside =
         new SetAsideCalls(this::newStrand, checks, locks, sections, objects, drafting);
+    DoubtfulCalls doubtful = new DoubtfulCalls(this::newStrand, memberships, batches);
     BroughtCopies brought = new BroughtCopies(cache, copies, this::letGo);
     return new CallExecutors(
-        memberships, checks, cache, grants, sections, runs, setAside, brought, needs, clock);
+        memberships,
+        checks,
+        cache,
+        grants,
+        sections,
+        runs,
+        setAside,
+        doubtful,
+        brought,
+        needs,
+        clock);
   }
 
   private static Membership membership(

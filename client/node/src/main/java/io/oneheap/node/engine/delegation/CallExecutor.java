@@ -11,6 +11,7 @@ import io.oneheap.node.section.SectionChecks;
 import io.oneheap.node.section.ShippedBody;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Premises.Unseen;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Function;
@@ -35,6 +36,9 @@ final class CallExecutor {
    * for a round trip and a save, in which a run would serve hundreds.
    */
   private static final int PATIENCE_TICKS = 2;
+
+  /** After a conflict, calls are checked one by one for this long. */
+  private static final long WARY_NANOS = 2_000_000_000;
 
   private record Unsettled(Batch batch, Run run) {}
 
@@ -62,6 +66,7 @@ final class CallExecutor {
   private boolean wasRecalled;
   private int ticksBehindThreads;
   private long runBeganNanos;
+  private long waryUntilNanos;
 
   // Which of the lists in CallExecutors it is in.
   boolean isDue;
@@ -78,6 +83,7 @@ final class CallExecutor {
     this.runs = runs;
     this.sections = sections;
     this.executors = executors;
+    this.waryUntilNanos = executors.nowNanos();
     this.strand = newStrand.apply(this::wake);
     strand.waiter.servesCalls = true;
     this.queue = new CallQueue(needs, newStrand.apply(() -> executors.due(this)));
@@ -149,6 +155,7 @@ final class CallExecutor {
     runBeganNanos = ended == null ? nowNanos : runBeganNanos;
     Run run =
         new Run(this, strand, target, calls, ended, runs, executors.memberships, executors.clock);
+    run.isWary = nowNanos - waryUntilNanos < 0;
     ended = null;
     worker = thread;
     lentCallNanos = calls.get(0).arrivedNanos;
@@ -171,6 +178,15 @@ final class CallExecutor {
     } else {
       Replies.sendBack(call, why);
     }
+  }
+
+  void doubt(Handle target, ServedCall call, List<Unseen> doubts) {
+    executors.doubt(target, call, doubts);
+  }
+
+  /** A refused run's calls come back together, and the one at fault must not fail them again. */
+  private void becomeWary() {
+    waryUntilNanos = executors.nowNanos() + WARY_NANOS;
   }
 
   void takeBack(Run run) {
@@ -204,7 +220,9 @@ final class CallExecutor {
       return;
     }
     while (!unsettled.isEmpty() && unsettled.element().batch().isSettled()) {
-      unsettled.remove();
+      if (unsettled.remove().batch().hasConflicted) {
+        becomeWary();
+      }
     }
     runs.releaseInnerLocks(strand);
     if (strand.holds.count() > 0 && (queue.isEmpty() || mustYield(target)) && !leave(target)) {
@@ -332,6 +350,7 @@ final class CallExecutor {
       }
       Batch batch = runs.publish(strand, encoded);
       if (batch == null) {
+        becomeWary();
         run.answered.forEach(Replies::decline);
         return true;
       }

@@ -13,6 +13,7 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
+import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Shipment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallExecutors {
   /** A lock with no call for this long is not contended. */
-  private static final long WARM_NANOS = 2_000_000_000;
+  static final long WARM_NANOS = 2_000_000_000;
 
   /** A node that has made this many calls in a row, over this long, is the only caller. */
   private static final int SOLE_CALLS = 8;
@@ -55,6 +56,7 @@ public final class CallExecutors {
   private final Grants grants;
   private final Supplier<CallExecutor> newExecutor;
   private final SetAsideCalls setAside;
+  private final DoubtfulCalls doubtful;
   private final BroughtCopies brought;
   private final CallNeeds needs;
   final LongSupplier clock;
@@ -80,6 +82,7 @@ public final class CallExecutors {
       Sections sections,
       RunBatches runs,
       SetAsideCalls setAside,
+      DoubtfulCalls doubtful,
       BroughtCopies brought,
       CallNeeds needs,
       LongSupplier clock) {
@@ -87,6 +90,7 @@ public final class CallExecutors {
     this.cache = cache;
     this.grants = grants;
     this.setAside = setAside;
+    this.doubtful = doubtful;
     this.brought = brought;
     this.needs = needs;
     Function<Runnable, Strand> newStrand = wake -> new Strand(wake, memberships, cache.noted);
@@ -160,6 +164,10 @@ public final class CallExecutors {
     setAside.add(lack, () -> serve(flowOf(lock.id()), lock, lack.call()));
   }
 
+  void doubt(Handle lock, ServedCall call, List<Unseen> doubts) {
+    doubtful.add(call, doubts, () -> serve(flowOf(lock.id()), lock, call));
+  }
+
   /** Returns whether calls flow on a lock, which should then stay here. */
   public boolean isWarm(long lock) {
     return flows.containsKey(lock);
@@ -215,12 +223,13 @@ public final class CallExecutors {
   }
 
   public boolean hasDue() {
-    return !due.isEmpty() || setAside.hasDue();
+    return !due.isEmpty() || setAside.hasDue() || doubtful.hasDue();
   }
 
   public void advanceDue() {
     while (hasDue()) {
       setAside.advanceDue();
+      doubtful.advanceDue();
       for (CallExecutor executor; (executor = due.poll()) != null; ) {
         executor.isDue = false;
         executor.advance();
@@ -230,6 +239,7 @@ public final class CallExecutors {
 
   public void forgetQueues(Membership owner) {
     setAside.forgetAll(owner);
+    doubtful.forgetAll(owner);
     flows.forEach(
         (lock, flow) -> {
           if (flow.executor != null && memberships.of(lock) == owner) {
@@ -253,6 +263,7 @@ public final class CallExecutors {
       needs.onIdle();
     }
     setAside.tick();
+    doubtful.declineStale(nowNanos);
     brought.dropBefore(nowNanos - longestWait);
     while (!flows.isEmpty() && nowNanos - flows.get(flows.firstLongKey()).lastNanos > WARM_NANOS) {
       long oldest = flows.firstLongKey();

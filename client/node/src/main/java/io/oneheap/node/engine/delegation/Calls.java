@@ -35,6 +35,7 @@ import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.message.ToStripe;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -53,6 +54,9 @@ import org.jspecify.annotations.Nullable;
  * connection breaks, the node declines it on the next, and so learns whether it took effect.
  */
 public final class Calls {
+  /** A call that is declined after this long has only waited. */
+  static final long LATE_NANOS = 500_000_000;
+
   private static final long CONFIRM_NANOS = 250_000_000;
 
   /** With more than this under way, answers come so often that a call can leave on the next. */
@@ -123,6 +127,10 @@ public final class Calls {
   private final LongSupplier clock;
   private final Long2ObjectLinkedOpenHashMap<Call> open = new Long2ObjectLinkedOpenHashMap<>();
   private final Map<Strand, Call> byStrand = new HashMap<>();
+
+  /** The locks on which delegated calls have lately been answered, and at which tick. */
+  private final Long2LongLinkedOpenHashMap servedLately = new Long2LongLinkedOpenHashMap();
+
   private final Output scratch = new Output();
   private long lastNumber;
   private long ticks;
@@ -184,6 +192,7 @@ public final class Calls {
     Call call = of(strand);
     if (call == null) {
       if (staysHere(strand, lock)) {
+        strand.section.declines = 0;
         return Parcels.DECLINED;
       } else if (!areStripesUp(strand, lock) || !sections.saveAll(strand)) {
         return null;
@@ -205,11 +214,28 @@ public final class Calls {
     if (answer == null) {
       return null;
     } else if (answer.length == 0) {
-      // Without a new try, a failover would put every caller in the lock's queue.
-      return call.outlivedConnection ? call(strand, lock, arguments) : answer;
+      return triesAgain(strand, call) ? call(strand, lock, arguments) : answer;
     }
+    strand.section.declines = 0;
+    servedLately.putAndMoveToLast(lock.id(), ticks);
     takeIn(strand, call, new Receipt((Composite) requireNonNull(answer[0])));
     return Arrays.copyOfRange(answer, 1, answer.length);
+  }
+
+  /**
+   * Returns whether a declined delegated call is made again. Otherwise a failover, or one call's
+   * conflict, would put every caller in the lock's queue.
+   */
+  private boolean triesAgain(Strand strand, Call call) {
+    if (call.outlivedConnection) {
+      return true;
+    }
+    boolean again =
+        strand.section.declines == 0
+            && ageNanos(call) < LATE_NANOS
+            && servedLately.containsKey(call.lock.id());
+    strand.section.declines = again ? 1 : 0;
+    return again;
   }
 
   /** Has the strand count what a call has read and written as its own. Returns the written ids. */
@@ -517,6 +543,11 @@ public final class Calls {
 
   public void tick() {
     ticks++;
+    while (!servedLately.isEmpty()
+        && (ticks - servedLately.get(servedLately.firstLongKey())) * Ticks.NANOS
+            > CallExecutors.WARM_NANOS) {
+      servedLately.removeFirstLong();
+    }
     long now = clock.getAsLong();
     if (unconfirmed == 0 || now - confirmAtNanos < 0) {
       return;

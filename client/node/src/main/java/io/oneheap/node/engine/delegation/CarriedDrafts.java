@@ -56,7 +56,7 @@ public final class CarriedDrafts {
         lacks(strand, handle);
         return;
       } else if (base != null && !isAsBased(strand, call, handle, base, version, in.duplicate())) {
-        requireNonNull(strand.shipped).trap = "would overwrite a change that its thread never saw";
+        requireNonNull(strand.shipped).trap = DoubtfulCalls.CONFLICT;
         return;
       } else if (!write(strand, handle, in)) {
         objects.cancel(strand, handle);

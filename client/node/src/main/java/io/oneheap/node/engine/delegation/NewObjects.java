@@ -2,9 +2,7 @@ package io.oneheap.node.engine.delegation;
 
 import io.oneheap.node.engine.commit.Batches;
 import io.oneheap.node.engine.commit.Drafting;
-import io.oneheap.node.engine.commit.EncodedBatch;
 import io.oneheap.node.object.Batch;
-import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.SectionChecks;
@@ -44,11 +42,8 @@ public final class NewObjects {
   @Nullable Batch publish(List<Handle> unsaved) {
     // An empty draft makes the batch carry the creation.
     unsaved.forEach(handle -> drafting.draft(creator, handle, Slots.of()));
-    EncodedBatch encoded = batches.encode(creator, null);
-    boolean sent = encoded != null && batches.publish(encoded) == null;
-    Batch batch = sent ? creator.dependencies.newestUnsettled() : null;
+    Batch batch = batches.publishAlone(batches.encode(creator, null));
     drafting.dropDrafts(creator);
-    creator.dependencies = Dependencies.NONE;
     return batch;
   }
 

@@ -53,8 +53,6 @@ public final class Offers {
   /** Across stripes a run is large, and a lock slow to move. See {@link OfferPauses}. */
   private static final int STRIPED_PROMPT_WEIGHT = MAX_DECLINES / 4;
 
-  private static final long LATE_NANOS = 500_000_000;
-
   /**
    * A holder declines a call that has waited for 1 s, and the stripe any call after 3 s. One that
    * ran for so long would do so on every try.
@@ -144,7 +142,7 @@ public final class Offers {
       return null;
     }
     long ageNanos = calls.ageNanos(call);
-    boolean isPrompt = ageNanos < LATE_NANOS;
+    boolean isPrompt = ageNanos < Calls.LATE_NANOS;
     int promptWeight = memberships.isStriped() ? STRIPED_PROMPT_WEIGHT : PROMPT_WEIGHT;
     int declines = strand.section.declines + (isPrompt ? promptWeight : 1);
     boolean timedOut = ageNanos >= TIMED_OUT_NANOS && !call.outlivedConnection && !call.isQueued;

@@ -21,6 +21,15 @@ final class Replies {
         stripe -> stripe.reply(call.caller, call.number, 0, parcel.toInput()));
   }
 
+  /** Leaves a call to its caller. Only an offer can be told why. */
+  static void refuse(ServedCall call, String cause) {
+    if (call.shipment == null) {
+      decline(call);
+    } else {
+      sendBack(call, cause);
+    }
+  }
+
   /** Answers a run whose bodies only read, and only what is saved up to a stamp. */
   static void sendAll(Run run, long stamp) {
     run.answered

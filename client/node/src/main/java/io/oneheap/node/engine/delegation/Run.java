@@ -7,6 +7,7 @@ import io.oneheap.node.section.ShippedBody;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Origin;
+import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Shipment;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -47,6 +48,9 @@ public final class Run {
 
   boolean takenBack;
 
+  /** Whether a run has lately conflicted, so that each call is checked by itself first. */
+  boolean isWary;
+
   private final Strand strand;
   private final Handle lock;
   private final List<ServedCall> calls;
@@ -63,6 +67,9 @@ public final class Run {
   private int position;
   private boolean isInCall;
   private long writesBefore;
+
+  /** What {@link RunBatches#doubtsOf} has last returned. */
+  private @Nullable List<Unseen> doubts;
 
   /** Set when the strand has lost its lock or an earlier run, which voids all its work. */
   private boolean isVoid;
@@ -174,13 +181,16 @@ public final class Run {
       reads.clear();
     }
     boolean wrote = strand.writes().count() != writesBefore;
+    if (wrote && isWary && setAsideIfDoubtful(call)) {
+      return;
+    }
     List<Handle> fetched = body == null ? List.of() : body.fetched;
     if (!answers.add(call, fetched, wrote ? strand.drafts : null, reads, values)) {
       sendBack("hands back too much");
       return;
     }
     if (wrote) {
-      noteWrites(call);
+      noteWrites(call, strand.reads.servedWrites);
     }
     if (wrote || !strand.drafts.hasUndoable()) {
       strand.drafts.keepUndoable();
@@ -196,8 +206,24 @@ public final class Run {
     end();
   }
 
-  private void noteWrites(ServedCall call) {
-    ServedWrites served = strand.reads.servedWrites;
+  /** Undoes the present call, and returns true, if its writes could have the run refused. */
+  private boolean setAsideIfDoubtful(ServedCall call) {
+    ServedWrites writes = new ServedWrites();
+    noteWrites(call, writes);
+    if (writes.isEmpty()) {
+      return false;
+    }
+    core.execute(() -> doubts = batches.doubtsOf(strand, writes));
+    List<Unseen> found = doubts;
+    if (found == null) {
+      undoThen(() -> Replies.refuse(call, DoubtfulCalls.CONFLICT));
+    } else if (!found.isEmpty() && !call.wasDoubted) {
+      undoThen(() -> executor.doubt(lock, call, found));
+    }
+    return !isInCall;
+  }
+
+  private void noteWrites(ServedCall call, ServedWrites served) {
     if (call.shipment != null) {
       served.unseen.addAll(call.shipment.unseen());
     }
@@ -234,11 +260,16 @@ public final class Run {
   /** With no {@code body}, the call is only declined, and its section may be shipped again. */
   private void sendBack(@Nullable ShippedBody body, String cause) {
     ServedCall call = calls.get(position);
+    undoThen(() -> executor.sendBack(lock, call, body, cause));
+  }
+
+  /** Undoes the present call, and has the core deal with it, unless the whole run is void. */
+  private void undoThen(Runnable dealing) {
     core.execute(
         () -> {
           isVoid = !batches.undoCall(strand);
           if (!isVoid) {
-            executor.sendBack(lock, call, body, cause);
+            dealing.run();
           }
         });
     end();

@@ -5,6 +5,7 @@ import io.oneheap.node.engine.commit.Batches;
 import io.oneheap.node.engine.commit.Callers;
 import io.oneheap.node.engine.commit.Drafting;
 import io.oneheap.node.engine.commit.EncodedBatch;
+import io.oneheap.node.engine.conflicts.CallCheck;
 import io.oneheap.node.engine.tasks.TaskOrder;
 import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Slots;
@@ -12,8 +13,12 @@ import io.oneheap.node.section.ChangeClock;
 import io.oneheap.node.section.Dependents;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.SectionChecks;
+import io.oneheap.node.section.ServedWrites;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Premises.Unseen;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +32,7 @@ public final class RunBatches {
   private final ChangeClock changes;
   private final CarriedDrafts carried;
   private final InnerLocks innerLocks;
+  private final CallCheck callCheck;
 
   public RunBatches(
       SectionChecks checks,
@@ -36,7 +42,9 @@ public final class RunBatches {
       Dependents dependents,
       ChangeClock changes,
       CarriedDrafts carried,
-      InnerLocks innerLocks) {
+      InnerLocks innerLocks,
+      CallCheck callCheck) {
+    this.callCheck = callCheck;
     this.carried = carried;
     this.innerLocks = innerLocks;
     this.checks = checks;
@@ -73,6 +81,12 @@ public final class RunBatches {
     } catch (HeapException e) {
       checks.fail(strand, Failures.like(e));
     }
+  }
+
+  /** Returns what a stripe must check of one call's writes, or null if they surely conflict. */
+  @Nullable List<Unseen> doubtsOf(Strand strand, ServedWrites writes) {
+    List<Unseen> doubts = new ArrayList<>(0);
+    return callCheck.check(strand, writes, doubts) == null ? doubts : null;
   }
 
   /** Drops the present call's writes and its failure. Returns false if the whole run is void. */

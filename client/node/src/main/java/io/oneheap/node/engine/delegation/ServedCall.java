@@ -48,6 +48,9 @@ final class ServedCall {
   int timesLackedLock;
   int timesLackedCopy;
 
+  /** Whether it has been among the {@link DoubtfulCalls}. */
+  boolean wasDoubted;
+
   /** The strand that got what the call last lacked, and may be holding it. */
   @Nullable Strand fetcher;
 
