@@ -11,6 +11,7 @@ import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Shipment;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,9 @@ public final class Strand {
 
   /** The thread that runs the strand now. One that serves delegated calls has none between runs. */
   public @Nullable Thread thread;
+
+  /** If it holds a lock on behalf of another thread, this names that one for reports. */
+  public volatile @Nullable Supplier<@Nullable Thread> standsFor;
 
   /** Set while the strand takes a lock of the program's, under which it may well only read. */
   public boolean mayOnlyRead;

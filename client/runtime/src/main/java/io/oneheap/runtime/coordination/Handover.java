@@ -73,6 +73,7 @@ final class Handover implements Passes.Issuer {
 
   private void standIn(CompletableFuture<Handover> ready) {
     Strand strand = node.strand();
+    strand.standsFor = core::plainWriter;
     try {
       node.acquire(strand, handle, Mode.WRITE);
     } catch (HeapException e) {
@@ -86,6 +87,7 @@ final class Handover implements Passes.Issuer {
       }
       release(strand);
     } finally {
+      strand.standsFor = null;
       ended.complete(this);
     }
   }

@@ -8,6 +8,8 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.UnsharedLocks;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.SignalHooks;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.monitors.Waiters;
@@ -15,10 +17,12 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadLocks;
 import io.oneheap.runtime.shipping.Traps;
 import io.oneheap.runtime.spi.Holdable;
+import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -305,6 +309,14 @@ final class LockCore implements Assembly, Holdable {
     if (wasShared && current != null && plainHolds() == 0 && !hasPlainReaders()) {
       current.awaitEnd(); // Or isLocked and tryLock would still find the lock in use.
     }
+  }
+
+  /** Returns the thread that has the plain write lock, for reports. The JDK names no readers. */
+  @Nullable Thread plainWriter() {
+    Object plain = exclusive != null ? exclusive : requireNonNull(readWrite);
+    Object sync = JdkInternals.get(plain, PrivateFields.field(plain.getClass(), "sync"));
+    Field owner = PrivateFields.field(AbstractOwnableSynchronizer.class, "exclusiveOwnerThread");
+    return (Thread) JdkInternals.get(requireNonNull(sync), owner);
   }
 
   private boolean hasPlainReaders() {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +146,7 @@ public final class Occupants {
             && (oldest == null || ageNanos > oldest.uses().get(0).ageNanos())) {
           oldest =
               new Sighting(
-                  strand.thread, List.of(use(hold.lock.handle, hold.mode, true, ageNanos)));
+                  threadOf(strand), List.of(use(hold.lock.handle, hold.mode, true, ageNanos)));
         }
       }
     }
@@ -169,10 +170,16 @@ public final class Occupants {
                 nowNanos - strand.waiter.awaitedSinceNanos));
       }
       if (!uses.isEmpty()) {
-        sightings.add(new Sighting(strand.thread, uses));
+        sightings.add(new Sighting(threadOf(strand), uses));
       }
     }
     return sightings;
+  }
+
+  private static @Nullable Thread threadOf(Strand strand) {
+    Supplier<@Nullable Thread> standsFor = strand.standsFor;
+    Thread other = standsFor == null ? null : standsFor.get();
+    return other != null ? other : strand.thread;
   }
 
   private static Use use(Handle lock, Mode mode, boolean held, long ageNanos) {
