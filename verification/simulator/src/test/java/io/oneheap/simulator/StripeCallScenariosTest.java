@@ -8,6 +8,7 @@ import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.workload.Cashier;
@@ -398,6 +399,45 @@ class StripeCallScenariosTest extends StripesStory {
     who.make(sim.transfers.newTransfer(wallet, account, 0));
     sim.await("a transfer", who::isIdle);
     assertThat(who.failures).isEmpty();
+  }
+
+  @Test
+  void anInnerLockAdmitsNobodyUntilItsSectionsCallerHasPrinted() {
+    printsBeforeTheNextHolderOf(Transfers.LEDGER, false);
+  }
+
+  @Test
+  void soDoesOneOnAnotherStripe() {
+    printsBeforeTheNextHolderOf(OTHER_ACCOUNT, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "inner-lock-output-out-of-order: another stripe's grant passes the answer",
+      withExceptions = AssertionError.class)
+  void evenIfTheAnswerIsLate() {
+    printsBeforeTheNextHolderOf(OTHER_ACCOUNT, true);
+  }
+
+  private void printsBeforeTheNextHolderOf(long inner, boolean isAnswerLate) {
+    heatTheLock();
+    transfer = sim.transfers.newTransfer(0, HOT, inner);
+    transfer.prints = true;
+    payer.strand.waiter.mayPrint = true;
+    if (isAnswerLate) {
+      holdMessagesTo(a, 0);
+    }
+    payer.make(transfer);
+    aWhile();
+    SimulatedThread next = a.thread().lock(inner).unlock(inner);
+    aWhile();
+    boolean hasPassed = next.isIdle();
+
+    sim.faults.healAll();
+    takesEffect();
+    a.execute(payer.strand.waiter.outputTurn::end);
+    succeeds(next);
+    assertThat(hasPassed).as("the next holder has passed the printer").isFalse();
   }
 
   private void takesEffect() {

@@ -321,7 +321,7 @@ public final class Lock extends LockQueue {
         hasQueue = true;
       }
       waiter.queuedFor = mode;
-      if (waiter == tables.firstPrinterOf(handle)) {
+      if (leadsPrinters(waiter)) {
         queue().addFirst(waiter); // The others wait for it.
       } else {
         queue().add(waiter);
@@ -381,8 +381,16 @@ public final class Lock extends LockQueue {
 
   /** An executor may pass, since its sections' lines join the same line. */
   private boolean isBehindPrinter(Waiter waiter) {
+    return tables.firstPrinterOf(handle) != null && !leadsPrinters(waiter) && !waiter.servesCalls;
+  }
+
+  /**
+   * Returns whether this lock's printers may be waiting for the waiter, at this lock or another.
+   */
+  private boolean leadsPrinters(Waiter waiter) {
     Waiter first = tables.firstPrinterOf(handle);
-    return first != null && first != waiter && !waiter.servesCalls;
+    OutputTurn turn = waiter.outputTurn;
+    return first == waiter || (first != null && turn != null && turn.isDue());
   }
 
   /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */

@@ -1,6 +1,8 @@
 package io.oneheap.node.object;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -8,23 +10,30 @@ import java.util.function.Consumer;
  *
  * <p>A shipped section's caller prints its lines once it has the answer. Answers come in the lock's
  * order, so their callers line up as they come, and print in turn. No other thread of this node
- * enters the lock until they are done.
+ * enters the lock until they are done. A caller also lines up at each lock that its section took
+ * inside. It joins all its lines at once, so no two callers wait for each other.
  */
 public final class OutputTurn {
   private final Waiter caller;
-  private final Handle handle;
   private final LockTables tables;
   private final Consumer<Lock> afterLast;
-  private final ArrayDeque<Waiter> line;
+  private final List<Handle> locks = new ArrayList<>(1);
 
-  /** Joins the line. */
+  /** Joins the line of the section's own lock. */
   public OutputTurn(Waiter caller, Handle handle, LockTables tables, Consumer<Lock> afterLast) {
     this.caller = caller;
-    this.handle = handle;
     this.tables = tables;
     this.afterLast = afterLast;
-    line = tables.printers.computeIfAbsent(handle.id(), any -> new ArrayDeque<>());
-    line.add(caller);
+    join(handle);
+  }
+
+  /** Joins a lock's line, unless the caller is in it. */
+  public void join(Handle handle) {
+    if (locks.contains(handle)) {
+      return;
+    }
+    locks.add(handle);
+    tables.printers.computeIfAbsent(handle.id(), any -> new ArrayDeque<>()).add(caller);
     Lock lock = handle.lock;
     if (lock != null) {
       lock.closeLane();
@@ -33,10 +42,15 @@ public final class OutputTurn {
 
   /** Returns whether the caller may print. If not, it is woken when it may. */
   public boolean isDue() {
-    return line.peek() == caller;
+    return locks.stream().allMatch(handle -> tables.firstPrinterOf(handle) == caller);
   }
 
   public void end() {
+    locks.forEach(this::leave);
+  }
+
+  private void leave(Handle handle) {
+    ArrayDeque<Waiter> line = tables.printers.get(handle.id());
     line.remove(caller);
     if (!line.isEmpty()) {
       line.element().wake();

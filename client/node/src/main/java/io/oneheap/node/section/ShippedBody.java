@@ -1,6 +1,7 @@
 package io.oneheap.node.section;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lists;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Shipment.HeldLock;
 import java.util.ArrayList;
@@ -26,6 +27,12 @@ public final class ShippedBody {
   public @Nullable Handle missing;
 
   public Mode missingMode = Mode.NONE;
+
+  /** Whether its caller has lines to print. */
+  public boolean prints;
+
+  /** The locks that it has taken, apart from its own and its caller's. */
+  private List<Handle> inner = List.of();
 
   private final Handle hotLock;
   private final List<HeldLock> callersLocks;
@@ -58,6 +65,12 @@ public final class ShippedBody {
 
   public void took(Handle lock) {
     taken.add(lock);
+    inner = inner.contains(lock) ? inner : Lists.plus(inner, lock);
+  }
+
+  /** Returns the inner locks whose order its lines must follow. */
+  public List<Handle> orderingOutput() {
+    return prints ? inner : List.of();
   }
 
   /** Returns false if the body is not inside the lock. */

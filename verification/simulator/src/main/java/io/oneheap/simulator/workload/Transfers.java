@@ -52,6 +52,9 @@ public final class Transfers {
     /** A script's body does not end until this is cleared. */
     public boolean isHeldUp;
 
+    /** A script sets this for a section that has lines to print. */
+    public boolean prints;
+
     /** A script has the holder undo the body. */
     public boolean isSentBack;
 

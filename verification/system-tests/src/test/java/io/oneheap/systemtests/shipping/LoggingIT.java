@@ -22,7 +22,6 @@ import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.apache.logging.log4j.LogManager;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +48,12 @@ class LoggingIT {
     synchronized String fetchLock() {
       return Thread.currentThread().getName();
     }
+  }
+
+  /** Its two locks share a stripe. */
+  static final class Office {
+    final Till window = new Till();
+    final Till till = new Till();
   }
 
   /** Can be copied, but for its logger. */
@@ -141,6 +146,15 @@ class LoggingIT {
     void ticket(Till till) {
       synchronized (till) {
         log.info("ticket {}", till.sold++);
+      }
+    }
+
+    void ticketThrough(Till window, Till till) {
+      synchronized (window) {
+        window.sold++;
+        synchronized (till) {
+          log.info("ticket {}", till.sold++);
+        }
       }
     }
 
@@ -242,15 +256,16 @@ class LoggingIT {
   }
 
   /** Some sections of each node are shipped, and one in fifty runs in place between them. */
-  @Test
-  void eachTicketIsLoggedOnce_andInTheLocksOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachTicketIsLoggedOnce_andInTheLocksOrder(boolean isInner) {
     List<TestNode> nodes = List.of(holder, caller);
     List<Integer> logged = new ArrayList<>();
     Await.within(
         Duration.ofMinutes(1),
         () -> {
           List<Pending<Long>> sales =
-              nodes.stream().map(node -> node.submit(LoggingIT::sellTickets)).toList();
+              nodes.stream().map(node -> node.submit(heap -> sellTickets(heap, isInner))).toList();
           long shipped = sales.stream().mapToLong(Pending::get).sum();
           for (TestNode node : nodes) {
             List<Integer> own = ticketsIn(node.call(heap -> PRINTED.toString(UTF_8)));
@@ -259,7 +274,7 @@ class LoggingIT {
           }
           return shipped > 0;
         });
-    int sold = caller.call(heap -> soldTickets(heap.root("tickets", Till::new)));
+    int sold = caller.call(heap -> soldTickets(officeOf(heap, isInner).till));
     assertThat(logged).hasSize(sold).doesNotHaveDuplicates();
   }
 
@@ -271,15 +286,18 @@ class LoggingIT {
   }
 
   /** Returns how many sections were shipped. */
-  private static long sellTickets(Heap heap) throws InterruptedException {
+  private static long sellTickets(Heap heap, boolean isInner) throws InterruptedException {
     PRINTED.reset();
     long before = heap.statistics().sectionsShipped();
-    Till till = heap.root("tickets", Till::new);
+    Office office = officeOf(heap, isInner);
+    Till till = office.till;
     Runnable selling =
         () -> {
           for (int ticket = 1; ticket <= TICKETS; ticket++) {
             if (ticket % 50 == 0) {
               Service.INSTANCE.ticketInPlace(till);
+            } else if (isInner) {
+              Service.INSTANCE.ticketThrough(office.window, till);
             } else {
               Service.INSTANCE.ticket(till);
             }
@@ -291,6 +309,10 @@ class LoggingIT {
       clerk.join();
     }
     return heap.statistics().sectionsShipped() - before;
+  }
+
+  private static Office officeOf(Heap heap, boolean isInner) {
+    return heap.root("tickets " + isInner, Office::new);
   }
 
   private static int soldTickets(Till till) {

@@ -20,6 +20,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Horizon;
 import io.oneheap.node.object.Lock;
+import io.oneheap.node.object.OutputTurn;
 import io.oneheap.node.object.Ticks;
 import io.oneheap.node.section.ChangeClock;
 import io.oneheap.node.section.Failures;
@@ -438,13 +439,21 @@ public final class Calls {
       if (call.answer.length == 0) {
         executors.expect(call.lock);
       } else if (call.isOffer && call.equals(of(call.caller))) {
-        locks.grants.lineUpToPrint(call.caller.waiter, call.lock);
+        lineUpToPrint(call);
       }
       if (call.owner.isWelcomed()) {
         open.remove(number);
         unconfirmed |= call.owner.bit();
         settle(call, null);
       }
+    }
+  }
+
+  private void lineUpToPrint(Call call) {
+    locks.grants.lineUpToPrint(call.caller.waiter, call.lock);
+    OutputTurn turn = call.caller.waiter.outputTurn;
+    if (turn != null && call.answer[0] instanceof Composite receipt) {
+      new Receipt(receipt).forEachInnerLock(id -> turn.join(cache.handle(id)));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.ShippedBody;
 import io.oneheap.node.section.ShippedReads;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Then comes each stripe that the call wrote to, as a {@code Byte}, apart from its lock's. Then
  * comes each object that the call wrote, as a {@code Long} and its slots. The last part, if the
  * call reports its reads, has the id and the stamp of each, and the {@link ShippedReads#bitOf bits}
- * of the slots that later calls of the run have written.
+ * of the slots that later calls of the run have written. A section that prints has the ids of its
+ * inner locks ahead of that part, which is then always there. So a node that does not look for them
+ * passes them over.
  */
 final class Receipt {
   /** Hears of one slot that a call wrote, or of {@link Edit#ANY_SLOT}. */
@@ -43,6 +47,9 @@ final class Receipt {
   private static final int SAVED = 1;
   private static final Composite[] BARE = {new Composite(READ_ONLY), new Composite(SAVED)};
 
+  /** The type of the part that names inner locks. */
+  private static final int INNER_LOCKS = 1;
+
   /** Beyond this, an object counts as written whole. */
   private static final int MAX_SLOTS = 32;
 
@@ -58,13 +65,19 @@ final class Receipt {
    */
   static Composite of(
       boolean saved,
-      List<Handle> fetched,
+      @Nullable ShippedBody body,
       long otherStripes,
       Long2ObjectMap<int[]> written,
       Long2LongMap reads,
       LaterWrites later) {
     int kind = saved ? SAVED : READ_ONLY;
-    if (fetched.isEmpty() && otherStripes == 0 && written.isEmpty() && reads.isEmpty()) {
+    List<Handle> fetched = body == null ? List.of() : body.fetched;
+    List<Handle> ordering = body == null ? List.of() : body.orderingOutput();
+    if (fetched.isEmpty()
+        && ordering.isEmpty()
+        && otherStripes == 0
+        && written.isEmpty()
+        && reads.isEmpty()) {
       return BARE[kind];
     }
     List<Object> parts = new ArrayList<>();
@@ -81,7 +94,10 @@ final class Receipt {
           parts.add(id);
           addLasting(parts, id, slots, later);
         });
-    if (!reads.isEmpty()) {
+    if (!ordering.isEmpty()) {
+      parts.add(new Composite(INNER_LOCKS, ordering.stream().map(Handle::id).toArray()));
+    }
+    if (!reads.isEmpty() || !ordering.isEmpty()) {
       List<Long> triples = new ArrayList<>(3 * reads.size());
       reads.forEach((id, stamp) -> Collections.addAll(triples, id, stamp, later.bitsOf(id)));
       parts.add(new Composite(0, triples.toArray()));
@@ -141,6 +157,15 @@ final class Receipt {
         id = next;
       } else if (part instanceof Integer slot && id != 0) {
         writes.wrote(id, slot);
+      }
+    }
+  }
+
+  /** Reports the inner locks of a section that prints. */
+  void forEachInnerLock(LongConsumer action) {
+    for (Object part : value.parts()) {
+      if (part instanceof Composite locks && locks.type() == INNER_LOCKS) {
+        locks.parts().forEach(id -> action.accept((Long) requireNonNull(id)));
       }
     }
   }

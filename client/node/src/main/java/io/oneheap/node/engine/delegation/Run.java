@@ -184,8 +184,7 @@ public final class Run {
     if (wrote && isWary && setAsideIfDoubtful(call)) {
       return;
     }
-    List<Handle> fetched = body == null ? List.of() : body.fetched;
-    if (!answers.add(call, fetched, wrote ? strand.drafts : null, reads, values)) {
+    if (!answers.add(call, body, wrote ? strand.drafts : null, reads, values)) {
       sendBack("hands back too much");
       return;
     }

@@ -1,8 +1,8 @@
 package io.oneheap.node.engine.delegation;
 
 import io.oneheap.node.engine.link.Memberships;
-import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Drafts;
+import io.oneheap.node.section.ShippedBody;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
@@ -30,7 +30,7 @@ final class RunAnswers {
   private record Answer(
       ServedCall call,
       boolean saved,
-      List<Handle> fetched,
+      @Nullable ShippedBody body,
       Long2ObjectMap<int[]> written,
       Long2LongMap reads,
       @Nullable Object[] values) {}
@@ -53,14 +53,14 @@ final class RunAnswers {
   /** Returns false if the answer is too large. {@code drafts} is null if the call only read. */
   boolean add(
       ServedCall call,
-      List<Handle> fetched,
+      @Nullable ShippedBody body,
       @Nullable Drafts drafts,
       Long2LongMap reads,
       @Nullable Object[] values) {
     Long2ObjectMap<int[]> written = writtenBy(call, drafts);
     Long2LongMap read =
         reads.isEmpty() ? Long2LongMaps.EMPTY_MAP : new Long2LongLinkedOpenHashMap(reads);
-    Answer answer = new Answer(call, drafts != null, fetched, written, read, values);
+    Answer answer = new Answer(call, drafts != null, body, written, read, values);
     // The bits for each read may yet grow to a whole number.
     if (!write(answer, none)
         || parcel.size() + (Long.BYTES + 1L) * reads.size() > Answers.PARCEL_BYTES) {
@@ -91,7 +91,7 @@ final class RunAnswers {
     parcel.clear();
     Values.write(
         parcel,
-        Receipt.of(answer.saved, answer.fetched, otherStripes(answer), told, answer.reads, later));
+        Receipt.of(answer.saved, answer.body, otherStripes(answer), told, answer.reads, later));
     return Parcels.write(parcel, answer.values);
   }
 
