@@ -6,3 +6,4 @@
 - **Cause:** the run's part on the healthy stripe is undecided. The absent stripe may have voted for it, so nobody can tell which values the next section must read.
 - **Test:** `StripeCallScenariosTest.soItDoesIfARunHadJustLeftForThatStripe` is expected to fail.
 - **Left to try:** letting the hot lock's stripe alone decide a run. That changes the commit protocol, and an outage of that stripe would then hold up the callers' objects. No fix has been built.
+  Whichever stripe decides, the others cannot tell the outcome while it is down. So that would move the stall, and add a save to each run. A section that runs in place over both stripes holds its lock in the same way.
