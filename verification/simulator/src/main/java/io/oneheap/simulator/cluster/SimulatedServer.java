@@ -1,5 +1,6 @@
 package io.oneheap.simulator.cluster;
 
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.StripeId;
@@ -20,6 +21,7 @@ import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -219,7 +221,16 @@ public final class SimulatedServer {
     if (applied != noted && cluster.owners.learn(applied, cluster.world.nowNanos())) {
       cluster.trace.note(this, "partitions move");
     }
+    if (applied != noted) {
+      cluster.history.checkTaken(
+          stripe.index, cluster.owners.newlyTaken(stripe.index, applied), this::bodyOf);
+    }
     noted = applied;
+  }
+
+  private String bodyOf(long id) {
+    return new String(
+        new Output().writeBytes(store().read(id).body()).toArray(), StandardCharsets.ISO_8859_1);
   }
 
   /** Returns what it would tell an operator. It must be the active. */

@@ -80,23 +80,16 @@ final class WatchedDisk implements Disk {
     source.get(bytes);
     String text = tail + new String(bytes, StandardCharsets.ISO_8859_1);
     tail = text.substring(Math.max(0, text.length() - KnownBatch.MARKER_CHARS + 1));
-    List<KnownBatch> batches = unforced.computeIfAbsent(file, unused -> new ArrayList<>());
-    for (int at = text.indexOf(KnownBatch.MARK);
-        at >= 0;
-        at = text.indexOf(KnownBatch.MARK, at + 1)) {
-      KnownBatch batch =
-          cluster.history.batchOf(
-              text.substring(at, Math.min(text.length(), at + KnownBatch.MARKER_CHARS)));
-      if (batch != null) {
-        batches.add(batch);
-      }
-    }
+    unforced
+        .computeIfAbsent(file, unused -> new ArrayList<>())
+        .addAll(cluster.history.batchesIn(text));
   }
 
   private void forced(String file) {
     List<KnownBatch> batches = unforced.remove(file);
     if (batches != null) {
-      batches.forEach(batch -> batch.forced(server.stripe.index, server.index));
+      batches.forEach(
+          batch -> batch.forced(server.stripe.index, server.index, cluster.world.nowNanos()));
     }
   }
 }

@@ -1,10 +1,16 @@
 package io.oneheap.simulator.model;
 
+import io.oneheap.protocol.Partitions;
 import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchHistory {
   /** Stands for whatever made an object's first image. */
-  public final KnownBatch origin = new KnownBatch(0);
+  public final KnownBatch origin = new KnownBatch(0, 0);
 
   private final World world;
   private final Owners owners;
   private final Map<String, KnownBatch> batches = new HashMap<>(Map.of(origin.marker, origin));
   private final Map<Long, Floor> floorsOfLocks = new HashMap<>();
+
+  /** The objects in which saved batches have stored markers. */
+  private final Set<Long> marked = new LinkedHashSet<>();
+
   private long instants;
 
   public BatchHistory(World world, Owners owners) {
@@ -36,7 +46,7 @@ public final class BatchHistory {
    * Starts a batch that will store its marker in these objects, and in the cells that it writes.
    */
   public KnownBatch newBatch(long... markedObjects) {
-    KnownBatch batch = new KnownBatch(batches.size());
+    KnownBatch batch = new KnownBatch(batches.size(), world.nowNanos());
     batch.markedObjects = markedObjects;
     batches.put(batch.marker, batch);
     return batch;
@@ -44,6 +54,21 @@ public final class BatchHistory {
 
   public @Nullable KnownBatch batchOf(@Nullable Object marker) {
     return marker instanceof String text ? batches.get(text) : null;
+  }
+
+  /** Returns the batches whose markers are in a text. */
+  public List<KnownBatch> batchesIn(String text) {
+    List<KnownBatch> found = new ArrayList<>();
+    for (int at = text.indexOf(KnownBatch.MARK);
+        at >= 0;
+        at = text.indexOf(KnownBatch.MARK, at + 1)) {
+      KnownBatch batch =
+          batchOf(text.substring(at, Math.min(text.length(), at + KnownBatch.MARKER_CHARS)));
+      if (batch != null) {
+        found.add(batch);
+      }
+    }
+    return found;
   }
 
   /** Returns what the lock's next holder must see. */
@@ -80,14 +105,30 @@ public final class BatchHistory {
   }
 
   private void checkForced(KnownBatch batch, long object, String thread) {
+    marked.add(object);
     int stripe = owners.of(object);
     Promise.SAVED_ON_TWO_DISKS.check(
-        owners.everOf(object).anyMatch(owner -> batch.disksOn(owner) >= 2),
+        owners.hasMovedSince(object, batch.begunAtNanos)
+            ? owners.everOf(object).anyMatch(owner -> batch.disksOn(owner) >= 2)
+            : batch.disksOn(stripe) >= 2,
         "%s relies on %s, which %d servers of stripe %d have forced",
         thread,
         batch,
         batch.disksOn(stripe),
         stripe);
+  }
+
+  /** A source may erase what it has given. So by then, its target must have had it on two disks. */
+  public void checkTaken(int target, Partitions taken, LongFunction<String> bodyOf) {
+    for (long object : marked) {
+      for (KnownBatch batch : batchesIn(taken.hold(object) ? bodyOf.apply(object) : "")) {
+        Promise.SAVED_ON_TWO_DISKS.check(
+            batch.wasOnTwoDisks(target, owners.movedAtNanos(object)),
+            "%s was given to stripe %d before two of its servers had forced it",
+            batch,
+            target);
+      }
+    }
   }
 
   /** Notes that a thread was told that the batch is not saved. */

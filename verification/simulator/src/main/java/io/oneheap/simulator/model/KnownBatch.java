@@ -1,7 +1,9 @@
 package io.oneheap.simulator.model;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the checker knows of the writes that one release publishes. */
@@ -46,13 +48,26 @@ public final class KnownBatch {
   /** One bit for each server that has forced the marker to its disk. */
   private long forcedOn;
 
-  KnownBatch(int number) {
+  /** By stripe, when a second server forced the marker. */
+  private final Map<Integer, Long> safeAtNanos = new HashMap<>(2);
+
+  final long begunAtNanos;
+
+  KnownBatch(int number, long nowNanos) {
+    this.begunAtNanos = nowNanos;
     this.number = number;
     this.marker = MARK + (NO_LEADING_ZEROS + number);
   }
 
-  public void forced(int stripe, int server) {
+  public void forced(int stripe, int server, long nowNanos) {
     forcedOn |= 1L << (SERVERS * stripe + server);
+    if (disksOn(stripe) >= 2) {
+      safeAtNanos.putIfAbsent(stripe, nowNanos);
+    }
+  }
+
+  boolean wasOnTwoDisks(int stripe, long nanos) {
+    return safeAtNanos.getOrDefault(stripe, Long.MAX_VALUE) <= nanos;
   }
 
   /** Returns how many of a stripe's servers have forced the marker. */

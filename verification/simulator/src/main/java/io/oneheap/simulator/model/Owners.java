@@ -17,6 +17,9 @@ public final class Owners {
   private final long[] movedAtNanos = new long[Ids.PARTITIONS];
   private Tenures tenures = Tenures.FIRST;
 
+  /** For each partition, the highest tenure that its target has applied. */
+  private final long[] taken = new long[Ids.PARTITIONS];
+
   public Owners(int founders) {
     this.founders = founders;
     Arrays.setAll(ever, partition -> 1L << (partition % founders));
@@ -33,7 +36,19 @@ public final class Owners {
   }
 
   public boolean hasMovedSince(long id, long nanos) {
-    return movedAtNanos[Ids.partition(id)] >= nanos;
+    return movedAtNanos(id) >= nanos;
+  }
+
+  long movedAtNanos(long id) {
+    return movedAtNanos[Ids.partition(id)];
+  }
+
+  /** Returns the partitions that a server is the first of its stripe to take. */
+  public Partitions newlyTaken(int stripe, Tenures applied) {
+    Partitions news =
+        Partitions.where(each -> applied.of(each) > taken[each] && applied.movedTo(each) == stripe);
+    news.stream().forEach(each -> taken[each] = applied.of(each));
+    return news;
   }
 
   /** Takes in a server's table. Returns whether that has a new move. */

@@ -38,9 +38,6 @@ public final class Train {
 
   private static final int BOOKINGS_A_SECOND = 150;
 
-  /** An invalidation has reached every node after this long, if nothing is wrong. */
-  private static final long NEWS_NANOS = 200 * World.MILLISECOND;
-
   /** One booking, however often its section runs. A cart of 0 is none. */
   public static final class Booking {
     final int number;
@@ -230,12 +227,9 @@ public final class Train {
     open = false;
     travellers.removeIf(traveller -> !traveller.node.isAlive());
     travellers.forEach(traveller -> cluster.await("a traveller", traveller::isIdle));
-    if (takesTips) {
-      // No lock orders a booking after a tip, so a node that has yet to hear of one is refused.
-      cluster.world.runFor(NEWS_NANOS);
-    }
+    long tipsEnd = takesTips ? cluster.stripeOf(LOCK).active().store().stamp(LOCK) : 0;
     for (Traveller traveller : travellers) {
-      traveller.makeLastBookings();
+      traveller.makeLastBookings(tipsEnd);
       cluster.await("a last booking", traveller::isIdle);
     }
   }

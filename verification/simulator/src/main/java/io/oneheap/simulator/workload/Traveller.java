@@ -59,6 +59,11 @@ public final class Traveller extends Worker {
   private boolean unwinding;
   private boolean mustSucceed;
 
+  /** No lock orders a booking after a tip, so a node that has yet to hear of one may be refused. */
+  private boolean mayHaveMissedTip;
+
+  private boolean owesLastBookings;
+
   Traveller(SimulatedCluster cluster, SimulatedNode node, Train train) {
     super(cluster, node);
     this.train = train;
@@ -100,7 +105,10 @@ public final class Traveller extends Worker {
     }
   }
 
-  void makeLastBookings() {
+  /** No tip has a stamp above {@code tipsEnd}. */
+  void makeLastBookings(long tipsEnd) {
+    Handle lock = node.handle(LOCK);
+    mayHaveMissedTip = lock.hasGoodCopy() && lock.stamp < tipsEnd;
     mustSucceed = true;
     CARTS.forEach(cart -> book(train.newBooking(cart, 0)));
     count(Mode.WRITE);
@@ -381,11 +389,16 @@ public final class Traveller extends Worker {
     for (List<Long> locks : List.of(List.of(LOCK), CARTS)) {
       locks.stream().filter(id -> strand.holds(node.handle(id))).forEach(this::release);
     }
+    if (owesLastBookings) {
+      run(() -> makeLastBookings(0));
+    }
   }
 
   private void check(HeapException failure, long sinceNanos) {
     cluster.trace.note(node, "traveller gets " + failure.getClass().getSimpleName(), open);
-    Promise.PROGRESS.check(!mustSucceed, "a last booking on %s got %s", node, failure);
+    owesLastBookings = mayHaveMissedTip && failure instanceof BatchRefusedException;
+    Promise.PROGRESS.check(
+        !mustSucceed || owesLastBookings, "a last booking on %s got %s", node, failure);
     boolean unknown = failure instanceof OutcomeUnknownException;
     if (open != null && !unknown) {
       Promise.CALLED_ONCE.check(open.effect == null, "%s threw, yet took effect", open);
