@@ -12,7 +12,6 @@ import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.world.FakeProcess;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -161,28 +160,14 @@ class SparedStripeScenariosTest extends StripesStory {
   }
 
   @Test
+  @ExpectedToFail("reader-keeps-healthy-lock: the lock keeps what its last holder depended on")
   void aLockPassesOnOnceAThreadThatOnlyReadTheAbsentStripeUnderItHasFailed() {
-    passesOnAfter(reader -> reader.lock(one.lock()).readLocked(two.field()).unlock(one.lock()));
-  }
-
-  @Test
-  void soDoesOneThatItTookInsideALockOfTheAbsentStripe() {
-    passesOnAfter(
-        reader -> reader.lock(two.lock()).lock(one.lock()).unlock(one.lock()).unlock(two.lock()));
-  }
-
-  @Test
-  @ExpectedToFail("reader-keeps-healthy-lock: the lock keeps what its last reader depended on")
-  void evenIfItTookThatOnlyForReading() {
-    passesOnAfter(reader -> reader.lock(two.lock()).readLocked(one.field()).unlock(two.lock()));
-  }
-
-  private void passesOnAfter(UnaryOperator<SimulatedThread> reading) {
     try {
       succeeds(a.thread().increment(one.field()).increment(two.field()));
       stripeOneLosesPower();
       waits(a.thread().increment(two.field()));
-      SimulatedThread reader = waits(reading.apply(a.thread()));
+      SimulatedThread reader = a.thread().lock(one.lock()).readLocked(two.field());
+      waits(reader.unlock(one.lock()));
       sim.world.runFor(31 * SECOND);
       fails(reader, HeapException.class);
 

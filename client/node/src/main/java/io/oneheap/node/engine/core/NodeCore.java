@@ -17,7 +17,6 @@ import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.locks.HotLocks;
 import io.oneheap.node.engine.locks.KeptGrants;
 import io.oneheap.node.engine.locks.LastCalls;
-import io.oneheap.node.engine.locks.NestedLocks;
 import io.oneheap.node.engine.locks.Occupants;
 import io.oneheap.node.engine.locks.Probes;
 import io.oneheap.node.engine.locks.SlowWaits;
@@ -187,10 +186,7 @@ public final class NodeCore {
       return held;
     }
     try {
-      boolean mayGoOn =
-          checks.mayGoOn(strand, handle)
-              && node.moments.mayBegin(strand, handle)
-              && NestedLocks.mayTry(strand, handle, mode, memberships);
+      boolean mayGoOn = checks.mayGoOn(strand, handle) && node.moments.mayBegin(strand, handle);
       if (!mayGoOn && strand.waiter.awaitsLock() && memberships.of(handle.id()).lease.isValid()) {
         // It waits for another stripe now, and would keep this lock from all behind it.
         node.locks.stopWaiting(strand, handle);
@@ -221,7 +217,6 @@ public final class NodeCore {
       return node.innerLocks.tryAcquire(strand, handle, mode);
     }
     return checks.mayGoOn(strand, handle)
-        && NestedLocks.mayTry(strand, handle, mode, memberships)
         && node.locks.isFreeFor(strand, handle, mode)
         && sections.enter(strand, handle, mode);
   }
