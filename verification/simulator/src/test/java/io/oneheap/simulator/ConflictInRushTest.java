@@ -34,7 +34,6 @@ class ConflictInRushTest {
     rush.start();
     sim.world.runFor(2 * SECOND);
     long grants = sim.trace.count("grant");
-    int steps = rush.stepsDone;
 
     for (int i = 0; i < CONFLICTS; i++) {
       rush.conflictsToCome++;
