@@ -4,4 +4,7 @@
 - **Shows:** `synchronized (board) { board.posts + hits.get(); }`, with the board on stripe 0 and the counter on stripe 1, while an increment of the same node is unsaved. Stripe 1 goes down, and the reader times out. Another node's call on the board then times out too.
 - **Cause:** the read shows the unsaved increment, so the board's lock takes that batch as a dependency, and may not leave the node until it is settled. The next holder must see all that the last one saw.
 - **Test:** `SparedStripeScenariosTest`, expected to fail.
-- **No fix was built.** The dependency could go once every holder that brought it has failed. But such a holder may have passed on what it read, and a mistake there turns a stall into a stale read.
+- **Tried, in f2c4705a, and undone:** a thread waited for another stripe's unsettled batches before it entered a nested lock, so the dependency never arose. The test then passed, and so did one with the locks the other way round.
+  It still failed if the healthy lock was the inner one and was taken for reading, as by a map's look-up. Waiting there too would leave a hot section with one turn for each save.
+  Even so, nested reads waited for a save with no fault, which broke five stories of `ReaderScenariosTest`, `FreeLockScenariosTest` and `PartScenariosTest`.
+- **Not built:** the dependency could go once every holder that brought it has failed. But each later thread of the node inherits it, and waits as long. Such a holder may also have passed on what it read, and a mistake there turns a stall into a stale read.
