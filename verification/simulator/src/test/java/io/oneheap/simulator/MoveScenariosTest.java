@@ -219,9 +219,6 @@ class MoveScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "move-outlasts-short-timeout: any stripe's outage starts the time limit",
-      withExceptions = AssertionError.class)
   void aLullFailsNoCallThoughItsNodeHasLostAnotherStripe() {
     begin(plainSetup().withStripes(3).withTimeLimit(200 * MILLISECOND));
     sim.faults.cutOff(b, 2);

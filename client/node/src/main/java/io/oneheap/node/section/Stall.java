@@ -21,6 +21,12 @@ public final class Stall {
   /** Whether the waiting call has an answer to give if a stripe stops serving or falls silent. */
   public boolean endsWithService;
 
+  /** The set of stripes that its batch needs, if a move has held that back. */
+  public long heldBatchStripes;
+
+  /** When its time limit began to count. */
+  long limitFromNanos;
+
   boolean waiting;
   boolean isPrograms;
   long sinceNanos;

@@ -51,6 +51,7 @@ public final class Stalls {
       strand.stall.isPrograms =
           strand.thread != null && !strand.thread.getName().startsWith("oneheap-");
       strand.stall.sinceNanos = clock.getAsLong();
+      strand.stall.limitFromNanos = strand.stall.sinceNanos;
       strand.waiter.holderSeenNanos = strand.stall.sinceNanos;
       strand.stall.place = stalled.size();
       stalled.add(strand);
@@ -68,6 +69,7 @@ public final class Stalls {
       }
       strand.stall.cause = Stall.Cause.OTHER;
       strand.stall.waiting = false;
+      strand.stall.heldBatchStripes = 0;
       strand.stall.endsWithService = false;
       Strand last = stalled.remove(stalled.size() - 1);
       if (last != strand) {
@@ -102,7 +104,16 @@ public final class Stalls {
             .forEach(each -> lookForHolder.accept(each.waiter));
       }
       stalled.forEach(this::excuseFailover);
+      stalled.forEach(this::excuseLull);
       stalled.stream().filter(each -> isOverdue(each) || givesUp(each)).forEach(Strand::wake);
+    }
+  }
+
+  /** A release that only a move holds back is not waiting for the stripe that is away. */
+  private void excuseLull(Strand strand) {
+    long needed = strand.stall.heldBatchStripes;
+    if ((needed & memberships.resting) != 0 && memberships.hasLeases(needed)) {
+      strand.stall.limitFromNanos = clock.getAsLong();
     }
   }
 
@@ -177,7 +188,7 @@ public final class Stalls {
     if (hasNoAnswer(strand)) {
       return true;
     } else if (!isQueued(strand)) {
-      return isOverdue(strand.stall.sinceNanos);
+      return isOverdue(strand.stall.limitFromNanos);
     }
     long own =
         strand.holds.stripes() | memberships.of(requireNonNull(strand.waiter.awaited).id()).bit();

@@ -217,10 +217,12 @@ public final class Batches {
     if (awaited != null) {
       awaited.wakeWhenSettled(strand.waiter);
       return false;
+    } else if ((stripes & memberships.resting) != 0) {
+      strand.stall.heldBatchStripes = stripes;
+      return false;
     }
     // The caller has checked the leases of the strand's own locks.
-    return (stripes & memberships.resting) == 0
-        && windows.haveRoom(stripes, strand)
+    return windows.haveRoom(stripes, strand)
         && memberships.hasLeases(stripes & ~strand.holds.stripes());
   }
 
