@@ -54,6 +54,13 @@ public final class ExplicitHolds {
     removeLast(CURRENT.get().holds, lock, Mode.WRITE);
   }
 
+  static int count(Handle lock, Mode mode) {
+    return (int)
+        CURRENT.get().holds.stream()
+            .filter(taken -> taken.mode == mode && taken.lock.handle().equals(lock))
+            .count();
+  }
+
   private static boolean removeLast(List<Taken> holds, Handle lock, Mode mode) {
     for (int i = holds.size() - 1; i >= 0; i--) {
       if (holds.get(i).mode == mode && holds.get(i).lock.handle().equals(lock)) {

@@ -74,7 +74,11 @@ public final class HeapLock {
 
   public int holds(Mode mode) {
     int writes = node.strand().depth(outermost());
-    return mode == Mode.WRITE ? writes : node.strand().depth(handle) - writes;
+    int taken = mode == Mode.WRITE ? writes : node.strand().depth(handle) - writes;
+    // A snapshot takes no locks, but its body may ask about those that it has entered.
+    return node.strand().isInSnapshot()
+        ? Math.max(taken, ExplicitHolds.count(handle, mode))
+        : taken;
   }
 
   /** Returns whether this thread would wait for itself to write. */

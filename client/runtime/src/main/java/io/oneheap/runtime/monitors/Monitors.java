@@ -86,6 +86,16 @@ public final class Monitors {
     return standIn;
   }
 
+  /** A snapshot takes no locks, so there only its open blocks tell. */
+  private static boolean isInside(Handle lock) {
+    Strand strand = Shared.node().strand();
+    MonitorBlock block = strand.isInSnapshot() ? strand.holds.innermostBlock : null;
+    while (block != null && !(block instanceof StandIn standIn && standIn.handle.equals(lock))) {
+      block = block.outer();
+    }
+    return block != null || strand.holds(lock);
+  }
+
   private static boolean isOfValue(Handle lock) {
     return Ids.isNamed(lock.id());
   }
@@ -131,8 +141,7 @@ public final class Monitors {
   public static boolean holdsLock(Object locked) {
     Object object = StandIns.monitorOf(locked);
     Handle handle = MonitorLocks.of(object);
-    boolean holds =
-        Thread.holdsLock(object) || (handle != null && Shared.node().strand().holds(handle));
+    boolean holds = Thread.holdsLock(object) || (handle != null && isInside(handle));
     if (holds && handle != null) {
       confirmHold(object, handle);
     }

@@ -10,6 +10,8 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -61,6 +63,36 @@ class AtomicityIT {
       assertThat(heap.snapshot(() -> List.of(bank.total(), (long) bank.accounts.size())))
           .containsExactly(Bank.TOTAL, (long) Bank.ACCOUNTS);
     }
+  }
+
+  static final class Guarded {
+    final ReentrantLock lock = new ReentrantLock();
+    final ReentrantReadWriteLock both = new ReentrantReadWriteLock();
+
+    synchronized String holdsInside() {
+      lock.lock();
+      both.readLock().lock();
+      try {
+        return holds();
+      } finally {
+        both.readLock().unlock();
+        lock.unlock();
+      }
+    }
+
+    String holds() {
+      return Thread.holdsLock(this) + " " + lock.getHoldCount() + " " + both.getReadHoldCount();
+    }
+  }
+
+  @Test
+  void aGetterInASnapshotFindsThatItHoldsItsLocks() {
+    one.run(
+        heap -> {
+          Guarded guarded = heap.root("guarded", Guarded::new);
+          assertThat(heap.snapshot(() -> guarded.holdsInside() + ", " + guarded.holds()))
+              .isEqualTo("true 1 1, false 0 0");
+        });
   }
 
   @Test
