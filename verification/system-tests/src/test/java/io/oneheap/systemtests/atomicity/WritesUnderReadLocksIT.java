@@ -8,14 +8,18 @@ import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Buyers pay under a till's read lock. A clerk who has its write lock sees every payment. */
 class WritesUnderReadLocksIT {
@@ -99,6 +103,45 @@ class WritesUnderReadLocksIT {
           heap.atomically(List.of(till), nested);
         });
     other.run(heap -> assertThat(heap.root("both", Till::new).count()).isEqualTo(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "read-unlock-saves-nothing: a body that asks for the write lock lets the read lock go",
+      withExceptions = AssertionError.class)
+  void aWriterThatGetsInFirstThenSeesThePayment() {
+    int seen =
+        one.call(
+            heap -> {
+              Till till = heap.root("gap", Till::new);
+              FutureTask<Integer> count = new FutureTask<>(till::count);
+              var mayCount = new AtomicInteger();
+              Thread clerk =
+                  new Thread(
+                      () -> {
+                        Await.within(Duration.ofMinutes(1), () -> mayCount.get() > 0);
+                        count.run();
+                      });
+              clerk.start();
+              Runnable body =
+                  () -> {
+                    till.gate.readLock().lock();
+                    mayCount.incrementAndGet();
+                    Await.within(Duration.ofMinutes(1), () -> isQueued(clerk));
+                    till.paid++;
+                    till.gate.readLock().unlock();
+                    till.count();
+                  };
+              till.count(); // So that the clerk waits for no grant.
+              heap.atomically(List.of(till), body);
+              return count.get();
+            });
+    assertThat(seen).isOne();
+  }
+
+  private static boolean isQueued(Thread clerk) {
+    return Arrays.toString(clerk.getStackTrace()).contains(".sleepLong(");
   }
 
   @Test
