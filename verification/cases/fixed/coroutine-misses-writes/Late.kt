@@ -14,13 +14,13 @@ fun expect(what: String, isSo: Boolean) = println((if (isSo) "ok: " else "NOT SO
 /** Runs [first] in a block that is then refused, and returns what that block throws. */
 fun refusedAfter(first: () -> Unit): Throwable? {
   val (block, seats) = Heap.connect().root("${java.util.UUID.randomUUID()}") { arrayOf(Till(), Till()) }
-  val read = java.util.concurrent.CountDownLatch(1)
-  val rival = kotlin.concurrent.thread { read.await(); seats.add() }
+  val read = java.util.concurrent.atomic.AtomicInteger() // A latch would count as setting off work.
+  val rival = kotlin.concurrent.thread { while (read.get() == 0) Thread.sleep(1); seats.add() }
   return runCatching {
     synchronized(block) {
       first()
       val count = seats.count
-      read.countDown()
+      read.incrementAndGet()
       rival.join()
       seats.count = count + 1 // Under the wrong lock.
     }
