@@ -23,3 +23,5 @@ It is not ruled out: the test now takes 30 s, and took 119 s when other tests sh
 | A test's task that threw something unserializable sent no reply, which looked like a hang | The failure is sent in words | `OutOfMemoryIT` |
 
 A task that does not finish now fails with its node's stacks, and in this test the thread's name has the last allocation that failed.
+
+**Since then** it has passed 25 runs in a row on three cores that other tests shared, at 420c82d2.
