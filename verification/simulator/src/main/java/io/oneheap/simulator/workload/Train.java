@@ -219,6 +219,15 @@ public final class Train {
         counted == sold, "%d seats are sold, and %d counted", sold, counted);
   }
 
+  /** A tip over several stripes returns before the train's stripe has applied it. */
+  private long stampAboveEveryTip() {
+    long stamp = cluster.stripeOf(LOCK).active().store().stamp(LOCK);
+    for (Traveller traveller : travellers) {
+      stamp = Math.max(stamp, traveller.floorAfterTip);
+    }
+    return stamp;
+  }
+
   /** With the faults healed, every traveller is served, and no sale is lost or doubled. */
   public void audit() {
     if (!open) {
@@ -227,7 +236,7 @@ public final class Train {
     open = false;
     travellers.removeIf(traveller -> !traveller.node.isAlive());
     travellers.forEach(traveller -> cluster.await("a traveller", traveller::isIdle));
-    long tipsEnd = takesTips ? cluster.stripeOf(LOCK).active().store().stamp(LOCK) : 0;
+    long tipsEnd = takesTips ? stampAboveEveryTip() : 0;
     for (Traveller traveller : travellers) {
       traveller.makeLastBookings(tipsEnd);
       cluster.await("a last booking", traveller::isIdle);

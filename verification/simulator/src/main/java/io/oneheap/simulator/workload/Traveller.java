@@ -51,6 +51,10 @@ public final class Traveller extends Worker {
   /** A script sets this to have the section read one more object. */
   public long alsoReads;
 
+  /** At or above the stamp of its last tip that has returned. */
+  long floorAfterTip;
+
+  private boolean isTipping;
   private final Train train;
   private @Nullable Booking open;
   private int incarnation;
@@ -205,6 +209,7 @@ public final class Traveller extends Worker {
   }
 
   private void addTip(@Nullable Object sales, @Nullable Object tips, int added) {
+    isTipping = true;
     set(LOCK, SALES, (Long) requireNonNull(sales) + added, false);
     set(LOCK, TIPS, (Integer) requireNonNull(tips) + 1, false);
   }
@@ -376,7 +381,15 @@ public final class Traveller extends Worker {
   }
 
   private void release(long id) {
-    steps.add(() -> calls.release(strand, node.handle(id)));
+    steps.add(
+        () -> {
+          boolean hasLeft = calls.release(strand, node.handle(id));
+          if (hasLeft && isTipping) {
+            isTipping = false;
+            floorAfterTip = strand.readView().floor();
+          }
+          return hasLeft;
+        });
   }
 
   @Override
