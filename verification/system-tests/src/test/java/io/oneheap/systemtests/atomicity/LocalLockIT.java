@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Striped;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
+import io.oneheap.systemtests.atomicity.RivalSales.Rival;
 import io.oneheap.unwoven.Gate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service reads thread-safe state under its own monitor, and a rival acts before its write. */
 class LocalLockIT extends RivalSales {
@@ -471,7 +473,7 @@ class LocalLockIT extends RivalSales {
   }
 
   @Test
-  void aWriteThatRestsOnOtherDataIsSavedIfItOutlastsTheKeptGrant() {
+  void aWriteThatRestsOnOtherDataIsRefusedIfItOutlastsTheKeptGrant() {
     Sale sale =
         (show, between) -> {
           if (show.getSold() < 1) {
@@ -479,19 +481,56 @@ class LocalLockIT extends RivalSales {
             show.queue.add(1);
           }
         };
-    assertThat(stage(other, sale, show -> show.setSold(1))).isEqualTo(SAVED);
+    assertThat(stage(other, sale, show -> show.setSold(1))).contains(REFUSED, "Show.sold");
+    Rival holds =
+        show -> {
+          synchronized (show) {
+            show.held++;
+          }
+        };
+    assertThat(stage(other, sale, holds)).as("beside a change to another field").isEqualTo(SAVED);
   }
 
   @Test
-  void aWriteThatRestsOnASettingIsNotRefusedAsThatChanges() {
+  void soIsOneThatRestsOnAReadWithNoLock() {
     Sale sale =
         (show, between) -> {
-          if (show.visits < 1) { // Sales are open.
+          if (show.sold < 1) {
             between.run();
             show.queue.add(1);
           }
         };
-    assertThat(stage(other, sale, show -> show.visits = 5)).isEqualTo(SAVED);
+    Rival sells =
+        show -> {
+          show.setSold(1);
+          show.queue.add(1);
+        };
+    assertThat(stage(other, sale, sells)).contains(REFUSED, "Show.sold");
+  }
+
+  @Test
+  @ExpectedToFail("singleton-monitor-two-nodes")
+  void soIsOneThatRestsOnAnotherCollection() {
+    Sale sale =
+        (show, between) -> {
+          if (show.set.isEmpty()) {
+            between.run();
+            show.queue.add(1);
+          }
+        };
+    assertThat(stage(other, sale, show -> show.set.add("last"))).contains(REFUSED);
+  }
+
+  @Test
+  void aWriteThatRestsOnAListedSettingIsNotRefusedAsThatChanges() {
+    Sale sale =
+        (show, between) -> {
+          if (!show.isClosed) {
+            between.run();
+            show.queue.add(1);
+          }
+        };
+    assertThat(stage(other, sale, show -> show.isClosed = true)).isEqualTo(SAVED);
   }
 
   @Test
