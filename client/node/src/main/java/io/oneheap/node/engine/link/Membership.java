@@ -111,6 +111,11 @@ public final class Membership {
     return isSilent != before;
   }
 
+  /** A failover may be slow, so a stripe that has enough servers for one gets more time. */
+  public boolean isDown() {
+    return link.hearsTwoServers() ? lease.isLongAway() : lease.isAway();
+  }
+
   public boolean isLeaving() {
     return leaving;
   }

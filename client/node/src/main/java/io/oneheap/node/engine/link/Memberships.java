@@ -394,13 +394,10 @@ public final class Memberships {
     return leased() == leasedOrFailingOver();
   }
 
-  /** A failover may be slow, so a stripe that has enough servers for one gets more time. */
   public long leasedOrFailingOver() {
     long stripes = leased();
     for (Membership member : members) {
-      Lease lease = member.lease;
-      boolean isAway = member.link.hearsTwoServers() ? lease.isLongAway() : lease.isAway();
-      stripes |= isAway ? 0 : member.bit();
+      stripes |= member.isDown() ? 0 : member.bit();
     }
     return stripes;
   }
