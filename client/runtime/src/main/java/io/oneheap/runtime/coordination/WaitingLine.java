@@ -88,17 +88,17 @@ final class WaitingLine {
   /** Does {@link #await} in one order with the threads of all nodes, once the gauge is shared. */
   @Nullable Object awaitInTurn(Supplier<@Nullable Object> attempt, TimeLimit limit)
       throws InterruptedException {
-    return awaitInTurn(attempt, limit, gauge);
+    return awaitInTurn(attempt, limit, () -> lineOf(gauge));
   }
 
   private @Nullable Object awaitInTurn(
-      Supplier<@Nullable Object> attempt, TimeLimit limit, Assembly owner)
+      Supplier<@Nullable Object> attempt, TimeLimit limit, Supplier<FairLine> lines)
       throws InterruptedException {
     throwIfInterrupted();
     // Threads that wait as the gauge is shared take their numbers one by one, at the front.
     Supplier<@Nullable Object> step =
-        () -> gauge.oneheapHandle() == null ? attempt.get() : arrive(limit, owner);
-    Object result = gauge.oneheapHandle() == null ? await(step, limit) : arrive(limit, owner);
+        () -> gauge.oneheapHandle() == null ? attempt.get() : arrive(limit, lines.get());
+    Object result = gauge.oneheapHandle() == null ? await(step, limit) : arrive(limit, lines.get());
     if (result instanceof FairLine.Place place) {
       try (place) {
         result =
@@ -112,8 +112,7 @@ final class WaitingLine {
   }
 
   /** Returns null if the call gives up. If an interrupt ended it, the thread's flag is set. */
-  private FairLine.@Nullable Place arrive(TimeLimit limit, Assembly owner) {
-    FairLine line = lineOf(owner);
+  private FairLine.@Nullable Place arrive(TimeLimit limit, FairLine line) {
     Handle shared = gauge.settle();
     try {
       return limit.run(
@@ -222,9 +221,11 @@ final class WaitingLine {
       return await(attempt, limitNanos);
     }
     TimeLimit limit = TimeLimit.of(limitNanos);
+    // Its takers may be what frees the store.
+    Supplier<FairLine> lines = () -> lineOf(owner).evenInFullStore();
     Supplier<@Nullable T> spare =
         () -> {
-          long waiting = gauge.oneheapHandle() == null ? length() : lineOf(owner).length();
+          long waiting = gauge.oneheapHandle() == null ? length() : lines.get().length();
           return waiting == 0 || gauge.test(() -> available.getAsInt() > waiting)
               ? attempt.get()
               : null;
@@ -232,10 +233,12 @@ final class WaitingLine {
     throwIfInterrupted();
     boolean isShared = gauge.oneheapHandle() != null;
     T result =
-        isShared && length() == 0 ? gauge.attempt(() -> ifFirst(attempt, owner), limit) : null;
+        isShared && length() == 0
+            ? gauge.attempt(() -> ifFirst(attempt, lines.get()), limit)
+            : null;
     if (result == null && (limitNanos > 0 || !isShared)) {
       Additions.save(); // Those ahead may be waiting for one.
-      result = (T) awaitInTurn(attempt::get, limit, owner);
+      result = (T) awaitInTurn(attempt::get, limit, lines);
     }
     result = result == null ? gauge.attempt(spare, TimeLimit.of(0)) : result;
     if (result == null) {
@@ -244,8 +247,8 @@ final class WaitingLine {
     return result;
   }
 
-  private <T> @Nullable T ifFirst(Supplier<@Nullable T> attempt, Assembly owner) {
-    return lineOf(owner).isEmptyFor(Mode.WRITE) ? attempt.get() : null;
+  private static <T> @Nullable T ifFirst(Supplier<@Nullable T> attempt, FairLine line) {
+    return line.isEmptyFor(Mode.WRITE) ? attempt.get() : null;
   }
 
   static void throwIfInterrupted() throws InterruptedException {

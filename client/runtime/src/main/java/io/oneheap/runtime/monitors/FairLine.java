@@ -7,6 +7,7 @@ import static io.oneheap.protocol.BucketLayout.VALUE;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
@@ -40,12 +41,19 @@ public final class FairLine {
   private final Handle owner;
   private final Handle lobbyLock;
   private final Handle bucket;
+  private boolean mayGoUnlisted;
 
   /** The owner is the object whose lock a thread takes once it is served. */
   public FairLine(Handle owner) {
     this.owner = owner;
     lobbyLock = node.handle(Ids.named(owner.id()));
     bucket = node.handle(Ids.waits(lobbyLock.id()));
+  }
+
+  /** Has a thread wait unlisted if a full store refuses its entry. Later ones may then pass it. */
+  public FairLine evenInFullStore() {
+    mayGoUnlisted = true;
+    return this;
   }
 
   /** Returns false if the thread has the owner's lock in effect, or can take none. */
@@ -229,14 +237,21 @@ public final class FairLine {
     return Apart.run(
         node.newStrand(),
         strand -> {
-          node.acquire(strand, bucket, mode);
+          List<Entry> all = List.of();
           try {
-            List<Entry> all = entriesOf(node.read(strand, bucket));
-            change.accept(strand, all);
-            return all;
-          } finally {
-            node.release(strand, bucket);
+            node.acquire(strand, bucket, mode);
+            try {
+              all = entriesOf(node.read(strand, bucket));
+              change.accept(strand, all);
+            } finally {
+              node.release(strand, bucket);
+            }
+          } catch (BatchRefusedException e) {
+            if (!mayGoUnlisted) {
+              throw e;
+            }
           }
+          return all;
         });
   }
 
