@@ -165,7 +165,8 @@ public final class Stalls {
 
   /** Returns whether any of these stripes has been away for longer than a failover. */
   private boolean isAnyDown(long stripes) {
-    return (stripes & memberships.everyStripe() & ~memberships.leasedOrFailingOver()) != 0;
+    return memberships.all().stream()
+        .anyMatch(each -> (stripes & each.bit()) != 0 && each.isDown());
   }
 
   /** Ends a call that {@link #givesUp}. Returns what to throw. */
