@@ -1,6 +1,6 @@
 # What the fixes since 45bfa442 cost
 
-Each benchmark ran three times on each commit, in turn, on one otherwise idle machine with 32 cores.
+Each benchmark ran three times on each commit, in turn, on one virtual machine with 32 cores.
 
 ## Printing in the lock's order
 
@@ -13,3 +13,17 @@ Each benchmark ran three times on each commit, in turn, on one otherwise idle ma
 | `--logging 100 --stripes 4` | 39,912; 43,762; 47,156 | 15,511; 16,585; 16,807 |
 
 A hot lock whose sections all log serves just over a third of what it did. The likely causes were not timed apart: callers wake one another in turn, and the holder's own sections run in place.
+
+## The other fixes on the request's path
+
+`./oneheap bench WORKLOAD --seconds 5 --warm-up 8 --sessions 5000 --nodes 4`. Each figure is one run's mean of requests a second.
+
+| Workload | 45bfa442 | cc129fba |
+|---|---|---|
+| `booking` | 54,122; 61,623; 62,743 | 46,766; 54,941; 62,790 |
+| `booking --stripes 4` | 17,827; 26,141; 24,444 | 17,168; 21,652; 26,834 |
+| `hot` | 30,245; 34,066; 35,918 | 34,688; 33,016; 35,940 |
+| `web` | Cut off; 17,390; 23,043 | Cut off; cut off; 21,965 |
+
+The medians of `booking` are 11% lower, and the ranges overlap. The machine's host was busy in the first two rounds, where a time limit cut off three runs of `web`. In the third, quiet round the two commits are level. So these runs neither show a cost nor rule out one of that size.
+Every run that ended passed its audit. Caches, tasks, the agent's start, and commits after cc129fba have not been timed.
