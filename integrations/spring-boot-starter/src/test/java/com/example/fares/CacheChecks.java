@@ -16,9 +16,12 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.assertj.core.util.Throwables;
 import org.springframework.cache.Cache;
@@ -201,6 +204,7 @@ class CacheChecks {
 
   private static final class Search {
     String to = "York";
+    int limit;
 
     @Override
     public boolean equals(Object other) {
@@ -211,6 +215,113 @@ class CacheChecks {
     public int hashCode() {
       return to.hashCode();
     }
+  }
+
+  private record Report(int stations) implements Callable<Integer> {
+    static final AtomicInteger RUNS = new AtomicInteger();
+    static Cache cache;
+
+    @Override
+    public Integer call() {
+      RUNS.incrementAndGet();
+      int sum = 0;
+      for (int i = 0; i < stations; i++) {
+        Search search = new Search();
+        search.to = "town " + i;
+        sum += cache.get("synced " + i, () -> 1) + cache.get(search, () -> 1);
+        if (cache.get("plain " + i) == null) {
+          cache.put("plain " + i, 1);
+        }
+      }
+      return sum;
+    }
+  }
+
+  void missesInTask(Cache cache) throws Exception {
+    Report.cache = cache;
+    assertThat(heap.executor("reports").submit(new Report(15)).get(60, SECONDS)).isEqualTo(30);
+    assertThat(Report.RUNS).hasValue(1);
+    assertThat(cache.get("synced 14", Integer.class)).isOne();
+    assertThat(cache.get("plain 14", Integer.class)).isOne();
+  }
+
+  void futureInSnapshot(Cache cache) {
+    for (Object key : List.of("York", new Search())) {
+      CompletableFuture<String> load = new CompletableFuture<>();
+      CompletableFuture<String> result = heap.snapshot(() -> cache.retrieve(key, () -> load));
+      load.complete("loaded");
+      assertThat(result.join()).isEqualTo("loaded");
+      assertThat(cache.get(key, String.class)).isEqualTo("loaded");
+    }
+  }
+
+  /** Equals only itself. */
+  private static final class Form {
+    int limit;
+  }
+
+  void loaderWritesArgument(Cache cache) {
+    Form form = new Form();
+    cache.retrieve(form, () -> completedFuture(++form.limit)).join();
+    assertThat(cache.get(form, Integer.class)).isOne();
+    Search search = new Search();
+    cache.retrieve(new SimpleKey(1, search), () -> completedFuture(++search.limit)).join();
+    assertThat(cache.get(new SimpleKey(1, new Search()), Integer.class)).isOne();
+    Search synced = new Search();
+    cache.get(synced, () -> ++synced.limit);
+    assertThat(cache.get(new Search(), Integer.class)).isOne();
+  }
+
+  void evictionByChangeableKey(Cache cache) {
+    for (boolean clears : List.of(false, true)) {
+      for (Object key : List.of(new Search(), new Form())) {
+        CompletableFuture<String> load = new CompletableFuture<>();
+        CompletableFuture<String> result = cache.retrieve(key, () -> load);
+        cache.put("shares the key", key);
+        if (clears) {
+          cache.clear();
+        } else {
+          cache.evict(key);
+        }
+        load.complete("old");
+        assertThat(result.join()).isEqualTo("old");
+        assertThat(cache.get(key)).isNull();
+      }
+    }
+  }
+
+  void evictionPassesLoad(Cache cache) throws Exception {
+    for (Object key : List.of("York", new Search())) {
+      CountDownLatch loading = new CountDownLatch(1);
+      FutureTask<String> eviction =
+          new FutureTask<>(
+              () -> {
+                loading.await();
+                atomically(() -> cache.evict(key));
+                return "old";
+              });
+      new Thread(eviction).start();
+      Callable<String> loader =
+          () -> {
+            loading.countDown();
+            return eviction.get(20, SECONDS);
+          };
+      assertThat(cache.get(key, loader)).isEqualTo("old");
+      assertThat(cache.get(key)).isNull();
+    }
+  }
+
+  /** Entries live for 1 s here, so sweeps pass during the load. */
+  void loadOutlastsLife(Cache cache) {
+    long loaded =
+        cache.get(
+            "York",
+            () -> {
+              SECONDS.sleep(4);
+              return System.nanoTime();
+            });
+    boolean isStored = cache.get("York") != null;
+    assertThat(isStored || System.nanoTime() - loaded > SECONDS.toNanos(1) / 2).isTrue();
   }
 
   void changedKey(Cache cache) {

@@ -66,7 +66,7 @@ class CachingIT {
   @Test
   void keysEvictionsAndAtomicBodiesWorkAsInOneJvm(@TempDir Path directory) throws IOException {
     try (LocalCluster servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1));
-        SiteNode node = launch(servers)) {
+        SiteNode node = launch(servers, "--oneheap.caching.caches.loadOutlastsLife.life=1s")) {
       node.awaitServing();
       assertAll(
           Stream.of(
@@ -75,7 +75,13 @@ class CachingIT {
                   "changedKey",
                   "undoneBody",
                   "oppositeOrders",
-                  "evictionDuringBody")
+                  "evictionDuringBody",
+                  "missesInTask",
+                  "futureInSnapshot",
+                  "loaderWritesArgument",
+                  "evictionByChangeableKey",
+                  "evictionPassesLoad",
+                  "loadOutlastsLife")
               .map(
                   name ->
                       () -> assertThat(node.get("/check/" + name)).as(name).isEqualTo("passed")));

@@ -11,6 +11,7 @@ import io.oneheap.node.section.Section.LastCheck;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.buckets.BucketMap;
 import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.coordination.HeapClock;
@@ -103,15 +104,15 @@ final class LateWrites {
   /** Returns what takes a load's result, on any thread. It is dropped once the body has ended. */
   Consumer<Cached<Object>> expect(Object key, Predicate<Cached<Object>> isMiss) {
     Write own = waitingFor(key);
-    Cached<Object> place =
-        placeApart(key).filter(isMiss.or(any -> own != null && own.outdates)).orElse(null);
+    boolean isOutdated = own != null && own.outdates;
+    Cached<Object> place = placeApart(key, isMiss.or(any -> isOutdated));
     return add(key, place, false)::give;
   }
 
   void put(Object key, Cached<Object> entry, boolean fillsMiss) {
     share(entry, entries.lockOf(key));
-    Cached<Object> place = placeApart(key).orElse(null);
-    add(key, place, !fillsMiss || (place != null && !place.isMark())).entry = entry;
+    Place place = holdPlaceApart(key, held -> !held.isMark());
+    add(key, place.entry, !fillsMiss || place.matches).entry = entry;
   }
 
   @Nullable Cached<Object> remove(Object key) {
@@ -151,10 +152,26 @@ final class LateWrites {
     return latest == null ? null : latest.write;
   }
 
-  private Optional<Cached<Object>> placeApart(Object key) {
+  /** Does {@link #holdPlace} outside the thread's body or snapshot. Null unless it is wanted. */
+  @Nullable Cached<Object> placeApart(Object key, Predicate<Cached<Object>> isWanted) {
+    Place place = holdPlaceApart(key, isWanted);
+    return place.matches ? place.entry : null;
+  }
+
+  private record Place(@Nullable Cached<Object> entry, boolean matches) {}
+
+  /** The test runs apart too, since the entry may be younger than the caller's moment. */
+  private Place holdPlaceApart(Object key, Predicate<Cached<Object>> test) {
     Handle lock = entries.lockOf(key);
     try {
-      return Apart.call(() -> unlessKept(lock, () -> holdPlace(key)));
+      Place place =
+          Apart.call(
+              () ->
+                  unlessKept(lock, () -> holdPlace(key))
+                      .map(held -> new Place(held, test.test(held)))
+                      .orElse(new Place(null, false)));
+      CallMoments.renew(); // As after a lock. The old moment lacks a key that is newly shared.
+      return place;
     } catch (HeapException e) {
       throw Failures.in(node.strand().section, e);
     }

@@ -1,12 +1,13 @@
 package io.oneheap.runtime.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import io.oneheap.ResultCache;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.collections.buckets.BucketMap;
 import io.oneheap.runtime.collections.buckets.CacheRules;
+import io.oneheap.runtime.collections.buckets.StandIns;
 import io.oneheap.runtime.coordination.HeapClock;
+import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.Cached;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,19 +63,25 @@ final class Results implements ResultCache {
     Object result = resultIn(late.entryOf(key.stored()), key);
     if (result != null) {
       return result;
-    } else if (late.mustWait(key.stored())) {
-      Consumer<Object> store = expect(key);
-      result = loader.get();
-      store.accept(result);
-      return result;
+    } else if (Shared.node().strand().isAtomic()) {
+      return load(key, loader);
     }
     cache.brake();
-    Cached<Object> entry =
-        entries.computeHere(
-            key.stored(),
-            old -> resultIn(old, key) != null ? old : cache.written(loader.get(), key.variant()),
-            false);
-    return requireNonNull(SharedCache.valueOf(entry));
+    Handle bucket = entries.bucketFor(key.stored());
+    Object standIn = StandIns.of(key.stored());
+    return rules.loading(
+        standIn == null ? bucket : entries.lockOf(standIn),
+        () -> {
+          Object loadedMeanwhile = resultIn(entries.get(key.stored()), key);
+          return loadedMeanwhile != null ? loadedMeanwhile : load(key, loader);
+        });
+  }
+
+  private Object load(Key key, Supplier<Object> loader) {
+    Consumer<Object> store = expect(key);
+    Object result = loader.get();
+    store.accept(result);
+    return result;
   }
 
   private int missOf(Key key) {
@@ -89,19 +96,57 @@ final class Results implements ResultCache {
       return result -> store.accept(cache.written(result, key.variant()));
     }
     cache.brake();
-    Cached<Object> place = late.holdPlace(key.stored());
+    Object standIn = Shared.node().strand().isAtomic() ? null : StandIns.of(key.stored());
+    if (standIn != null) {
+      return expectUnder(standIn, key);
+    }
+    Cached<Object> place = holdIfMiss(key.stored(), key);
+    return result -> fill(place, key, result);
+  }
+
+  /** The key's own mark is saved before the stand-in's is checked, so an eviction meets one. */
+  private Consumer<Object> expectUnder(Object standIn, Key key) {
+    Cached<Object> mark = holdIfMiss(standIn, key);
+    boolean isCommon = standIn.equals(StandIns.FOR_UNHASHED);
     return result -> {
-      if (resultIn(place, key) == null) {
-        entries.replace(key.stored(), place, cache.written(result, key.variant()));
+      if (mark != null && (isCommon || standIn.equals(StandIns.of(key.stored())))) {
+        Cached<Object> place = holdIfMiss(key.stored(), key);
+        if (isCommon ? entries.replace(standIn, mark, mark) : entries.remove(standIn, mark)) {
+          fill(place, key, result);
+        }
       }
     };
+  }
+
+  private @Nullable Cached<Object> holdIfMiss(Object stored, Key key) {
+    if (Shared.node().strand().isInSnapshot()) {
+      return late.placeApart(stored, place -> resultIn(place, key) == null);
+    }
+    Cached<Object> place = late.holdPlace(stored);
+    return resultIn(place, key) == null ? place : null;
+  }
+
+  private void fill(@Nullable Cached<Object> place, Key key, Object result) {
+    if (place != null) {
+      entries.replace(key.stored(), place, cache.written(result, key.variant()));
+    }
+  }
+
+  /** Removes what stands for the key elsewhere in the map. */
+  private void outdate(Key key) {
+    rules.removeStraysLike(key.stored());
+    StandIns.allOf(key.stored()).forEach(this::remove);
+  }
+
+  private @Nullable Cached<Object> remove(Object stored) {
+    return late.mustWait(stored) ? late.remove(stored) : entries.remove(stored);
   }
 
   @Override
   public void put(Key key, Object result) {
     boolean fillsMiss = MISSES.get().remove(missOf(key));
     if (!fillsMiss) {
-      rules.removeStraysLike(key.stored());
+      outdate(key);
     }
     cache.brake();
     Cached<Object> entry = cache.written(result, key.variant());
@@ -132,9 +177,8 @@ final class Results implements ResultCache {
 
   @Override
   public boolean evict(Key key) {
-    rules.removeStraysLike(key.stored());
-    Cached<Object> old =
-        late.mustWait(key.stored()) ? late.remove(key.stored()) : entries.remove(key.stored());
+    outdate(key);
+    Cached<Object> old = remove(key.stored());
     return old != null && !old.hasExpired(HeapClock.nanos());
   }
 
@@ -142,5 +186,6 @@ final class Results implements ResultCache {
   public void clear() {
     late.removeAll();
     entries.clear();
+    entries.clear(); // A load may have moved from its stand-in to its key behind the first scan.
   }
 }

@@ -154,7 +154,8 @@ final class Sweeper<K, V> {
         entry -> {
           long now = HeapClock.nanos();
           return hasTurn(now) && goesAt.test(entry, now);
-        });
+        },
+        Cached::isMark);
     state.swept(startNanos);
   }
 }

@@ -1,8 +1,13 @@
 package io.oneheap.runtime.collections.buckets;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.contents.Contents;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * would put it, since it or its class has changed. One that has expired causes no exception.
  */
 public final class CacheRules<V> {
+  private static final long PROBE_NANOS = 50_000_000;
+
   /** Whether a live stray causes none either, since its value can be worked out again. */
   final boolean allowStrays;
 
@@ -35,9 +42,32 @@ public final class CacheRules<V> {
     return hasExpired.test(Contents.cast(value));
   }
 
-  /** Removes the values that are unwanted, whatever has become of their keys. */
-  public void sweep(Predicate<V> unwanted) {
-    map.bulk.sweep(cursor -> unwanted.test(cursor.value()));
+  /** Runs a load whose mark is in this bucket. Such loads take turns, and hold up no write. */
+  public <T> T loading(Handle bucket, Supplier<T> load) {
+    return map.table.write(map.writer(), loadLockOf(bucket), unused -> load.get());
+  }
+
+  private Handle loadLockOf(Handle bucket) {
+    return map.table.bucket("the load of " + bucket.id());
+  }
+
+  /** Removes unwanted values, whatever has become of their keys, but no running load's mark. */
+  public void sweep(Predicate<V> unwanted, Predicate<V> isMark) {
+    map.bulk.sweep(
+        cursor ->
+            unwanted.test(cursor.value())
+                && !(isMark.test(cursor.value()) && isLoading(cursor.bucket())));
+  }
+
+  private boolean isLoading(Handle bucket) {
+    Node node = map.contents.node();
+    Strand probe = node.newStrand();
+    Handle lock = loadLockOf(bucket);
+    boolean isFree = node.lookUps.acquireUnlessKept(probe, lock, Mode.READ, PROBE_NANOS);
+    if (isFree) {
+      node.releaseUnchanged(probe, lock);
+    }
+    return !isFree;
   }
 
   /** Removes the strays, if another version of the program may have stored this key elsewhere. */

@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,27 @@ final class KeyHash {
       return hashesItself(key) ? ofBits(key.hashCode()) : NONE;
     }
     return ofParts(parts, key instanceof Set || key instanceof Map, byHashCodes);
+  }
+
+  /** Tells whether the key has a part that is no immutable value, and that passes the test. */
+  static boolean hasChangeablePart(@Nullable Object key, Predicate<Object> test) {
+    if (key == null || ofScalar(key) != NONE) {
+      return false;
+    }
+    @Nullable Object[] parts = Equality.of(key.getClass()).isIdentity() ? null : partsOf(key);
+    if (parts == null) {
+      return test.test(key);
+    }
+    for (Object part : parts) {
+      if (hasChangeablePart(part, test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean hasIdentity(Object key) {
+    return hasChangeablePart(key, part -> Equality.of(part.getClass()).isIdentity());
   }
 
   /** Returns the classes in a key whose code, which a release may edit, decides its hash. */
