@@ -223,7 +223,7 @@ final class StoredKeys {
       cursor.advance();
       Object key = readableKey(cursor);
       List<KeyPlacement> ways = key == null ? List.of() : KeyPlacement.allIn(key);
-      if (!ways.isEmpty()) {
+      if (key != null && !ways.isEmpty()) {
         if (requireInPlace(cursor, key)) {
           used.addAll(ways);
         }
