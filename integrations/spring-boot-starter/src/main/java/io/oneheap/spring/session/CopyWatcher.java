@@ -92,7 +92,7 @@ final class CopyWatcher implements Watcher {
     Visit visit = store.visits().workedFor();
     Copies copies = visit == null ? null : visit.copiesOf(session);
     boolean wasLent = copies != null && copies.has(loan());
-    return (visit != null && wasLent ? !visit.isOpen() : isUnpacked)
+    return ((visit != null && wasLent) ? !visit.isOpen() : isUnpacked)
         && !Copier.isSecuritys(
             object) // A task may change its inherited context, to run as another.
         && !store.visits().blocks().isInBlock()
