@@ -50,18 +50,8 @@ A `size()` that is compared or logged gains two or three static calls, which do 
 
 **Tests.** `LocalLockIT`, `UsedNumbersIT`.
 
-## Writes that rest on other fields (partly fixed)
+## A second attempt at writes that rest on other data
 
-A silent oversell is worse than a rare refusal that names its remedy, so the check on other data was built again, narrower than the first.
-
-- It compares **values**, field by field, and fetches the object if it must. The first refused at any change to any object that had been read.
-- It covers the **fields of the program's classes** that the thread has read **since its last write**. So `n = show.sell(); cart.add(n)` passes, and a sweep's cost stays linear.
-- It leaves out a task whose only lock is an executor's one thread, which is often a report over live data.
-- A program lists a setting or a gauge as `unguarded`.
-
-**Cost.** A look-up in a weak map at each read under an unshared lock, and a fetch before the write if a read object is outdated. A right program that reads a changing field under its own monitor, and then writes, must list it.
-
-**Tests.** `LocalLockIT.aWriteThatRestsOnOtherDataIsRefusedIfItOutlastsTheKeptGrant`, which replaces a test that asserted the oversell, and `soIsOneThatRestsOnAReadWithNoLock`.
-
-**Left.** Two nodes that both write before either hears of the other, reads from before an earlier write, and reads of collections, arrays and atomics. The first needs the servers to check reads. For the last, a list has no name to go by.
-`soIsOneThatRestsOnAnotherCollection` is expected to fail.
+662672a7 refused a write if a field that the thread had read since its last write had another value now, unless the program listed that field as a setting or a gauge.
+It was removed. In CI, its test saw a write saved after the rival's change had returned. The likely cause is that the node compared with its own copy before the invalidation came.
+A sound check must ask the servers. `LocalLockIT.aWriteThatRestsOnOtherDataIsRefusedIfItOutlastsTheKeptGrant` is expected to fail.

@@ -40,7 +40,6 @@ public final class Reader {
   private record Place(long id, long place) {}
 
   final SeenPlaces places = new SeenPlaces();
-  final Premises premises = new Premises();
 
   /** Null for the holder. */
   private final @Nullable Loan loan;

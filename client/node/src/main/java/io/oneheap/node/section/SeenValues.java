@@ -72,10 +72,6 @@ public final class SeenValues {
   /** Likewise. */
   public @Nullable Pin pin;
 
-  public Premises premises() {
-    return reader.premises;
-  }
-
   public boolean isPinned(long id, long place) {
     return pin != null && pin.id == id && pin.place == place;
   }
@@ -116,10 +112,6 @@ public final class SeenValues {
     } finally {
       isAfterWrite = false;
     }
-  }
-
-  public boolean isAfterWrite() {
-    return isAfterWrite;
   }
 
   public boolean hasDropped(long id) {

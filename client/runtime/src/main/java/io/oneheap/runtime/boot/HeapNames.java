@@ -5,41 +5,10 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.fields.FieldAccess;
 import io.oneheap.runtime.fields.Layout;
-import io.oneheap.runtime.jvm.MemberLines;
 import io.oneheap.runtime.sharing.Identities;
-import io.oneheap.runtime.spi.Woven;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Names slots and locks as the program knows them. It runs none of the program's code. */
 final class HeapNames implements Names {
-  /** These take their own shared locks, whatever unshared ones their callers hold. */
-  private static final Pattern ONEHEAPS_OWN =
-      Pattern.compile("io\\.oneheap\\.(runtime|spring|quartz)\\.");
-
-  private final Map<String, Boolean> guarded = new ConcurrentHashMap<>();
-
-  @Override
-  public boolean isGuardedField(Handle object, int slot) {
-    Layout layout = FieldAccess.findLayout(object.type());
-    return layout != null
-        && IntStream.of(layout.slots()).anyMatch(each -> each == slot)
-        && guarded.computeIfAbsent(
-            ofSlot(object, slot),
-            label -> isGuarded(layout.javaClass(), label.substring(label.lastIndexOf('.') + 1)));
-  }
-
-  private static boolean isGuarded(Class<?> type, String field) {
-    return !ONEHEAPS_OWN.matcher(type.getName()).lookingAt()
-        && Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-            .noneMatch(
-                declarer -> MemberLines.say(Woven.FIELDS_FILE, declarer, field, "unguarded"));
-  }
-
   @Override
   public String ofSlot(Handle object, int slot) {
     Layout layout = FieldAccess.findLayout(object.type());

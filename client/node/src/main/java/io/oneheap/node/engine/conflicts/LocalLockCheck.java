@@ -6,7 +6,6 @@ import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.EarlyReads;
-import io.oneheap.node.section.Premises.Premise;
 import io.oneheap.node.section.ReadList;
 import io.oneheap.node.section.SeenValues;
 import io.oneheap.node.section.SeenValues.Overwrite;
@@ -41,54 +40,7 @@ public final class LocalLockCheck {
   public static void saw(Strand strand, Handle handle, Slots version, int slot) {
     if (slot >= 0 && strand.reads.early.isOn() && hasFixedSlots(handle)) {
       strand.reads.saw(strand.readView(), handle.id(), slot, SeenValues.digest(version, slot));
-      SeenValues values = strand.reads.early.values;
-      if (hasPremises(strand) && !values.isMuted && !values.isAfterWrite()) {
-        values.premises().add(handle, slot);
-      }
     }
-  }
-
-  /** The task of an executor with one thread is often a sweep over data that others change. */
-  private static boolean hasPremises(Strand strand) {
-    EarlyReads early = strand.reads.early;
-    return early.isOn() && !early.locks.isOnlyExecutor();
-  }
-
-  /** Returns a field, other than the one to be written, that another node may have changed. */
-  public @Nullable Premise premiseInDoubt(Strand strand, Handle written, int writtenSlot) {
-    SeenValues values = strand.reads.early.values;
-    return !hasPremises(strand)
-        ? null
-        : values
-            .premises()
-            .find(
-                (handle, slot) -> {
-                  Seen seen = values.getOwn(handle.id(), slot);
-                  return seen != null
-                      && !(handle.equals(written) && slot == writtenSlot)
-                      && recent.isChangedElsewhere(handle, slot, seen.time())
-                      && conflicts.names.isGuardedField(handle, slot);
-                });
-  }
-
-  /** Returns why the strand must not write, given that field's present version, or null. */
-  public @Nullable Supplier<HeapException> checkPremise(
-      Strand strand, Premise premise, Slots present) {
-    SeenValues values = strand.reads.early.values;
-    Seen seen = values.getOwn(premise.handle().id(), premise.slot());
-    if (seen == null || seen.admits(SeenValues.digest(present, premise.slot()))) {
-      values.premises().remove(premise);
-      return null;
-    }
-    values.premises().clear(); // The thread is told once.
-    String what = conflicts.names.ofSlot(premise.handle(), premise.slot());
-    return () ->
-        refusal(
-            ("It may rest on %s, which has a change that this thread never saw: another node made it"
-                    + " after this thread's read under an unshared lock. If an old value does no harm, as"
-                    + " with a setting or a gauge, add the line Class#field = unguarded to"
-                    + " META-INF/oneheap-fields.properties.")
-                .formatted(what));
   }
 
   /** Follows a write to one slot, which the thread's next write there may rest on. */

@@ -21,9 +21,4 @@ public interface Names {
   String ofSlot(Handle object, int slot);
 
   String ofLock(Handle lock);
-
-  /** Tells whether a slot is a field of the program's, which it has not listed as unguarded. */
-  default boolean isGuardedField(Handle object, int slot) {
-    return false;
-  }
 }

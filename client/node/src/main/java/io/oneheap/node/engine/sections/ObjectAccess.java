@@ -18,7 +18,6 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Parents;
-import io.oneheap.node.section.Premises.Premise;
 import io.oneheap.node.section.SectionChecks;
 import io.oneheap.node.section.Stall;
 import io.oneheap.node.section.Stalls;
@@ -196,23 +195,6 @@ public final class ObjectAccess {
     return !checks.finish(strand, false);
   }
 
-  /** Throws if a field that the write may rest on has changed. Returns false to wait. */
-  private boolean premisesHold(Strand strand, Handle written, int slot) {
-    Premise premise;
-    while ((premise = localLocks.premiseInDoubt(strand, written, slot)) != null) {
-      Slots base = readBeneathDraft(strand, premise.handle(), premise.slot(), false);
-      if (base == null) {
-        return false;
-      }
-      Supplier<HeapException> refusal =
-          localLocks.checkPremise(strand, premise, withDraft(strand, premise.handle(), base));
-      if (refusal != null) {
-        throw checks.fail(strand, refusal);
-      }
-    }
-    return true;
-  }
-
   private @Nullable Edit draft(
       Strand strand, Handle handle, int slot, long slotsNeeded, boolean inserts) {
     if (!strand.holdsWriteLock() || strand.worksForSnapshot()) {
@@ -230,9 +212,6 @@ public final class ObjectAccess {
     }
     if (strand.readView().isInMoment()) {
       moments.beforeWrite(strand);
-    }
-    if (!premisesHold(strand, handle, slot)) {
-      return null;
     }
     // A write shows the thread nothing, but what it waits for is a change that it is ordered after.
     Slots base = readBeneathDraft(strand, handle, slot, strand.stall.isWaiting());
