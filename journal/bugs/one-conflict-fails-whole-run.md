@@ -20,3 +20,8 @@
 - **Cost:** none until a conflict. The first refused run is still done twice. In those 2 s, a call whose caller has read what it changes runs twice, and takes one more save.
   A delegated body that fails on a busy holder runs there twice. No change to the protocol.
 - **Test:** `ConflictInRushTest`. It was not run on 200 real nodes.
+
+## A test's set-up had no slack
+
+After this fix, `InitialisersIT` could not get its calls to the holder. By reading, the second try of a declined call took its only caller past nine calls in a row, after which a caller rightly gets the lock.
+Its set-up now has the holder make a call in between. Its assertions are unchanged.

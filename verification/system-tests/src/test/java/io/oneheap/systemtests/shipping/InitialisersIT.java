@@ -397,6 +397,8 @@ public class InitialisersIT {
                   for (int use = 0; use < 3; use++) {
                     holder.run(heap -> heap.root(name, Shop::new).fetchLock());
                   }
+                  // A node that has made nine calls in a row would get the lock instead.
+                  holder.run(heap -> heap.root(name, Shop::new).where());
                   return caller.call(heap -> heap.root(name, Shop::new).where() == holderPid);
                 }))
         .isTrue();
