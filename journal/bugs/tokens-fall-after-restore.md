@@ -1,4 +1,4 @@
-# Fencing tokens fell after a restore if a clock had been ahead (fixed)
+# Fencing tokens fell after a restore if a clock had been ahead (partly fixed)
 
 - **Found** by a model, in the search for the bugs of `61f5d626`.
 - **Showed:** one start with the clock a day ahead, then a backup, two restarts and a restore gave out old tokens again.
@@ -15,3 +15,4 @@
 - **Only new input could end it,** so `restore` and `recover` ask for the highest token seen, or for the operator's word that no clock ran ahead. They skip 262,144 views past that token, since a paused holder may have a higher one.
   Every grant has a token, so the servers cannot tell whether a program reads any. A node says so at its first `fencingToken`, and each stripe saves that. `OperationsIT` tests both commands.
 - **Asking at every restore** would also cover data from before the first token. But most heaps never use one, and their operators would learn to pass the flag unread.
+- **Still open** for such data: the open case of this name. The file and the clock are the same whether or not an earlier restore ran ahead, so only a refusal can help. It would have to refuse every ordinary restore, or else every first `fencingToken` of a heap that was ever restored.

@@ -1,4 +1,4 @@
-# One wrong wall clock decided the time with no node (fixed)
+# One wrong wall clock decided the time with no node (partly fixed)
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
@@ -42,3 +42,6 @@ Linux's monotonic clock runs on while a process restarts. So any server on a kno
 **The limit.** After all machines reboot together, only wall clocks are left, and the two histories above look alike.
 
 **Tests.** `ElapsedTimeTest`, `ExpiryTest`, `ClocksIT`. **Cost.** Three small records for each view, and about 20 bytes in the answer to a ping.
+
+**Still open after a reboot of all machines.** Throwing until an operator settles it was weighed. The doubt begins at 10 s, and a reboot is just when a drifted clock gets corrected,
+so a site would stay down over a few seconds of a session's life. A vote of the mirrors needs their dates in the log, and so a new level. `ExpiryTest.onceEveryMachineHasRebooted…` demands the true time, and is expected to fail.

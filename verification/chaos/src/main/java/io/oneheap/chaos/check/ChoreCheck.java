@@ -9,6 +9,7 @@ import io.oneheap.chaos.history.Chores;
 import io.oneheap.chaos.history.History;
 import io.oneheap.chaos.history.Kind;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -36,6 +37,21 @@ record ChoreCheck(History history, Verdicts verdicts) {
     }
     runs.keySet().forEach(id -> expect(planned.contains(id), id, "ran, though it was dropped"));
     chores.early().forEach(id -> expect(false, id, "began before its time"));
+    checkCancelsWereMade(chores);
+  }
+
+  /** A call with no outcome or sighting, as when its node died, may have cancelled any one task. */
+  private void checkCancelsWereMade(Chores chores) {
+    List<Call> cancels =
+        history.calls().stream()
+            .filter(call -> call.kind() == Kind.CANCEL && !call.isDenied())
+            .toList();
+    Set<Long> unexplained = new HashSet<>(chores.runsAtCancel().keySet());
+    cancels.forEach(call -> call.seen().forEach(seen -> unexplained.remove(seen.writer())));
+    verdicts.expect(
+        Promise.TRUTHFUL,
+        unexplained.size() <= cancels.stream().filter(call -> call.seen().isEmpty()).count(),
+        () -> "a refused cancel took effect on one of the tasks " + unexplained);
   }
 
   private void expect(boolean kept, long id, String violation) {

@@ -56,6 +56,13 @@ class ChoreCheckTest {
     assertBroken();
   }
 
+  @Test
+  void aTaskIsCancelledByNoCallThatMayHaveTakenEffect() {
+    story.chores.runsAtCancel().put(task.id, 0);
+    story.chores.runs().clear();
+    assertBroken(Promise.TRUTHFUL);
+  }
+
   private void assertBroken(Promise... promises) {
     assertThat(story.verdicts().broken()).containsExactly(promises);
   }
