@@ -7,4 +7,7 @@
   A new file starts as a copy of the old one with its attributes, and replaces the link's target.
 - **Test:** `CredentialFilesTest`.
 - **Cost:** a role's file that is the stale one must be deleted before `rotate certificates`.
-- **Limit:** if the whole directory is an old copy, nothing in it shows that.
+- **An old copy of the whole directory** shows nothing by itself. So servers now name their authorities when they ask for a caller's certificate, as TLS provides, and `rotate` reads that from each. It needs no valid credentials for this, so it works with expired ones.
+  Trying the copy's own certificate would have missed a copy from just before `drop-authority`, whose certificates are all good.
+  `TlsIT.theAuthorityIsReplacedUnderLoad…` tries a copy from each step, and fails without the check. It costs up to 10 s if a server is silent.
+- **What has no fix:** with no server in reach, or only those of 45bfa442, the old copy and the latest give the command the same input. The authority's key may rightly be kept off the network, so it says that it could not check, and goes on.

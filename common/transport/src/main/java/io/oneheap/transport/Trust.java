@@ -41,10 +41,10 @@ final class Trust implements X509TrustManager {
     }
   }
 
-  /** Names none, so that a caller shows whatever it has and can be told what is wrong with it. */
+  /** {@link AuthorityProbe} reads these. A {@link Keyring} shows its certificate regardless. */
   @Override
   public X509Certificate[] getAcceptedIssuers() {
-    return new X509Certificate[0];
+    return keyring.refreshed().authorities().toArray(X509Certificate[]::new);
   }
 
   Party partyOf(List<X509Certificate> chain) throws CertificateException {

@@ -1,10 +1,13 @@
 package io.oneheap.cli;
 
 import io.oneheap.cluster.CredentialFiles;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.server.ClusterOptions;
 import io.oneheap.settings.Setting;
 import io.oneheap.settings.SettingsException;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -32,6 +35,9 @@ final class RotateCommand extends Subcommand {
 
   @Override
   boolean run() {
+    require(
+        List.of("certificates", "add-authority", "drop-authority").contains(step),
+        "The step is certificates, add-authority or drop-authority");
     Path directory =
         cluster
             .settings()
@@ -39,6 +45,11 @@ final class RotateCommand extends Subcommand {
             .orElseThrow(
                 () -> new SettingsException("Give --config with a file that names credentials."));
     CredentialFiles files = new CredentialFiles(directory);
+    List<Address> servers =
+        cluster.settings().find(Setting.SERVERS).map(Topology::all).orElse(List.of());
+    if (!files.requireNotBehind(servers)) {
+      print("No server said whom it trusts. Make sure that these files are not an old copy.");
+    }
     switch (step) {
       case "certificates" -> {
         files.renew(cluster.settings().require(Setting.SERVERS, "--servers").all(), life.get(this));
@@ -48,12 +59,11 @@ final class RotateCommand extends Subcommand {
         files.addAuthority();
         print("Each role trusts a new authority too. The next step is `rotate certificates`.");
       }
-      case "drop-authority" ->
+      default ->
           print(
               files.dropOldAuthority()
                   ? "Each role trusts only the newest authority."
                   : "There was no older authority, so nothing was revoked. Begin with `rotate add-authority`.");
-      default -> require(false, "The step is certificates, add-authority or drop-authority");
     }
     print("First copy the changed files in " + directory + " to every machine that has them.");
     return true;

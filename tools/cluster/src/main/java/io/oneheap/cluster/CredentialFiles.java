@@ -9,6 +9,7 @@ import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
 import io.oneheap.settings.SettingsException;
+import io.oneheap.transport.AuthorityProbe;
 import io.oneheap.transport.Credentials;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -19,15 +20,18 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
@@ -58,6 +62,41 @@ public record CredentialFiles(Path directory) {
     Map<Party, Credentials> issued = issue(authority, servers, life);
     writeAuthority(authority);
     write(issued);
+  }
+
+  /**
+   * Refuses an old copy of the whole directory, which nothing in it shows. Returns whether any
+   * server said whom it trusts.
+   */
+  public boolean requireNotBehind(List<Address> servers) {
+    List<Principal> known =
+        authority().authorities().stream()
+            .<Principal>map(X509Certificate::getSubjectX500Principal)
+            .toList();
+    Map<Address, CompletableFuture<List<Principal>>> answers = new LinkedHashMap<>();
+    for (Address server : servers) {
+      answers.put(
+          server,
+          CompletableFuture.supplyAsync(
+              () -> AuthorityProbe.ask(server), task -> new Thread(task, "probe").start()));
+    }
+    answers.values().removeIf(answer -> answer.join().isEmpty());
+    answers.forEach(
+        (server, answer) -> {
+          List<Principal> trusted = answer.join();
+          // Newer ones have yet to be copied to the server. Older ones it has dropped.
+          List<Principal> reached =
+              known.stream().dropWhile(one -> !trusted.contains(one)).toList();
+          if (reached.isEmpty() || !trusted.containsAll(reached)) {
+            throw new ClusterException(
+                ("Nothing was changed: the files in %s trust an authority that the server %s does"
+                        + " not. They may be an old copy, and would then bring back what was revoked."
+                        + " Run this where the latest files are. If these are the latest, copy them"
+                        + " to that server first.")
+                    .formatted(directory, server));
+          }
+        });
+    return !answers.isEmpty();
   }
 
   /** Gives each role a new key, and a certificate from the newest authority. */

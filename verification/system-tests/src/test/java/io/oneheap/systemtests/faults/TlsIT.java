@@ -65,6 +65,7 @@ class TlsIT {
   void theAuthorityIsReplacedUnderLoadAndTheOldCredentialsStopWorking() throws IOException {
     LocalCluster servers = cluster.servers();
     Traffic traffic = Traffic.start(cluster.node());
+    Path beforeRotation = copyOfCredentials();
     rotate("add-authority");
     awaitInEveryLog("Reloaded", 1);
     Path stale = copyOfCredentials();
@@ -75,8 +76,12 @@ class TlsIT {
 
     rotate("certificates");
     awaitInEveryLog("Reloaded", 2);
+    Path beforeLastStep = copyOfCredentials();
     rotate("drop-authority");
     awaitInEveryLog("Reloaded", 3);
+    for (Path old : List.of(beforeRotation, stale, beforeLastStep)) {
+      assertRotationIsRefusedIn(old);
+    }
 
     await(() -> failureOf(forgotten).contains("refused the certificate"));
     servers.awaitServing();
@@ -146,6 +151,17 @@ class TlsIT {
     Program.oneheap(scratch, "rotate", step, config()).finish().succeeded();
   }
 
+  private void assertRotationIsRefusedIn(Path old) throws IOException {
+    Path file = old.resolve("cluster.properties");
+    Files.writeString(
+        file, read(cluster.servers().file()).replaceAll("(?m)^(.*credentials *=).*$", "$1" + old));
+    String before = read(old.resolve("server.pem"));
+    assertThat(
+            Program.oneheap(scratch, "rotate", "certificates", "--config=" + file).finish().err())
+        .contains("Nothing was changed", "old copy");
+    assertThat(old.resolve("server.pem")).hasContent(before);
+  }
+
   private String config() {
     return "--config=" + cluster.servers().file();
   }
@@ -156,7 +172,7 @@ class TlsIT {
 
   private Path copyOfCredentials() throws IOException {
     Path copy = Files.createTempDirectory(scratch, "credentials");
-    for (String name : List.of("authority.pem", "application.pem")) {
+    for (String name : List.of("authority.pem", "application.pem", "server.pem")) {
       Files.copy(credentials().resolve(name), copy.resolve(name));
     }
     return copy;
