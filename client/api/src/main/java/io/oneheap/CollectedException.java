@@ -1,8 +1,9 @@
 package io.oneheap;
 
 /**
- * The shared object has been collected as garbage. Only a node whose lease expired can still hold
- * such an object. The thread's unpublished changes are dropped.
+ * The shared object has been collected as garbage. A node can still hold such an object only after
+ * its lease expired, or after {@code oneheap recover}. The thread's unpublished changes are
+ * dropped.
  */
 public final class CollectedException extends HeapException {
   private static final long serialVersionUID = 1;

@@ -1,6 +1,9 @@
 package io.oneheap;
 
-/** A value or an operation cannot be tracked, so it was not stored or done. Nothing changed. */
+/**
+ * A value or an operation cannot be tracked, so it was not stored or done. If that stops a
+ * delegated call half-way, the thread's unpublished changes are dropped.
+ */
 public final class UnshareableException extends HeapException {
   private static final long serialVersionUID = 1;
 

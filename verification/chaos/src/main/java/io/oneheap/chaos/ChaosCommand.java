@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
     name = "chaos",
     description = {
       "Runs load with random faults on real processes, and checks every promise.",
-      "Exits with 0 only if all are kept. Otherwise it keeps the record and the logs."
+      "Exits with 0 only if none is broken. Otherwise it keeps the record and the logs."
     })
 public final class ChaosCommand implements Callable<Integer> {
   /** A longer run starts afresh this often, which bounds the record and the checker's memory. */
