@@ -4,4 +4,4 @@
 - **Cause:** the analysis of constructors had one answer for "stores zero" and for "stores nothing".
 - **Fix:** it tells them apart. A zero that may be skipped is refused, unless the field was zero anyway.
 - **Cost:** none.
-- **Test:** `AddedFieldsIT.zeroFalseAndNullDisplaceAnEarlierValue`, which compares each field with that of a newly constructed object.
+- **Test:** `FirstValuesIT.zeroFalseAndNullDisplaceAnEarlierValue`, which compares each field with that of a newly constructed object.

@@ -5,4 +5,4 @@
 - **Fix:** a static counts only if it is immutable, and its own initializer passes the same proof. One that is shared, or is stored by its name, may still be the whole value.
   Calls that use the node's locale or charset, or any object's `toString`, no longer count either. The read throws, and names the field.
 - **Cost:** `= String.format(...)` and `= "x" + Tier.GOLD` now throw, though they may be constant.
-- **Test:** `AddedFieldsIT.aStaticCountsOnlyIfEveryNodeHasTheSameForGood`.
+- **Test:** `FirstValuesIT.aStaticCountsOnlyIfEveryNodeHasTheSameForGood`.

@@ -1,8 +1,12 @@
-# The program's own stream cannot wrap a shared array (open)
+# The program's own stream cannot wrap a shared array (fixed)
 
 - **Found by:** an independent, model-run test of the fix of `own-stream-gets-array-copy`.
-- **Shows:** the program's own `OutputStream`, `InputStream` or `Writer` hands its buffer to `ByteBuffer.wrap`, `CharBuffer.wrap` or `new DatagramPacket`. Given a shared array, it throws `UnshareableException`.
+- **Showed:** the program's own `OutputStream`, `InputStream` or `Writer` hands its buffer to `ByteBuffer.wrap`, `CharBuffer.wrap` or `new DatagramPacket`. Given a shared array, it throws `UnshareableException`.
 - **Cause:** `OwnReceivers.toLend` no longer lends such a stream a copy, so the shared array itself reaches `wrap`, which refuses one.
 - **The release, `45bfa442`:** does not have it. It came with `be0d0fb0`.
-- **Why it is open:** it was found late, and time ran out.
-- **Test:** the open case of this name.
+- **Fix:** the stream still gets the array itself. Until its method returns (`OwnCall`), a callee that would be refused gets a double of the same length (`ArrayDouble`). The double's changes are written back before each use of the array and at the end, and the array's go to the double.
+  The stream keeps its double, since an adapter often keeps its buffer while the array stays the same.
+- **Not chosen:** lending a copy to a stream whose code calls `wrap`. The call may be behind an interface. Nor making the buffer's own field follow the thread, which fails an asynchronous channel.
+- **Left, as in the release:** what is put in such a buffer after the call, or outside its range, does not reach the array. A stream's contract allows neither.
+- **Cost:** two copies of the array for each stream that wraps it, and a test of one static flag in each load and store of a shared array of primitives.
+- **Tests:** `ArraysIT.theyCanWrapItDuringTheirCalls`, and the case of this name.

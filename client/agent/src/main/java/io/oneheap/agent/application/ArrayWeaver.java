@@ -29,6 +29,7 @@ import io.oneheap.agent.jdk.KeeperWeaver;
 import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.arrays.OwnCall;
 import io.oneheap.runtime.arrays.OwnReceivers;
 import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.collections.values.ArrayAsList;
@@ -57,7 +58,6 @@ import org.objectweb.asm.tree.TypeInsnNode;
 /** Hooks one method's array loads and stores, and the places where arrays go to the JDK. */
 public final class ArrayWeaver {
   private static final Type STRING = Type.getType(String.class);
-  private static final String EXCEPTION = Type.getInternalName(Exception.class);
 
   /** Calls that {@link ArrayCalls} does itself, with the same parameters. */
   private static final Set<String> REPLACED =
@@ -230,10 +230,23 @@ public final class ArrayWeaver {
       before.insert(operand.store());
       before.add(operand.load());
       if (Code.isReference(type)) {
+        before.add(orItsDouble(operand));
         before.add(handOver(call, NativeCalls.class, "give"));
       }
     }
     method.instructions.insertBefore(call, before);
+  }
+
+  /** Swaps a stream's buffer, on the stack and in its variable, for what {@link OwnCall} gives. */
+  private static InsnList orItsDouble(Temporary argument) {
+    String type = argument.type().getDescriptor();
+    return type.equals("[B") || type.equals("[C")
+        ? Code.listOf(
+            Code.hook(OwnCall.class, "doubleOf", OBJECT, OBJECT),
+            new TypeInsnNode(CHECKCAST, type),
+            new InsnNode(DUP),
+            argument.store())
+        : new InsnList();
   }
 
   /** Tells a hook of the value on the stack, and names the callee. */
@@ -296,23 +309,25 @@ public final class ArrayWeaver {
         before.add(new TypeInsnNode(CHECKCAST, parameters[i].getInternalName()));
         continue;
       }
-      before.add(new InsnNode(DUP));
       if (parameters[i].getSort() != Type.ARRAY
           && !ArrayCallees.mayWriteInside(declarer, call.name, i)
           && !(i == 0 && ArrayCallees.indexesObject(call.owner, call.desc))) {
+        before.add(new InsnNode(DUP));
         before.add(Code.hook(ArrayMirror.class, "show", VOID_TYPE, OBJECT));
       } else if (parameters[i].getSort() == Type.ARRAY
           && ArrayCallees.letsGo(declarer, call.name)) {
         int at = i;
         Supplier<UsedRange> range = () -> UsedRange.of(declarer, call.name, arguments, at);
         boolean isFilled = FilledRange.isFilled(declarer, call.name, i);
+        before.add(new InsnNode(DUP));
         if (receiver != null) {
           before.add(unlessOwn(call, receiver));
         }
         loans.add(lend(call, argument, range, isFilled, before, after));
         indexes = range.get().indexes();
       } else {
-        before.add(new LdcInsnNode(callee));
+        before.add(orItsDouble(argument));
+        before.add(Code.listOf(new InsnNode(DUP), new LdcInsnNode(callee)));
         String hook = ArrayCallees.mayKeepUnguarded(call, declarer) ? "giveAway" : "refuseIfShared";
         before.add(Code.hook(ArrayCalls.class, hook, VOID_TYPE, OBJECT, STRING));
         after.add(argument.load());
@@ -321,12 +336,15 @@ public final class ArrayWeaver {
     }
     method.instructions.insertBefore(call, before);
     method.instructions.insert(call, after);
-    if (ArrayCallees.mayStopHalfway(call.name) && !loans.isEmpty()) {
+    if ((receiver != null || ArrayCallees.mayStopHalfway(call.name)) && !loans.isEmpty()) {
       settleOnException(call, loans);
     }
   }
 
-  /** Replaces the array on the stack with null, if the call runs a method of the program's. */
+  /**
+   * Replaces the array on the stack with an {@link OwnCall}, if the call runs a method of the
+   * program's.
+   */
   private static InsnList unlessOwn(MethodInsnNode call, Temporary receiver) {
     return Code.listOf(
         receiver.load(),
@@ -351,11 +369,12 @@ public final class ArrayWeaver {
             new TryCatchBlockNode(handler, handlerEnd, range.handler, range.type));
       }
     }
-    method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, EXCEPTION));
+    method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, null));
     code.insertBefore(call, start);
     code.insert(call, end);
     code.add(handler);
-    FrameNode frame = stacks.handlerFrameAt(call, loans, EXCEPTION);
+    FrameNode frame =
+        stacks.handlerFrameAt(call, loans, UnwindingWeaver.THROWABLE.getInternalName());
     if (frame != null) {
       code.add(frame);
     }

@@ -43,6 +43,9 @@ public final class ArrayCalls {
    * If the range does not fit, all are lent, and the callee finds any fault for itself.
    */
   public static @Nullable Object lend(@Nullable Object array, int from, int to) {
+    if (array instanceof OwnCall call) {
+      return call.begin(from, to);
+    }
     Handle handle = handleOf(array);
     return array == null || handle == null ? array : loan(array, handle, from, to);
   }
@@ -52,14 +55,19 @@ public final class ArrayCalls {
     int start = fits ? from : 0;
     int length = fits ? to - from : Array.getLength(array);
     Object before = copyOf(array, handle, start, length);
-    Object copy = Elements.newLike(array, length);
-    System.arraycopy(before, 0, copy, 0, length);
-    return new Loan(array, handle, start, before, copy);
+    return new Loan(array, handle, start, before, slice(before, 0, length));
+  }
+
+  /** Copies a range of an unshared array. */
+  static Object slice(Object local, int from, int count) {
+    Object copy = Elements.newLike(local, count);
+    System.arraycopy(local, from, copy, 0, count);
+    return copy;
   }
 
   /** Does {@link #lend} for a callee that only stores, so that this counts as no read. */
   public static @Nullable Object lendToFill(@Nullable Object array, int from, int to) {
-    return handleOf(array) == null
+    return !(array instanceof OwnCall) && handleOf(array) == null
         ? array
         : Places.<@Nullable Object>unnoted(() -> lend(array, from, to));
   }
@@ -76,15 +84,19 @@ public final class ArrayCalls {
   /** Writes back what the callee changed. */
   public static void settle(@Nullable Object loan) {
     if (loan instanceof Loan lent) {
-      Elements elements = Elements.of(lent.array());
-      int[] changed =
-          IntStream.range(0, Array.getLength(lent.copy()))
-              .filter(i -> !elements.isSame(lent.before(), lent.copy(), i))
-              .toArray();
-      write(lent.copy(), changed, lent.handle(), lent.start());
+      writeChanges(lent.before(), lent.copy(), lent.handle(), lent.start());
+    } else if (loan instanceof OwnCall call) {
+      call.end();
     } else {
       written(loan);
     }
+  }
+
+  static void writeChanges(Object before, Object after, Handle handle, int offset) {
+    Elements elements = Elements.of(after);
+    IntStream changed =
+        IntStream.range(0, Array.getLength(after)).filter(i -> !elements.isSame(before, after, i));
+    write(after, changed.toArray(), handle, offset);
   }
 
   /** Follows {@link #settle} if the callee sets these elements, perhaps to what they held. */
@@ -239,7 +251,18 @@ public final class ArrayCalls {
     return entry == null ? null : entry.handleOf(array);
   }
 
-  private static Object copyOf(Object array, Handle handle, int from, int count) {
+  /** Returns what a keeper that only reads should use for an array. */
+  public static @Nullable Object readable(@Nullable Object array) {
+    Handle handle = handleOf(array);
+    if (handle == null) {
+      return array;
+    }
+    OwnCall.beforeUse(handle, 0, Integer.MAX_VALUE);
+    return ArrayMirror.readable(array);
+  }
+
+  static Object copyOf(Object array, Handle handle, int from, int count) {
+    OwnCall.beforeUse(handle, from, from + count);
     return Elements.copy(array, Shared.read(handle), from, count);
   }
 
@@ -248,6 +271,9 @@ public final class ArrayCalls {
     if (indexes.length == 0) {
       return;
     }
+    int from = offset + indexes[0];
+    int to = offset + indexes[indexes.length - 1] + 1;
+    OwnCall.beforeUse(handle, from, to);
     String label = ArrayKind.labelOf(local);
     Strand strand = Shared.writer(label);
     Elements elements = Elements.of(local);
@@ -261,6 +287,7 @@ public final class ArrayCalls {
     for (int i = 0; i < indexes.length; i++) {
       Shared.node().set(strand, handle, offset + indexes[i], values[i]);
     }
+    OwnCall.afterWrite(handle, from, to);
   }
 
   /** Not final, like the JDK's list: Jackson writes no type id for a final class. */

@@ -13,6 +13,8 @@ import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.UndeclaredThrowableException;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a field holds in an object whose maker lacked it, until the program assigns it. */
@@ -104,6 +106,10 @@ sealed interface InitialValue {
   }
 
   private static boolean isImmutable(@Nullable Object constant) {
+    if (constant != null && constant.getClass() == Arrays.asList().getClass()) {
+      // Programs use it as they do List.of.
+      return ((List<?>) constant).stream().allMatch(InitialValue::isImmutable);
+    }
     return constant == null
         || Shared.isSlotValue(constant)
         || (Shared.handleOf(constant) == null && StaticConstants.canBeCommon(constant));

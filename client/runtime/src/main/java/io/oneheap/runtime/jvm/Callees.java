@@ -1,5 +1,9 @@
 package io.oneheap.runtime.jvm;
 
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,76 +11,199 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Finds the code that may run on an object while it is made: its own methods and lambdas, its inner
- * classes, and the methods of other classes that take it. For one thread.
+ * Finds the code that may run on an object while it is made: its own methods, those of other
+ * classes that take it, and what these call on its <i>holders</i>. A holder is a lambda that they
+ * make, or an instance that they give the object or another holder to. For one thread.
  */
 final class Callees {
-  private record Call(String owner, String name, String descriptor) {}
+  private static final String OBJECT = "java/lang/Object";
 
   private final Class<?> type;
   private final OwnCode own;
-  private final Map<Call, List<MethodNode>> targets = new HashMap<>();
+  private final Map<String, OwnCode> lineages = new HashMap<>();
+  private final Map<String, List<ClassNode>> mentions = new HashMap<>();
+  private final Set<String> holders = new HashSet<>();
+  private final Set<InvokeDynamicInsnNode> lambdas = new HashSet<>();
+
+  /** The calls that are given {@code this} last, whatever their parameter's type. */
+  private final Set<Call> givenThis = new HashSet<>();
 
   Callees(Class<?> type) {
     this.type = type;
-    own = read(Type.getInternalName(type));
+    own = new OwnCode(outsideJdk(Type.getInternalName(type)).toList());
+    own.methods()
+        .filter(method -> (method.access & ACC_STATIC) == 0)
+        .flatMap(OwnCode::stepsOf)
+        .filter(step -> step.getOpcode() == ALOAD && ((VarInsnNode) step).var == 0)
+        .flatMap(load -> Call.in(load.getNext()))
+        .filter(call -> call.descriptor().contains(";)"))
+        .forEach(givenThis::add);
+    // A call may come before the step that shows its receiver to be a holder.
+    for (int known = -1; known < holders.size() + lambdas.size(); ) {
+      known = holders.size() + lambdas.size();
+      addTo(own.methods().filter(it -> it.name.equals("<init>")).flatMap(OwnCode::stepsOf));
+    }
   }
 
-  /** Returns some steps, and all that they may lead to. */
+  /** Returns some steps of the constructors, and all that they may lead to. */
   List<AbstractInsnNode> addTo(Stream<AbstractInsnNode> first) {
-    List<AbstractInsnNode> steps = new ArrayList<>(first.toList());
-    Set<MethodNode> reached = new HashSet<>();
-    for (int at = 0; at < steps.size(); at++) {
-      callsIn(steps.get(at))
-          .flatMap(call -> targets.computeIfAbsent(call, this::find).stream())
-          .filter(reached::add)
+    return new Walk(first).finish();
+  }
+
+  private final class Walk {
+    private final List<AbstractInsnNode> steps;
+    private final Set<Call> followed = new HashSet<>();
+    private final Set<MethodNode> entered = new HashSet<>();
+
+    Walk(Stream<AbstractInsnNode> first) {
+      steps = new ArrayList<>(first.toList());
+    }
+
+    List<AbstractInsnNode> finish() {
+      for (int at = 0; at < steps.size(); at++) {
+        if (!(steps.get(at) instanceof InvokeDynamicInsnNode lambda)) {
+          followCallIn(steps.get(at));
+        } else if (Call.in(lambda).findAny().isPresent()) {
+          lambdas.add(lambda);
+        }
+      }
+      return steps;
+    }
+
+    private void followCallIn(AbstractInsnNode step) {
+      Call.in(step).filter(followed::add).forEach(this::follow);
+    }
+
+    private void follow(Call call) {
+      if (Packages.isReserved(call.owner())) {
+        followIntoJdk(call);
+      } else if (own.has(call.owner())) {
+        // A constructor makes another object.
+        enter(own.methods().filter(method -> call.fits(method) && !call.constructs()));
+      } else if (takesObject(call) || call.parameters().anyMatch(Callees.this::mayBeHolder)) {
+        enterHolder(call.owner(), call);
+        if (call.isVirtual()) {
+          enterOverrides(call);
+        }
+      }
+      if (call.isVirtual()) {
+        holdersOf(call.owner()).forEach(holder -> enterHolder(holder, call));
+        lambdas.stream().filter(it -> serves(it, call)).toList().forEach(this::followCallIn);
+      }
+      if (!call.constructs() && mayBeHolder(call.owner())) { // As on super, or a lambda's default.
+        enter(methodsOf(call.owner()).filter(call::fits));
+      }
+    }
+
+    /** The JDK's methods may run any holder that they are given. Its constructors only keep it. */
+    private void followIntoJdk(Call call) {
+      if (call.constructs()) {
+        return;
+      }
+      for (String parameter : call.parameters().toList()) {
+        holdersOf(parameter).forEach(this::enterCallbacks);
+        lambdasOf(parameter).forEach(this::followCallIn);
+      }
+      if (givenThis.contains(call)) {
+        followLambdas(own.methods().filter(it -> it.name.equals("<clinit>")), call);
+      }
+    }
+
+    private void enterHolder(String holder, Call call) {
+      if (call.isVirtual() || call.constructs()) {
+        holders.add(holder);
+      }
+      List<MethodNode> methods = methodsOf(holder).filter(call::fits).toList();
+      enter(methods.stream());
+      if (methods.isEmpty()) { // It is inherited from the JDK.
+        enterCallbacks(holder);
+        followIntoJdk(call);
+      }
+    }
+
+    /** Any of the program's classes or lambdas may be behind an interface or a superclass. */
+    private void enterOverrides(Call call) {
+      if (outsideJdk(call.owner()).limit(1).anyMatch(it -> (it.access & ACC_FINAL) != 0)) {
+        return;
+      }
+      for (ClassNode other :
+          mentions.computeIfAbsent(call.name(), name -> ProgramClasses.mentioning(type, name))) {
+        if (isSubtype(other.name, call.owner())) {
+          enterHolder(other.name, call);
+        }
+        followLambdas(other.methods.stream(), call);
+      }
+    }
+
+    private void followLambdas(Stream<MethodNode> makers, Call call) {
+      makers
           .flatMap(OwnCode::stepsOf)
-          .forEach(steps::add);
+          .filter(step -> step instanceof InvokeDynamicInsnNode lambda && serves(lambda, call))
+          .forEach(this::followCallIn);
     }
-    return steps;
-  }
 
-  private static Stream<Call> callsIn(AbstractInsnNode step) {
-    if (step instanceof InvokeDynamicInsnNode lambda) {
-      return Stream.of(lambda.bsmArgs)
-          .filter(Handle.class::isInstance)
-          .map(Handle.class::cast)
-          .map(body -> new Call(body.getOwner(), body.getName(), body.getDesc()));
+    /** Enters a holder's overrides of the JDK's methods, but for those that any object has. */
+    private void enterCallbacks(String holder) {
+      lineageOf(holder).classes().stream()
+          .filter(each -> Packages.isReserved(each.name) && !each.name.equals(OBJECT))
+          .flatMap(each -> each.methods.stream())
+          .filter(method -> !method.name.startsWith("<"))
+          .map(method -> new Call(holder, method.name, method.desc, true))
+          .forEach(callback -> enter(methodsOf(holder).filter(callback::fits)));
     }
-    return step instanceof MethodInsnNode call
-        ? Stream.of(new Call(call.owner, call.name, call.desc))
-        : Stream.empty();
-  }
 
-  private List<MethodNode> find(Call call) {
-    boolean constructs = call.name.equals("<init>");
-    if (own.has(call.owner)) {
-      return constructs ? List.of() : named(own, call); // That makes another object.
-    } else if (own.classes().stream()
-        .noneMatch(it -> call.descriptor.contains("L" + it.name + ";"))) {
-      return List.of();
+    private void enter(Stream<MethodNode> methods) {
+      methods.filter(entered::add).flatMap(OwnCode::stepsOf).forEach(steps::add);
     }
-    // What a constructor is given, each method of its class can use.
-    return constructs ? read(call.owner).methods().toList() : named(read(call.owner), call);
   }
 
-  private static List<MethodNode> named(OwnCode code, Call call) {
-    return code.methods()
-        .filter(method -> method.name.equals(call.name) && method.desc.equals(call.descriptor))
-        .toList();
+  private boolean takesObject(Call call) {
+    return givenThis.contains(call) || call.parameters().anyMatch(own::has);
   }
 
-  private OwnCode read(String name) {
-    Stream<ClassNode> classes = OwnCode.withSupertypes(type, name);
-    return new OwnCode(classes.filter(each -> !each.name.startsWith("java/")).toList());
+  private boolean serves(InvokeDynamicInsnNode lambda, Call call) {
+    return lambda.name.equals(call.name()) && isSubtype(interfaceOf(lambda), call.owner());
+  }
+
+  private boolean mayBeHolder(String name) {
+    return !holdersOf(name).isEmpty() || !lambdasOf(name).isEmpty();
+  }
+
+  private List<String> holdersOf(String supertype) {
+    return holders.stream().filter(holder -> isSubtype(holder, supertype)).toList();
+  }
+
+  private List<InvokeDynamicInsnNode> lambdasOf(String supertype) {
+    return lambdas.stream().filter(lambda -> isSubtype(interfaceOf(lambda), supertype)).toList();
+  }
+
+  private static String interfaceOf(InvokeDynamicInsnNode lambda) {
+    return Type.getReturnType(lambda.desc).getInternalName();
+  }
+
+  /** What is passed as an {@code Object} is mostly only kept, as in a list, so that is left out. */
+  private boolean isSubtype(String name, String supertype) {
+    return !supertype.equals(OBJECT) && lineageOf(name).has(supertype);
+  }
+
+  private Stream<MethodNode> methodsOf(String name) {
+    return outsideJdk(name).flatMap(each -> each.methods.stream());
+  }
+
+  private Stream<ClassNode> outsideJdk(String name) {
+    return lineageOf(name).classes().stream().filter(each -> !each.name.startsWith("java/"));
+  }
+
+  private OwnCode lineageOf(String name) {
+    return lineages.computeIfAbsent(
+        name, any -> new OwnCode(OwnCode.withSupertypes(type, name).toList()));
   }
 }

@@ -9,7 +9,8 @@ public sealed interface Initializer
   /**
    * The value is one of a method's parameters.
    *
-   * @param isCopied whether it is rather the same field of that, as in a copy constructor
+   * @param isCopied whether it is rather that as another type, or the same field of that, as in a
+   *     copy constructor
    * @param isReused whether the parameter has other uses, which may change its object
    */
   record Argument(int variable, boolean isCopied, boolean isReused) implements Initializer {}

@@ -36,6 +36,7 @@ final class RepeatableCode {
               "|",
               "java/lang/(Object|Enum|String\\w*|\\w*Exception)\\.<init>",
               "java/(lang/String|math/\\w+|time/(Duration|Period))\\.",
+              "java/util/concurrent/TimeUnit\\.(to|convert)",
               "java/(lang|time|util)/[\\w/]+\\.(valueOf|of[(A-Z]|parse|empty|copyOf|noneOf|allOf)",
               "java/util/[\\w/]*(List|Set|Map|Queue|Deque|Vector|Stack|Hashtable)\\.<init>",
               "java/util/concurrent/(atomic/\\w+|locks/\\w+|Semaphore|CountDownLatch)\\.<init>",

@@ -5,6 +5,8 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DCONST_0;
 import static org.objectweb.asm.Opcodes.FCONST_0;
+import static org.objectweb.asm.Opcodes.I2L;
+import static org.objectweb.asm.Opcodes.I2S;
 import static org.objectweb.asm.Opcodes.IAND;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.IFEQ;
@@ -48,6 +50,8 @@ final class Statement {
   private static final Set<Integer> MAY_SKIP = Set.of(RETURN, TABLESWITCH, LOOKUPSWITCH);
   private static final Set<String> NULL_CHECKS =
       Set.of("requireNonNull", "checkNotNull", "checkNotNullParameter");
+  private static final Pattern BOXING =
+      Pattern.compile("java/lang/(?!String)\\w+\\.(valueOf\\(.\\)|[a-z]+Value\\(\\))");
 
   private final Class<?> host;
   private final MethodNode method;
@@ -179,7 +183,8 @@ final class Statement {
     int firstLocal = Type.getArgumentsAndReturnSizes(method.desc) >> 2;
     if (code.get(0) instanceof VarInsnNode load && load.var > 0 && load.var < firstLocal) {
       List<AbstractInsnNode> rest = code.stream().skip(1).filter(step -> !isCheck(step)).toList();
-      if (rest.isEmpty() || (rest.size() == 1 && gets(rest.get(0), field))) {
+      if (rest.stream().allMatch(Statement::converts)
+          || (rest.size() == 1 && gets(rest.get(0), field))) {
         return new Argument(load.var, !rest.isEmpty(), reuses(load.var));
       }
     }
@@ -209,6 +214,13 @@ final class Statement {
     AbstractInsnNode next = step.getOpcode() == LDC ? step.getNext() : step;
     return step.getOpcode() == CHECKCAST
         || (next instanceof MethodInsnNode call && NULL_CHECKS.contains(call.name));
+  }
+
+  /** Tells whether a step widens, narrows, boxes or unboxes a primitive. */
+  private static boolean converts(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        ? BOXING.matcher(call.owner + "." + call.name + call.desc).lookingAt()
+        : step.getOpcode() >= I2L && step.getOpcode() <= I2S;
   }
 
   private boolean gets(AbstractInsnNode step, Field field) {

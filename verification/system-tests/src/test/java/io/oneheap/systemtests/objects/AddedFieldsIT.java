@@ -6,15 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.gson.Gson;
 import io.oneheap.Heap;
 import io.oneheap.HeapUnavailableException;
-import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
-import io.oneheap.junit.TestNode;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,48 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Alice has the old version of each class. Bob and Carol have the new one, with more fields. */
-class AddedFieldsIT extends TwoVersions {
-  private static TestNode carol;
-
-  @BeforeAll
-  static void startCarol() {
-    carol = CLUSTER.node();
-  }
-
-  private void release(String name, String body, String... lines) throws Exception {
-    deploy(alice, name, "{ public int id = 1; }");
-    for (TestNode node : List.of(bob, carol)) {
-      deploy(node, name, body.replaceFirst("\\{", "{ public int id = 1;"), lines);
-    }
-  }
-
-  private static Root<Box> madeBy(TestNode node) {
-    Root<Box> root = share(Box::new);
-    root.locked(node, box -> box.value = deployed.getConstructor().newInstance());
-    return root;
-  }
-
-  private static Object call(Box box, String method) throws Exception {
-    try {
-      return deployed.getMethod(method).invoke(box.value);
-    } catch (InvocationTargetException e) {
-      throw e.getCause() instanceof Exception cause ? cause : e;
-    }
-  }
-
-  private static Object read(Box box, String field) throws Exception {
-    return deployed.getField(field).get(box.value);
-  }
-
-  private static void assertShows(Root<Box> root, TestNode node, String text) {
-    root.on(node, box -> assertThat(box.value.toString()).isEqualTo(text));
-  }
-
+/** How an older object gets the value of a new field. */
+class AddedFieldsIT extends MoreFields {
   @Test
   void constantsAreReadUntilTheyAreAssigned_evenZeroOrNull() throws Exception {
     release(
@@ -236,7 +195,8 @@ class AddedFieldsIT extends TwoVersions {
               Function<Runnable, String> sides = heap.<Box>root(old.name(), () -> null).get();
               return sides.apply(() -> pause(paused));
             });
-    assertThat(Await.within(Duration.ofMinutes(1), paused::exists)).isTrue();
+    Await.within(Duration.ofMinutes(1), () -> paused.exists() || reader.isDone());
+    assertThat(paused).as(() -> reader.isDone() ? reader.get() : reader.stacks()).exists();
     for (String method : calls) {
       old.on(carol, box -> call(box, method));
     }
@@ -328,189 +288,5 @@ class AddedFieldsIT extends TwoVersions {
               .hasMessage("undone");
         });
     old.locked(carol, box -> assertThat(call(box, "get")).isEqualTo(List.of()));
-  }
-
-  @Test
-  void constructorsThatTakeTheValueHaveNoSay() throws Exception {
-    release(
-        "Built",
-        """
-        extends Base {
-          final int percent; final String owner; int limit, built;
-          private static int $default$built() { return 4; }
-          public Built() { this("o", 100); }
-          public Built(String owner) { this(owner, 100); }
-          public Built(String owner, int percent) {
-            super(3); this.owner = owner; this.percent = percent; limit(9);
-          }
-          void limit(int limit) { this.limit = limit; }
-          public String toString() { return owner + percent + limit + level + built; }
-        }
-        class Base { final long level; Base(long level) { this.level = level; } }
-        """);
-    assertShows(madeBy(alice), bob, "o100934");
-    release("Given", "{ public final int size; public Given(int size) { this.size = size; } }");
-    madeBy(alice).on(bob, box -> assertThat(read(box, "size")).isEqualTo(0));
-  }
-
-  @Test
-  void whatCannotBeKnownIsRefusedByName_andEachRemedyWorks() throws Exception {
-    release(
-        "Vague",
-        """
-        {
-          static int next;
-          static class Stamp { long at = System.nanoTime(); }
-          public long created = System.currentTimeMillis(), listed = System.nanoTime();
-          public UUID key = UUID.randomUUID();
-          public int number = next++, twice = id * 2, disputed, maybe;
-          public Object stamp = new Stamp();
-          public List<String> filled = new ArrayList<>();
-          public Vague() { disputed = 1; filled.add("f"); }
-          public Vague(boolean vip) { disputed = 2; if (vip) { maybe = 3; } }
-        }
-        """,
-        "~Vague#listed = default");
-    Root<Box> old = madeBy(alice);
-    old.locked(
-        bob,
-        box -> {
-          for (String field :
-              "created key number twice disputed maybe stamp filled".split(" ", -1)) {
-            assertThatThrownBy(() -> read(box, field))
-                .isInstanceOf(UnshareableException.class)
-                .hasMessageContaining("Vague#" + field + " = default");
-          }
-          assertThat(read(box, "listed")).isEqualTo(0L);
-          deployed.getField("created").set(box.value, 0L);
-          deployed.getField("key").set(box.value, null);
-        });
-    old.locked(
-        carol,
-        box -> assertThat(read(box, "created") + " " + read(box, "key")).isEqualTo("0 null"));
-  }
-
-  /** Returns the fields whose read throws in an older object. Any other must be as in a new one. */
-  private static List<String> refusedFields(Box old) throws Exception {
-    Object unshared = deployed.getConstructor().newInstance();
-    List<String> refused = new ArrayList<>();
-    for (Field field : deployed.getFields()) {
-      field.setAccessible(true);
-      try {
-        assertThat(field.get(old.value)).as(field.getName()).isEqualTo(field.get(unshared));
-      } catch (UnshareableException e) {
-        assertThat(e).hasMessageContaining("#" + field.getName() + " = default");
-        refused.add(field.getName());
-      }
-    }
-    return refused;
-  }
-
-  private static void assertRefusesOnly(String... fields) {
-    madeBy(alice).on(bob, box -> assertThat(refusedFields(box)).containsExactlyInAnyOrder(fields));
-  }
-
-  @Test
-  void zeroFalseAndNullDisplaceAnEarlierValue() throws Exception {
-    release(
-        "Voucher",
-        """
-        extends Item {
-          public int limit = 5, block = 6, reset, sometimes = 7;
-          { block = 0; }
-          public Voucher() {
-            taxable = false; percent = 0; code = null; limit(0);
-            if (id == 1) { reset = 0; sometimes = 0; }
-          }
-          void limit(int limit) { this.limit = limit; }
-        }
-        class Item { public boolean taxable = true; public int percent = 19; public String code = "c"; }
-        """);
-    assertRefusesOnly("sometimes");
-  }
-
-  @Test
-  void whatAConstructorSetsIndirectlyIsRefused() throws Exception {
-    release(
-        "Indirect",
-        """
-        implements Tuned {
-          public int byMethod, byStatic, byHelper, byLambda, byInner, byDefault, inExpression, chained,
-              counted, product, caught, untouched = 3;
-          public List<Integer> slots = new ArrayList<>(), referred = new ArrayList<>(), given;
-          public Indirect() { this(2, new ArrayList<>()); }
-          private Indirect(int size, List<Integer> given) {
-            this.given = given; given.add(1);
-            product = size * 48;
-            init(); init(this); Helper.fill(this); tune(); count();
-            id = one();
-            self().chain(4);
-            List.of(1).forEach(each -> { slots.add(each); byLambda = 2; });
-            List.of(1).forEach(this::refer);
-            Runnable inner = new Runnable() { public void run() { byInner = 8; } };
-            inner.run();
-            try { Integer.parseInt("x"); caught = 1; } catch (RuntimeException e) { }
-          }
-          private void init() { byMethod = id * 48; }
-          private static void init(Indirect made) { made.byStatic = 1; }
-          void count() { counted++; }
-          int one() { inExpression = 5; return 1; }
-          Indirect self() { return this; }
-          void chain(int value) { chained = value; }
-          void refer(int slot) { referred.add(slot); }
-          public void set(int value) { byDefault = value; }
-        }
-        class Helper { static void fill(Indirect made) { made.byHelper = 9; } }
-        interface Tuned { void set(int value); default void tune() { set(6); } }
-        """);
-    assertRefusesOnly(
-        ("byMethod byStatic byHelper byLambda byInner byDefault inExpression chained counted product"
-                + " caught slots referred given")
-            .split(" ", -1));
-  }
-
-  @Test
-  void aStaticCountsOnlyIfEveryNodeHasTheSameForGood() throws Exception {
-    release(
-        "Secret",
-        """
-        {
-          enum Tier { GOLD(3); final int rate; Tier(int rate) { this.rate = rate; } }
-          static final Random RANDOM = new java.security.SecureRandom();
-          static final UUID NODE = UUID.randomUUID();
-          static final long STARTED = System.nanoTime();
-          static final String EITHER = STARTED == 0 ? "a" : "b";
-          static final List<String> CHANGING = new ArrayList<>(), FIXED = List.of("a");
-          static final BigDecimal RATE = new BigDecimal("0.19"), TWICE = RATE.add(RATE);
-          public String token = new java.math.BigInteger(130, RANDOM).toString(32), text = "T" + STARTED,
-              either = EITHER, address = "" + new Object(), local = String.format("%.1f", 0.5),
-              upper = "i".toUpperCase(), rootUpper = "i".toUpperCase(Locale.ROOT);
-          public UUID node = NODE;
-          public List<String> seen = List.copyOf(CHANGING), own = new ArrayList<>(FIXED);
-          public BigDecimal twice = TWICE;
-          public java.time.Duration pause = java.time.Duration.ZERO;
-          public int rate = Tier.GOLD.rate;
-        }
-        """);
-    assertRefusesOnly("token", "text", "either", "address", "local", "upper", "node", "seen");
-  }
-
-  @Test
-  void copiesNullChecksAndOtherInstancesRefuseNothing() throws Exception {
-    release(
-        "Usual",
-        """
-        {
-          public int percent = 100, limit = 5, plain; public String owner;
-          public List<String> tags = new ArrayList<>();
-          public Usual() {}
-          public Usual(String owner) { this.owner = Objects.requireNonNull(owner, "owner"); }
-          public Usual(Usual other) { percent = other.percent; limit = other.getLimit(); plain = other.plain; }
-          public Usual(List<Usual> all) { all.add(new Usual()); }
-          int getLimit() { return limit; }
-          void later() { percent = plain++; tags.add("t"); }
-        }
-        """);
-    assertRefusesOnly();
   }
 }

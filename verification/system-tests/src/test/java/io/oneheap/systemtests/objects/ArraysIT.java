@@ -409,6 +409,73 @@ class ArraysIT extends TwoNodes {
     root.locked(alice, page -> assertThat(page.clone()).isEqualTo(plain));
   }
 
+  /** Counts through a buffer, which it keeps for its next call as the JDK's adapters do. */
+  static final class Counting extends InputStream {
+    private byte[] wrapped = {};
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private byte next = 1;
+
+    @Override
+    public int read() {
+      return -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      if (into != wrapped) {
+        buffer = ByteBuffer.wrap(into);
+        wrapped = into;
+      }
+      buffer.put(offset, (byte) (buffer.get(offset) + next++));
+      if (length < 3) {
+        throw new IOException("too short");
+      }
+      into[offset + 1] = (byte) (into[offset] * 2);
+      buffer.put(offset + 2, (byte) (buffer.get(offset + 1) + 1));
+      return new ByteArrayInputStream(into, offset + 2, 1).read();
+    }
+  }
+
+  /** Wraps what it is given, and leaves the buffers for later. */
+  static final class Gathering extends OutputStream {
+    final List<ByteBuffer> buffers = new ArrayList<>();
+
+    @Override
+    public void write(int value) {}
+
+    @Override
+    public void write(byte[] from, int offset, int length) {
+      buffers.add(ByteBuffer.wrap(from, offset, length));
+    }
+  }
+
+  private static byte[] throughBuffers(byte[] page) throws IOException {
+    InputStream in = new Counting();
+    page[3] = (byte) in.read(page, 0, 3);
+    page[7] = (byte) in.read(page, 3, 3);
+    assertThatThrownBy(() -> in.read(page, 6, 1)).hasMessage("too short");
+    Gathering gathering = new Gathering();
+    OutputStream out = new DataOutputStream(gathering);
+    out.write(page, 4, 2);
+    assertThatThrownBy(() -> out.write(page, 4, 20)).isInstanceOf(IndexOutOfBoundsException.class);
+    page[8] = (byte) gathering.buffers.get(0).position();
+    page[9] = gathering.buffers.get(0).get();
+    return page;
+  }
+
+  @Test
+  void theyCanWrapItDuringTheirCalls() throws IOException {
+    Root<byte[]> root = share(() -> new byte[10]);
+    root.locked(
+        bob,
+        page -> {
+          throughBuffers(page);
+          assertThatThrownBy(() -> ByteBuffer.wrap(page)).isInstanceOf(UnshareableException.class);
+        });
+    byte[] plain = throughBuffers(new byte[10]);
+    root.locked(alice, page -> assertThat(page.clone()).isEqualTo(plain));
+  }
+
   @Test
   void aFormatReadsAnArrayThatItIsGivenAsAnObject() {
     share(() -> new Box(new Object[] {"7C", 40}))

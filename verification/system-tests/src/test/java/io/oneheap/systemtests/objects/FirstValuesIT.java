@@ -1,0 +1,283 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which first value a class's constructors give a new field, and when that cannot be known. */
+class FirstValuesIT extends MoreFields {
+  @Test
+  void constructorsThatTakeTheValueHaveNoSay() throws Exception {
+    release(
+        "Built",
+        """
+        extends Base {
+          final int percent; final String owner; int limit, built;
+          private static int $default$built() { return 4; }
+          public Built() { this("o", 100); }
+          public Built(String owner) { this(owner, 100); }
+          public Built(String owner, int percent) {
+            super(3); this.owner = owner; this.percent = percent; limit(9);
+          }
+          void limit(int limit) { this.limit = limit; }
+          public String toString() { return owner + percent + limit + level + built; }
+        }
+        class Base { final long level; Base(long level) { this.level = level; } }
+        """);
+    assertShows(madeBy(alice), bob, "o100934");
+    release("Given", "{ public final int size; public Given(int size) { this.size = size; } }");
+    madeBy(alice).on(bob, box -> assertThat(read(box, "size")).isEqualTo(0));
+  }
+
+  @Test
+  void whatCannotBeKnownIsRefusedByName_andEachRemedyWorks() throws Exception {
+    release(
+        "Vague",
+        """
+        {
+          static int next;
+          static class Stamp { long at = System.nanoTime(); }
+          public long created = System.currentTimeMillis(), listed = System.nanoTime();
+          public UUID key = UUID.randomUUID();
+          public int number = next++, twice = id * 2, disputed, maybe;
+          public Object stamp = new Stamp();
+          public List<String> filled = new ArrayList<>();
+          public Vague() { disputed = 1; filled.add("f"); }
+          public Vague(boolean vip) { disputed = 2; if (vip) { maybe = 3; } }
+        }
+        """,
+        "~Vague#listed = default");
+    Root<Box> old = madeBy(alice);
+    old.locked(
+        bob,
+        box -> {
+          for (String field :
+              "created key number twice disputed maybe stamp filled".split(" ", -1)) {
+            assertThatThrownBy(() -> read(box, field))
+                .isInstanceOf(UnshareableException.class)
+                .hasMessageContaining("Vague#" + field + " = default");
+          }
+          assertThat(read(box, "listed")).isEqualTo(0L);
+          deployed.getField("created").set(box.value, 0L);
+          deployed.getField("key").set(box.value, null);
+        });
+    old.locked(
+        carol,
+        box -> assertThat(read(box, "created") + " " + read(box, "key")).isEqualTo("0 null"));
+  }
+
+  /** Returns the fields whose read throws in an older object. Any other must be as in a new one. */
+  private static List<String> refusedFields(Box old) throws Exception {
+    Object unshared = deployed.getConstructor().newInstance();
+    List<String> refused = new ArrayList<>();
+    for (Field field : deployed.getFields()) {
+      field.setAccessible(true);
+      try {
+        assertThat(field.get(old.value)).as(field.getName()).isEqualTo(field.get(unshared));
+      } catch (UnshareableException e) {
+        assertThat(e).hasMessageContaining("#" + field.getName() + " = default");
+        refused.add(field.getName());
+      }
+    }
+    return refused;
+  }
+
+  private static void assertRefusesOnly(String... fields) {
+    madeBy(alice).on(bob, box -> assertThat(refusedFields(box)).containsExactlyInAnyOrder(fields));
+  }
+
+  @Test
+  void zeroFalseAndNullDisplaceAnEarlierValue() throws Exception {
+    release(
+        "Voucher",
+        """
+        extends Item {
+          public int limit = 5, block = 6, reset, sometimes = 7;
+          { block = 0; }
+          public Voucher() {
+            taxable = false; percent = 0; code = null; limit(0);
+            if (id == 1) { reset = 0; sometimes = 0; }
+          }
+          void limit(int limit) { this.limit = limit; }
+        }
+        class Item { public boolean taxable = true; public int percent = 19; public String code = "c"; }
+        """);
+    assertRefusesOnly("sometimes");
+  }
+
+  @Test
+  void whatAConstructorSetsIndirectlyIsRefused() throws Exception {
+    release(
+        "Indirect",
+        """
+        implements Tuned {
+          public int byMethod, byStatic, byHelper, byLambda, byInner, byDefault, inExpression, chained,
+              counted, product, caught, untouched = 3;
+          public List<Integer> slots = new ArrayList<>(), referred = new ArrayList<>(), given;
+          public Indirect() { this(2, new ArrayList<>()); }
+          private Indirect(int size, List<Integer> given) {
+            this.given = given; given.add(1);
+            product = size * 48;
+            init(); init(this); Helper.fill(this); tune(); count();
+            id = one();
+            self().chain(4);
+            List.of(1).forEach(each -> { slots.add(each); byLambda = 2; });
+            List.of(1).forEach(this::refer);
+            Runnable inner = new Runnable() { public void run() { byInner = 8; } };
+            inner.run();
+            try { Integer.parseInt("x"); caught = 1; } catch (RuntimeException e) { }
+          }
+          private void init() { byMethod = id * 48; }
+          private static void init(Indirect made) { made.byStatic = 1; }
+          void count() { counted++; }
+          int one() { inExpression = 5; return 1; }
+          Indirect self() { return this; }
+          void chain(int value) { chained = value; }
+          void refer(int slot) { referred.add(slot); }
+          public void set(int value) { byDefault = value; }
+        }
+        class Helper { static void fill(Indirect made) { made.byHelper = 9; } }
+        interface Tuned { void set(int value); default void tune() { set(6); } }
+        """);
+    assertRefusesOnly(
+        ("byMethod byStatic byHelper byLambda byInner byDefault inExpression chained counted product"
+                + " caught slots referred given")
+            .split(" ", -1));
+  }
+
+  @Test
+  void aStaticCountsOnlyIfEveryNodeHasTheSameForGood() throws Exception {
+    release(
+        "Secret",
+        """
+        {
+          enum Tier { GOLD(3); final int rate; Tier(int rate) { this.rate = rate; } }
+          static final Random RANDOM = new java.security.SecureRandom();
+          static final UUID NODE = UUID.randomUUID();
+          static final long STARTED = System.nanoTime();
+          static final String EITHER = STARTED == 0 ? "a" : "b";
+          static final List<String> CHANGING = new ArrayList<>(), FIXED = List.of("a");
+          static final BigDecimal RATE = new BigDecimal("0.19"), TWICE = RATE.add(RATE);
+          public String token = new java.math.BigInteger(130, RANDOM).toString(32), text = "T" + STARTED,
+              either = EITHER, address = "" + new Object(), local = String.format("%.1f", 0.5),
+              upper = "i".toUpperCase(), rootUpper = "i".toUpperCase(Locale.ROOT);
+          public UUID node = NODE;
+          public List<String> seen = List.copyOf(CHANGING), own = new ArrayList<>(FIXED);
+          public BigDecimal twice = TWICE;
+          public java.time.Duration pause = java.time.Duration.ZERO;
+          public int rate = Tier.GOLD.rate;
+        }
+        """);
+    assertRefusesOnly("token", "text", "either", "address", "local", "upper", "node", "seen");
+  }
+
+  @Test
+  void copiesNullChecksAndOtherInstancesRefuseNothing() throws Exception {
+    release(
+        "Usual",
+        """
+        {
+          public int percent = 100, limit = 5, plain; public String owner;
+          public List<String> tags = new ArrayList<>();
+          public Usual() {}
+          public Usual(String owner) { this.owner = Objects.requireNonNull(owner, "owner"); }
+          public Usual(Usual other) { percent = other.percent; limit = other.getLimit(); plain = other.plain; }
+          public Usual(List<Usual> all) { all.add(new Usual()); }
+          int getLimit() { return limit; }
+          void later() { percent = plain++; tags.add("t"); }
+        }
+        """);
+    assertRefusesOnly();
+  }
+
+  @Test
+  void codeThatOnlyRunsLaterRefusesNothing() throws Exception {
+    release(
+        "Parent",
+        """
+        {
+          public int cancelled, limit = 100, edits, resets, heard, byCall, byRelay, byList, byTimes;
+          public List<String> notes = new ArrayList<>();
+          final Line first = new Line(this);
+          final List<Items> items = new ArrayList<>(List.of(new Items()));
+          final Runnable reset = () -> resets++;
+          final List<Runnable> listeners = new ArrayList<>();
+          class Items { void add() { edits++; notes.add("i"); } void open() { byList = 3; } }
+          public Parent() {
+            listeners.add(new Runnable() { public void run() { heard++; } });
+            first.open();
+            new Relay(first).pass();
+            items.forEach(Items::open);
+            Relay.times(2, each -> byTimes += 2);
+          }
+          void rebate() { limit--; notes.add("r"); }
+        }
+        class Line {
+          final Parent parent;
+          Line(Parent parent) { this.parent = parent; }
+          void open() { parent.byCall = 1; }
+          void relayed() { parent.byRelay = 2; }
+          void cancel() { parent.cancelled++; parent.rebate(); }
+        }
+        record Relay(Line line) {
+          void pass() { line.relayed(); }
+          static void times(int count, java.util.function.IntConsumer body) {
+            for (int i = 0; i < count; i++) { body.accept(i); }
+          }
+        }
+        """);
+    assertRefusesOnly("byCall", "byRelay", "byList", "byTimes");
+  }
+
+  @Test
+  void aHelperIsFoundBehindAnInterfaceOrASuperclass() throws Exception {
+    release(
+        "Fare",
+        """
+        {
+          static final Tariff TARIFF = new Standard(), LAMBDA = fare -> fare.byLambda = 1;
+          static final Rule RULE = new Strict();
+          static final Step<Fare> STEP = new First();
+          static final java.util.function.Consumer<Fare> SETUP = fare -> fare.byConsumer = 4;
+          public int percent, byLambda, byOverride, byGeneric, byConsumer, later, limit = 5;
+          public List<String> zones = new ArrayList<>(), tags = new ArrayList<>();
+          public Fare() {
+            TARIFF.applyTo(this); LAMBDA.applyTo(this); RULE.check(this); STEP.take(this);
+            SETUP.accept(this);
+          }
+        }
+        interface Tariff { void applyTo(Fare fare); }
+        class Standard implements Tariff {
+          public void applyTo(Fare fare) { fare.percent = 19; fare.zones.add("A"); }
+          void withdraw(Fare fare) { fare.later = fare.limit--; fare.tags.clear(); }
+        }
+        class Rule { void check(Fare fare) {} }
+        class Strict extends Rule { void check(Fare fare) { fare.byOverride = 2; } }
+        interface Step<T> { void take(T made); }
+        class First implements Step<Fare> { public void take(Fare fare) { fare.byGeneric = 3; } }
+        """);
+    assertRefusesOnly("percent", "zones", "byLambda", "byOverride", "byGeneric", "byConsumer");
+  }
+
+  @Test
+  void convertedArgumentsAndUsualStaticsRefuseNothing() throws Exception {
+    release(
+        "Converted",
+        """
+        {
+          static final long MILLIS = java.util.concurrent.TimeUnit.SECONDS.toMillis(5);
+          static final List<String> ZONES = Arrays.asList("a", "b");
+          public Integer rank; public long wide, unboxed, millis = MILLIS;
+          public List<String> zones = new ArrayList<>(ZONES);
+          public Converted() {}
+          public Converted(int given, Integer box) { rank = given; wide = given; unboxed = box; }
+        }
+        """);
+    assertRefusesOnly();
+  }
+}
