@@ -43,6 +43,24 @@ class LoginPages {
   /** Its hash differs between JVMs, since it has an enum of the JDK's. */
   record Clerk(String mail, Thread.State state) implements Serializable {}
 
+  /** Like an entity with a lazy or cyclic part, which nothing but a limit on sessions hashes. */
+  record Account(String mail) implements Serializable {
+    @Override
+    public boolean equals(Object other) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public int hashCode() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public String toString() {
+      throw new UnsupportedOperationException();
+    }
+  }
+
   /** A principal that is shared, so a change to it leaves the login's copy as it is. */
   static final class Member implements Principal {
     String name;
@@ -90,6 +108,20 @@ class LoginPages {
             all ->
                 all.sessionConcurrency(it -> it.maximumSessions(1).maxSessionsPreventsLogin(true)))
         .build();
+  }
+
+  @Bean
+  static SecurityFilterChain unlimitedLogins(HttpSecurity http) {
+    return http.securityMatcher("/unlimited/**")
+        .csrf(csrf -> csrf.disable())
+        .formLogin(login -> login.loginProcessingUrl("/unlimited/login"))
+        .authenticationManager(it -> new OwnLogin(it.getName(), new Account(it.getName())))
+        .build();
+  }
+
+  @GetMapping("/unlimited/name")
+  String name(Principal login) {
+    return login.getName();
   }
 
   private static Authentication loginOf(String name) {

@@ -58,6 +58,17 @@ class EventsIT extends OnTripSite {
     assertThat(end).isCompletedExceptionally();
   }
 
+  @CartesianTest
+  void aResetDropsOutputThatIsHeldBack_orThrows(
+      @Values(strings = {"reset", "resetBuffer"}) String how,
+      @Values(booleans = {false, true}) boolean flushes) {
+    Client other = new Client();
+    var poll = other.send(other.request(a, "/feed/wait"), BodyHandlers.ofString());
+    user.get(a, "/feed/redraft?how=%s&flushes=%s".formatted(how, flushes));
+
+    assertThat(poll.join().body()).isEqualTo(flushes ? "draft refused true" : "false");
+  }
+
   /** Jetty opens a socket without asking the request. */
   @Test
   void aHandshakeSavesBeforeTheContainerOpensItsSocket() {

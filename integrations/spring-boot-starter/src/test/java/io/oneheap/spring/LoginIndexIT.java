@@ -3,6 +3,7 @@ package io.oneheap.spring;
 import static io.oneheap.spring.Client.location;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +32,15 @@ class LoginIndexIT extends OnTripSite {
 
     user.get(b, "/invalidate");
     assertThat(logsIn(new Client(), a, name)).isTrue();
+  }
+
+  @Test
+  void aLoginWithNoLimitNeitherHashesNorPrintsItsPrincipal() {
+    var answer = user.post(a, "/unlimited/login", "none", Client.credentials(gate));
+
+    assertThat(location(answer)).endsWith("/");
+    assertThat(user.get(b, "/unlimited/name")).isEqualTo(gate);
+    assertThat(b.number("/sessionsOf?name=" + gate)).isOne();
   }
 
   private static boolean logsIn(Client client, SiteNode node, String name) {

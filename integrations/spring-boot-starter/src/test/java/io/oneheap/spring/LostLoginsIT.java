@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.trips.TripSite;
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,12 +104,5 @@ class LostLoginsIT extends OnTripSite {
 
   private SiteNode third() throws IOException {
     return SiteNode.launch(servers, SiteNode.JVM, TripSite.class, settings()).awaitServing();
-  }
-
-  private static CompletableFuture<HttpResponse<String>> logIn(
-      Client client, SiteNode node, String query) {
-    String path = "/ousting/login?" + Client.credentials("admin") + "&" + query;
-    return client.send(
-        client.request(node, path).POST(BodyPublishers.noBody()), BodyHandlers.ofString());
   }
 }

@@ -14,6 +14,13 @@ import org.springframework.security.core.userdetails.UserDetails;
  * sessions by the principal alone, though a login may have a name of its own.
  */
 record Login(@Nullable String name, @Nullable Object principal) {
+  /** What a request has had to do with the registry, which only a limit on sessions brings in. */
+  enum RegistryUse {
+    NONE,
+    CHECKED,
+    REGISTERED
+  }
+
   static Login in(@Nullable Object context) {
     Authentication login = context instanceof SecurityContext it ? it.getAuthentication() : null;
     return login == null ? new Login(null, null) : new Login(login.getName(), login.getPrincipal());
@@ -24,11 +31,16 @@ record Login(@Nullable String name, @Nullable Object principal) {
     return user.equals(principal);
   }
 
-  /** Returns the further keys by which the principal finds a session that is listed by a name. */
-  List<String> aliases(@Nullable String listedAs) {
-    return principal == null || (hasName(principal) && nameOf(principal).equals(listedAs))
-        ? List.of()
-        : aliasesOf(principal);
+  /**
+   * Returns the further keys by which the principal finds a session that is listed by a name. An
+   * entity's {@code hashCode} and {@code toString} need not work unless a registry gets it.
+   */
+  List<String> aliases(@Nullable String listedAs, RegistryUse use) {
+    if (principal == null || (use == RegistryUse.NONE && !hasName(principal))) {
+      return List.of();
+    }
+    boolean needsHash = use == RegistryUse.REGISTERED && !hasName(principal);
+    return needsHash || !nameOf(principal).equals(listedAs) ? aliasesOf(principal) : List.of();
   }
 
   /**

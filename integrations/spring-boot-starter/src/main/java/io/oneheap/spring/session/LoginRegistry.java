@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.session.Login.RegistryUse;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,5 +31,19 @@ final class LoginRegistry extends SpringSessionBackedSessionRegistry<OneHeapSess
   @Override
   public void registerNewSession(String sessionId, Object principal) {
     repository.store().table().reinstate(sessionId);
+    note(sessionId, RegistryUse.REGISTERED);
+  }
+
+  /** The session may have no aliases yet, if an earlier release stored it. */
+  @Override
+  public void refreshLastRequest(String sessionId) {
+    note(sessionId, RegistryUse.CHECKED);
+  }
+
+  private void note(String id, RegistryUse use) {
+    Visit visit = repository.store().visits().current();
+    if (visit != null) {
+      visit.allSessions().filter(it -> it.getId().equals(id)).forEach(it -> it.index().note(use));
+    }
   }
 }

@@ -67,7 +67,7 @@ class OneHeapHttpSession implements HttpSession {
 
   void changeId() {
     String old = id;
-    id = session.changeSessionId(old);
+    id = session.changeSessionId();
     session.store().events().idChanged(this, old);
   }
 

@@ -39,7 +39,12 @@ public final class OneHeapSessionRepository
   @Override
   public @Nullable OneHeapSession findById(String id) {
     StoredSession stored = store.table().find(id);
-    return stored == null ? null : viewIfLive(stored);
+    OneHeapSession session = stored == null ? null : viewIfLive(stored);
+    if (session == null || !session.getId().equals(id)) {
+      return null;
+    }
+    session.bindTo(id);
+    return session;
   }
 
   @Override
@@ -74,7 +79,7 @@ public final class OneHeapSessionRepository
         .flatMap(alias -> store.table().findByAlias(alias).stream())
         .distinct()
         .flatMap(stored -> Stream.ofNullable(viewIfLive(stored)))
-        .filter(session -> session.login().isOf(principal))
+        .filter(session -> session.index().login().isOf(principal))
         .toList();
   }
 

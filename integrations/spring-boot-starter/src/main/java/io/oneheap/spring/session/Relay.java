@@ -11,6 +11,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -32,6 +34,17 @@ final class Relay {
   /** Until then no future is used, since asking one ends the moment of a page. */
   private volatile boolean isInUse;
 
+  /** Whether what is held back would have committed the response. */
+  private volatile boolean commits;
+
+  /** What has been held back since the last reset. */
+  private long bufferedBytes;
+
+  /** Keeps a reset apart from a step that is being sent late. */
+  private final Lock sending = new ReentrantLock();
+
+  private final AtomicLong resets = new AtomicLong();
+
   Relay(Executor threads, Duration limit) {
     this.threads = threads;
     this.limit = limit;
@@ -41,8 +54,34 @@ final class Relay {
     return isInUse && !last.isDone();
   }
 
+  boolean holdsCommit() {
+    return commits && isHoldingBack();
+  }
+
+  void betweenSteps(Runnable work) {
+    if (!isInUse) {
+      work.run();
+      return;
+    }
+    sending.lock();
+    try {
+      work.run();
+    } finally {
+      sending.unlock();
+    }
+  }
+
+  /** Drops the writes that are held back, unless they have committed the response. */
+  synchronized void clear() {
+    if (isInUse && !commits) {
+      bufferedBytes = 0;
+      resets.incrementAndGet();
+    }
+  }
+
   /** Lets no later output pass before {@code save}, and none at all if that fails. */
   synchronized void holdBackUntil(CompletableFuture<?> save, Consumer<Throwable> ifFailed) {
+    commits = holdsCommit();
     last =
         CompletableFuture.allOf(last, save)
             .whenCompleteAsync(
@@ -55,7 +94,8 @@ final class Relay {
     isInUse = true;
   }
 
-  void send(int length, Step now, Supplier<Step> later) throws IOException {
+  /** The step commits the response if {@code room} bytes or more are then held back. */
+  void send(int length, int room, Step now, Supplier<Step> later) throws IOException {
     if (!isInUse) {
       now.run();
       return;
@@ -63,24 +103,30 @@ final class Relay {
     if (waitingBytes.get() > ResponseGate.MOST_BYTES_PUT_OFF) {
       await(limit.toNanos());
     }
-    if (last.isDone() || !holdBack(length, later.get())) {
+    if (last.isDone() || !holdBack(length, room, later.get())) {
       awaitSent();
       now.run();
     }
   }
 
-  private synchronized boolean holdBack(int length, Step step) {
+  private synchronized boolean holdBack(int length, int room, Step step) {
     if (last.isDone()) {
       return false;
     }
     waitingBytes.addAndGet(length);
-    last = last.thenRunAsync(() -> sendLate(length, step), threads);
+    bufferedBytes += length;
+    commits = commits || bufferedBytes >= room;
+    long resetsBefore = resets.get();
+    last =
+        last.thenRunAsync(() -> betweenSteps(() -> sendLate(length, step, resetsBefore)), threads);
     return true;
   }
 
-  private void sendLate(int length, Step step) {
+  private void sendLate(int length, Step step, long resetsBefore) {
     try {
-      step.run();
+      if (resets.get() == resetsBefore) {
+        step.run();
+      }
       waitingBytes.addAndGet(-length);
     } catch (IOException e) {
       throw new CompletionException(e);

@@ -63,7 +63,7 @@ final class ResponseGate {
   }
 
   boolean isClosed() {
-    return (closed && !Thread.currentThread().equals(sender)) || relay.isHoldingBack();
+    return (closed && !Thread.currentThread().equals(sender)) || relay.holdsCommit();
   }
 
   /** Returns whether this thread is about to send the queue, so other threads' output waits. */
@@ -137,7 +137,7 @@ final class ResponseGate {
     requireUnfailed();
     followSender();
     visit.saveOtherThread();
-    pass(0, step, () -> step);
+    pass(0, 0, step, () -> step);
   }
 
   /**
@@ -149,7 +149,7 @@ final class ResponseGate {
     followSender();
     visit.saveOtherThread(); // The dispatcher, which may send this write, could not.
     if (!hold(Math.max(1, length), room, later)) {
-      pass(length, step, later);
+      pass(length, room, step, later);
     }
   }
 
@@ -204,9 +204,18 @@ final class ResponseGate {
     return !closed && !queue.isEmpty();
   }
 
+  /** Runs a reset, unless output that the container has yet to get has committed the response. */
+  void reset(Runnable reset) {
+    if (isClosed() && !hasFailed()) {
+      throw new IllegalStateException("Cannot reset a response that has been committed.");
+    }
+    relay.betweenSteps(reset);
+  }
+
   /** Drops the writes that are held, since the container's buffer has been reset. */
   synchronized void clear() {
     if (!closed) {
+      relay.clear();
       queue.clear();
       queuedBytes = 0;
     }
@@ -237,7 +246,7 @@ final class ResponseGate {
     }
   }
 
-  private void pass(int length, Step step, Supplier<Step> later) throws IOException {
+  private void pass(int length, int room, Step step, Supplier<Step> later) throws IOException {
     if (visit.isDispatching() && closed && !isSending()) {
       open(save);
     }
@@ -251,7 +260,7 @@ final class ResponseGate {
       requireUnfailed();
       throw e;
     }
-    relay.send(length, fenced(held, step), () -> fenced(held, later.get()));
+    relay.send(length, room, fenced(held, step), () -> fenced(held, later.get()));
   }
 
   private Step fenced(List<Step> held, Step last) {
@@ -265,7 +274,7 @@ final class ResponseGate {
 
   private void send(List<Step> steps) throws IOException {
     if (!steps.isEmpty()) {
-      relay.send(0, () -> runAll(steps), () -> fenced(steps, () -> {}));
+      relay.send(0, 0, () -> runAll(steps), () -> fenced(steps, () -> {}));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,10 +99,13 @@ public final class SessionTable {
    * Takes a session's id away, and files it to be ended soon. This needs no session's lock. Of this
    * and a change of id, the one that removes the key comes first.
    */
-  public void unlist(StoredSession session) {
+  public void unlist(StoredSession session, Predicate<String> isKnownId) {
     String id;
     do {
       id = session.id();
+      if (!isKnownId.test(id)) {
+        return;
+      }
       byId.remove(id, session);
     } while (!id.equals(session.id()));
     timetable.fileSoon(session);
