@@ -66,6 +66,14 @@ It was not taken further: it changes how nearly every string is stored, and cann
 
 The other way, `==` is true for two such values that are equal and have both been in the heap, and for one that equals a constant of the JDK's, such as `Duration.ZERO`. [Another entry](equal-values-taken-for-one.md) tells how far that was narrowed.
 
+## Strings that are made with `new`
+
+A program that wants a string of its own writes `new String(text)` or `new String(chars)`. Woven code now marks such a string, and it is stored with a number, unless it has become the interned one or a static constant.
+So `==`, a monitor and `compareAndSet` tell it from an equal one, and no other string's form changes. The number and the text use a form that the last release reads.
+
+It costs a mark at each such `new`, and for each one that is stored about 12 bytes, two weak entries and an `intern`. `NewStringsIT` and `ValueIdentityIT.aStringThatWasMadeWithNewIsNotTheLiteral` show it.
+A string from a concatenation or a library stays open, since that is nearly every string: `aStringThatWasWorkedOutIsNotTheLiteral` is expected to fail.
+
 ## Not chosen
 
 | Option | Why not |

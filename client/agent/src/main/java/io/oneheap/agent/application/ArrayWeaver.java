@@ -31,6 +31,7 @@ import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.arrays.OwnCall;
 import io.oneheap.runtime.arrays.OwnReceivers;
+import io.oneheap.runtime.collections.contents.ArrayStreams;
 import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.collections.values.ArrayAsList;
 import io.oneheap.runtime.fields.NativeCalls;
@@ -42,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -65,6 +67,10 @@ public final class ArrayWeaver {
 
   private static final Set<String> STREAMS =
       Set.of("java/util/Arrays.stream", "java/util/stream/Stream.of");
+
+  /** The other calls that make a stream or a spliterator of an array. */
+  private static final Pattern OTHER_STREAMS =
+      Pattern.compile("java/util/(Arrays\\.(stream|spliterator)|stream/\\w+Stream\\.of)");
 
   private final MethodNode method;
   private final StackTypes stacks;
@@ -174,6 +180,10 @@ public final class ArrayWeaver {
       call.name = "stream";
       call.itf = false;
       return;
+    } else if (call.desc.startsWith("([")
+        && OTHER_STREAMS.matcher(call.owner + "." + call.name).matches()) {
+      followArray(call);
+      return;
     } else if (REPLACED.contains(call.owner + "." + call.name)) {
       replace(call);
       return;
@@ -191,6 +201,23 @@ public final class ArrayWeaver {
     }
     Optional<String> declarer = any ? hierarchy.unwovenDeclarer(call) : Optional.empty();
     declarer.ifPresent(owner -> weaveArguments(call, owner, parameters, mayBeArray));
+  }
+
+  private void followArray(MethodInsnNode call) {
+    List<Temporary> arguments =
+        Stream.of(Type.getArgumentTypes(call.desc)).map(it -> Temporary.in(method, it)).toList();
+    InsnList before = new InsnList();
+    for (Temporary argument : arguments) {
+      before.insert(argument.store());
+      before.add(argument.load());
+    }
+    InsnList after = UsedRange.of(call.owner, call.name, arguments, 0).bounds();
+    after.insert(arguments.get(0).load());
+    after.add(
+        Code.hook(ArrayStreams.class, "following", OBJECT, OBJECT, OBJECT, INT_TYPE, INT_TYPE));
+    after.add(new TypeInsnNode(CHECKCAST, Type.getReturnType(call.desc).getInternalName()));
+    method.instructions.insertBefore(call, before);
+    method.instructions.insert(call, after);
   }
 
   /** Kotlin's own gives an {@code Arrays.asList}, whose array would be one more shared object. */
@@ -221,7 +248,8 @@ public final class ArrayWeaver {
 
   private void weaveNativeCall(MethodInsnNode call) {
     List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
-    if (call.getOpcode() != INVOKESTATIC) {
+    boolean isReceiver = call.getOpcode() != INVOKESTATIC;
+    if (isReceiver) {
       operands.add(0, OBJECT);
     }
     InsnList before = new InsnList();
@@ -233,6 +261,11 @@ public final class ArrayWeaver {
         before.add(orItsDouble(operand));
         before.add(handOver(call, NativeCalls.class, "give"));
       }
+      if (!isReceiver && (type.equals(STRING) || type.equals(OBJECT))) {
+        before.add(Code.hook(NativeCalls.class, "literalOf", OBJECT, OBJECT));
+        before.add(new TypeInsnNode(CHECKCAST, type.getInternalName()));
+      }
+      isReceiver = false;
     }
     method.instructions.insertBefore(call, before);
   }

@@ -28,6 +28,8 @@ final class HandleWeaver {
   private static @Nullable String hookFor(MethodInsnNode call) {
     if (call.owner.equals("sun/reflect/ReflectionFactory")) {
       return WRITERS.contains(call.name) ? "guardIfPresent" : null;
+    } else if (call.name.equals("resolveConstantDesc") && call.owner.startsWith("java/lang/")) {
+      return "resolved";
     } else if (!call.owner.startsWith(PACKAGE)) {
       return null;
     }
@@ -54,6 +56,12 @@ final class HandleWeaver {
   static void weave(MethodNode method, MethodInsnNode call) {
     String hook = Objects.requireNonNull(hookFor(call));
     switch (hook) {
+      case "resolved" ->
+          method.instructions.insert(
+              call,
+              Code.listOf(
+                  Code.hook(GuardedHandles.class, hook, Code.OBJECT, Code.OBJECT),
+                  new TypeInsnNode(CHECKCAST, Type.getReturnType(call.desc).getInternalName())));
       case "direct" -> takeGuardsOff(method, call);
       case "bind", "toMethodHandle" -> Code.replaceWithHook(call, GuardedHandles.class);
       default ->

@@ -19,11 +19,14 @@ import io.oneheap.runtime.jvm.OwnCode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -31,6 +34,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -44,6 +48,10 @@ final class HashWeaver {
   private static final Pattern LOOK_UPS =
       Pattern.compile("contains(Key)?|(get|put|add|remove|replace|compute|merge).*");
 
+  /** With how the name of each one's hook ends. */
+  private static final Map<Type, String> HASHERS =
+      Map.of(Type.getType(ToIntFunction.class), "", Type.getType(Function.class), "Boxing");
+
   private HashWeaver() {}
 
   static void weave(ClassNode node, Outline outline, Hierarchy hierarchy) {
@@ -53,7 +61,9 @@ final class HashWeaver {
         && hierarchy.isContainer(outline)) {
       code.methods().filter(HashWeaver::looksUp).forEach(HashWeaver::weaveLookUp);
     }
-    if (code.methods().flatMap(OwnCode::stepsOf).noneMatch(OwnCode::isHashCall)) {
+    if (code.methods()
+        .flatMap(OwnCode::stepsOf)
+        .noneMatch(step -> OwnCode.isHashCall(step) || makesHasher(node, step))) {
       return;
     }
     if (hierarchy.isContainer(outline)) {
@@ -120,6 +130,20 @@ final class HashWeaver {
 
   private static void weaveKey(ClassNode node, MethodNode method) {
     Type keyClass = Type.getType(Class.class);
+    for (AbstractInsnNode site :
+        OwnCode.stepsOf(method).filter(step -> makesHasher(node, step)).toList()) {
+      Type function = Type.getReturnType(((MethodInsnNode) site).desc);
+      method.instructions.insert(
+          site,
+          Code.listOf(
+              new LdcInsnNode(Type.getObjectType(node.name)),
+              Code.hook(
+                  KeptHashes.class,
+                  "watch" + HASHERS.get(function),
+                  function,
+                  function,
+                  keyClass)));
+    }
     beforeHashing(
         method,
         self ->
@@ -128,6 +152,21 @@ final class HashWeaver {
                 self,
                 new LdcInsnNode(Type.getObjectType(node.name)),
                 Code.hook(KeptHashes.class, "remembering", VOID_TYPE, OBJECT, OBJECT, keyClass)));
+  }
+
+  /** Tells whether a step makes a function such as {@code Object::hashCode}, to map a stream. */
+  private static boolean makesHasher(ClassNode node, AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        && HASHERS.containsKey(Type.getReturnType(call.desc))
+        && Code.firstReal(call.getNext()) instanceof MethodInsnNode user
+        && user.name.startsWith("map")
+        && node.methods.stream()
+            .filter(maker -> OrderWeaver.isMaker(maker) && maker.name.equals(call.name))
+            .flatMap(OwnCode::stepsOf)
+            .anyMatch(
+                each ->
+                    each instanceof InvokeDynamicInsnNode site
+                        && ((Handle) site.bsmArgs[1]).getName().equals("hashCode"));
   }
 
   /** An object that keeps a hash of itself has that one number on every node, which is sound. */

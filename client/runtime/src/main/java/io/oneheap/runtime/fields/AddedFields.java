@@ -54,7 +54,8 @@ public final class AddedFields {
 
   /**
    * Marks those of the wanted fields that are to be always filled, if the heap lacks them. That
-   * costs a primitive nothing, and a reference that has an initializer is seldom null.
+   * costs a primitive nothing, and a reference that has an initializer is seldom null. Any field
+   * that is added to a class may get an initializer later.
    */
   static List<TypeTableFormat.Field> mark(
       Class<?> type,
@@ -71,8 +72,8 @@ public final class AddedFields {
         continue; // An older object may have had it, with another value that was not stored.
       }
       TypeTableFormat.Field field = wanted.get(number);
-      boolean isFilled = fields[number].getType().isPrimitive();
-      if (!isFilled && field.slotIn(stored) < 0) {
+      boolean isFilled = fields[number].getType().isPrimitive() || !stored.isEmpty();
+      if (!isFilled) {
         constructors = constructors == null ? new Constructors(type) : constructors;
         isFilled = !(constructors.initializerOf(fields[number]) instanceof Initializer.None);
       }

@@ -4,12 +4,15 @@ import static java.lang.invoke.MethodType.methodType;
 
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.monitors.Monitors;
+import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -52,6 +55,31 @@ public final class GuardedHandles {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(owner + " lacks " + name, e);
     }
+  }
+
+  /** Guards what a constant's descriptor has been resolved to, if that is a handle. */
+  public static @Nullable Object resolved(@Nullable Object constant)
+      throws ReflectiveOperationException {
+    if (constant instanceof VarHandle variable && variable.coordinateTypes().size() == 1) {
+      variable
+          .describeConstable()
+          .ifPresent(it -> Lookups.updating(variable.coordinateTypes().get(0), it.constantName()));
+    }
+    if (!(constant instanceof MethodHandle handle)) {
+      return constant;
+    }
+    int kind =
+        handle.describeConstable().orElse(null) instanceof DirectMethodHandleDesc direct
+            ? direct.refKind()
+            : 0;
+    return switch (kind) {
+      case MethodHandleInfo.REF_getField ->
+          Lookups.getter(handle, MethodHandles.reflectAs(Field.class, handle));
+      case MethodHandleInfo.REF_putField ->
+          Lookups.setter(handle, MethodHandles.reflectAs(Field.class, handle));
+      case MethodHandleInfo.REF_getStatic, MethodHandleInfo.REF_putStatic -> handle;
+      default -> guardDirect(handle);
+    };
   }
 
   /** Guards a direct handle to a method or a constructor. */

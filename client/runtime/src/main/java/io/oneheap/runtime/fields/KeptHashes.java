@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -52,6 +54,19 @@ public final class KeptHashes {
             "Cannot hash this shared " + keyClass.getName() + ". " + keyFlaw(varying.getName()));
       }
     }
+  }
+
+  /** Adds {@link #remembering} to a method reference that hashes a key's parts. */
+  public static <T> ToIntFunction<T> watch(ToIntFunction<T> hasher, Class<?> keyClass) {
+    return part -> {
+      remembering(part, null, keyClass);
+      return hasher.applyAsInt(part);
+    };
+  }
+
+  public static <T> Function<T, Integer> watchBoxing(
+      Function<T, Integer> hasher, Class<?> keyClass) {
+    return KeptHashes.<T>watch(hasher::apply, keyClass)::applyAsInt;
   }
 
   /** Precedes a container's hashing of a key. */

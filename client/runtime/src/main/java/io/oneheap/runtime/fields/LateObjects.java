@@ -6,15 +6,19 @@ import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.sharing.NodeWideState;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Kind;
+import io.oneheap.runtime.types.Kinds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +65,7 @@ public final class LateObjects {
     return StoredNull.unmask(Shared.load(stored));
   }
 
-  /** Another thread was first. What it stored suits any moment, for as long as it is unchanged. */
+  /** Another thread was first. Its objects began as this thread's own, so the moment shows that. */
   private static void showAnothers(Place place, Object own, Object stored) {
     Node node = Shared.node();
     Map<Handle, Slots> versions = new HashMap<>();
@@ -71,7 +76,7 @@ public final class LateObjects {
     }
   }
 
-  /** Compares two slot values all the way down, and collects the stored objects' versions. */
+  /** Tells whether a stored value may once have been like ours, and collects those versions. */
   private static boolean areAlike(
       Strand strand, @Nullable Object own, @Nullable Object stored, Map<Handle, Slots> versions) {
     if (Objects.equals(own, stored)) {
@@ -79,9 +84,14 @@ public final class LateObjects {
     } else if (own instanceof Handle ours && stored instanceof Handle theirs) {
       Slots first = Shared.node().read(strand, ours);
       Slots version = Shared.node().read(strand, theirs);
+      if (ours.type() != theirs.type()) {
+        return false;
+      } else if (canStandIn(first, version, Kinds.kindOf(ours.type()))) {
+        versions.putIfAbsent(theirs, first);
+        return true;
+      }
       return versions.putIfAbsent(theirs, version) != null
-          || (ours.type() == theirs.type()
-              && first.length() == version.length()
+          || (first.length() == version.length()
               && IntStream.range(0, first.length())
                   .allMatch(i -> areAlike(strand, first.boxed(i), version.boxed(i), versions)));
     }
@@ -91,6 +101,28 @@ public final class LateObjects {
         && ours.parts().size() == theirs.parts().size()
         && IntStream.range(0, ours.parts().size())
             .allMatch(i -> areAlike(strand, ours.parts().get(i), theirs.parts().get(i), versions));
+  }
+
+  /** Ours must lead to no unsaved object, and have the same in whatever never changes. */
+  private static boolean canStandIn(Slots ours, Slots theirs, Kind kind) {
+    if (objectsIn(ours).findAny().isPresent()) {
+      return false;
+    } else if (kind instanceof Layout layout) {
+      return IntStream.range(0, layout.slots().length)
+          .filter(layout::isFinal)
+          .map(layout::slot)
+          .allMatch(slot -> Objects.equals(ours.boxed(slot), theirs.boxed(slot)));
+    }
+    return !(kind instanceof ArrayKind) || ours.length() == theirs.length();
+  }
+
+  private static Stream<Handle> objectsIn(@Nullable Object slotValue) {
+    if (slotValue instanceof Slots version) {
+      return IntStream.range(0, version.length()).boxed().flatMap(i -> objectsIn(version.boxed(i)));
+    } else if (slotValue instanceof Composite value) {
+      return value.parts().stream().flatMap(LateObjects::objectsIn);
+    }
+    return slotValue instanceof Handle object ? Stream.of(object) : Stream.empty();
   }
 
   private static Object momentOf(Strand inSnapshot) {
@@ -125,8 +157,9 @@ public final class LateObjects {
         return result;
       }
       SHOWN.remove(moment[0]);
-      Place passed = storeAll(shown);
-      if (passed == null || !UnsavedObjects.areReachedFrom(result, body)) {
+      Map<Handle, Place> lost = storeAll(shown);
+      Place passed = lost.isEmpty() ? null : UnsavedObjects.findAny(lost, result, body);
+      if (passed == null) {
         return result;
       } else if (starts == MOST_STARTS) {
         throw new HeapUnavailableException(
@@ -137,19 +170,30 @@ public final class LateObjects {
     }
   }
 
-  /** Returns one of the places that were no longer empty, if any. */
-  private static @Nullable Place storeAll(Map<Place, Object> made) {
+  /** Returns the objects that were made for places which were no longer empty. */
+  private static Map<Handle, Place> storeAll(Map<Place, Object> made) {
     List<Map.Entry<Place, Object>> all = List.copyOf(made.entrySet());
-    Place passed = null;
+    Map<Handle, Place> lost = new HashMap<>();
     for (int from = 0; from < all.size(); from += PLACES_IN_BATCH) {
       Map<Place, Object> offers = new HashMap<>();
       all.subList(from, Math.min(all.size(), from + PLACES_IN_BATCH))
           .forEach(each -> offers.put(each.getKey(), encode(each.getKey(), each.getValue())));
       for (Map.Entry<Place, Object> held : offer(offers).entrySet()) {
-        passed = held.getValue().equals(offers.get(held.getKey())) ? passed : held.getKey();
+        Object own = offers.get(held.getKey());
+        if (!held.getValue().equals(own)) {
+          addUnsaved(own, held.getKey(), lost);
+        }
       }
     }
-    return passed;
+    return lost;
+  }
+
+  private static void addUnsaved(@Nullable Object slotValue, Place place, Map<Handle, Place> lost) {
+    for (Handle object : objectsIn(slotValue).toList()) {
+      if (object.creation == Creation.PRIVATE && lost.putIfAbsent(object, place) == null) {
+        addUnsaved(Shared.read(object), place, lost);
+      }
+    }
   }
 
   private static Object encode(Place place, Object value) {

@@ -1,17 +1,19 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.Heap;
-import io.oneheap.node.api.Node;
-import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.sharing.HeldValues;
 import io.oneheap.runtime.sharing.Shared;
+import java.lang.ref.Reference;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +21,26 @@ import org.jspecify.annotations.Nullable;
 final class UnsavedObjects {
   /** These lead to nearly everything. */
   private static final List<Class<?>> HUBS =
-      List.of(Class.class, ClassLoader.class, Module.class, Thread.class, Heap.class, Node.class);
+      List.of(Class.class, ClassLoader.class, Module.class, Thread.class, Heap.class);
 
   private UnsavedObjects() {}
 
-  /** Starts at a body's result, what it captures, and the statics of the class that has it. */
-  static boolean areReachedFrom(@Nullable Object result, Object body) {
+  /**
+   * Returns what is noted for one of the objects, if a body may have left it within the program's
+   * reach: in its result, what it captures, a thread-local, or a static of the named packages.
+   */
+  static <T> @Nullable T findAny(Map<Handle, T> sought, @Nullable Object result, Object body) {
     List<@Nullable Object> left = new ArrayList<>();
-    Collections.addAll(left, body, result);
-    for (Field field : body.getClass().getNestHost().getDeclaredFields()) {
-      if (Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
-        left.add(JdkInternals.peekStatic(field));
+    Installation installation = Installation.get();
+    for (Class<?> type : installation.rewriter().loadedClasses()) {
+      if (installation.packages().contain(type) || type == body.getClass().getNestHost()) {
+        HeldValues.staticFields(type).forEach(field -> left.add(JdkInternals.peekStatic(field)));
       }
     }
+    for (String locals : List.of("threadLocals", "inheritableThreadLocals")) {
+      left.add(JdkInternals.get(Thread.currentThread(), PrivateFields.field(Thread.class, locals)));
+    }
+    Collections.addAll(left, body, result);
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     while (!left.isEmpty()) {
       Object next = left.remove(left.size() - 1);
@@ -39,24 +48,29 @@ final class UnsavedObjects {
         continue;
       }
       Handle handle = next instanceof Handle bare ? bare : Shared.handleOf(next);
-      if (handle != null && handle.creation == Creation.PRIVATE) {
-        return true;
-      } else if (handle == null && HUBS.stream().noneMatch(hub -> hub.isInstance(next))) {
+      if (handle != null && sought.containsKey(handle)) {
+        return sought.get(handle);
+      } else if (handle == null && !isHub(next)) {
         addParts(next, left);
       }
     }
-    return false;
+    return null;
+  }
+
+  /** The node's own records of a thread lead to all that it has touched. */
+  private static boolean isHub(Object object) {
+    return object.getClass().getName().startsWith("io.oneheap.node.")
+        || HUBS.stream().anyMatch(hub -> hub.isInstance(object));
   }
 
   private static void addParts(Object object, List<@Nullable Object> parts) {
     if (object instanceof Object[] elements) {
       Collections.addAll(parts, elements);
     }
-    for (Class<?> type = object.getClass(); type != null; type = type.getSuperclass()) {
-      for (Field field : type.getDeclaredFields()) {
-        if (!Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
-          parts.add(JdkInternals.get(object, field));
-        }
+    for (Field field : HeldValues.referenceFieldsOf(object)) {
+      // A reference's other fields are the collector's lists.
+      if (field.getDeclaringClass() != Reference.class || field.getName().equals("referent")) {
+        parts.add(JdkInternals.get(object, field));
       }
     }
   }

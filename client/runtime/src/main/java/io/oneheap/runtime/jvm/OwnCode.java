@@ -119,40 +119,40 @@ public record OwnCode(List<ClassNode> classes) {
     return Arrays.stream(method.instructions.toArray());
   }
 
-  /** Returns some methods, and all of these classes' methods that they lead to. */
+  /** Returns some methods, and all of these classes' methods and lambdas that they lead to. */
   public Set<MethodNode> reachedFrom(Predicate<MethodNode> isStart) {
+    return reached(methods().filter(isStart), any -> true);
+  }
+
+  /** Returns the steps of some methods and of those that they call, but not of their lambdas. */
+  public Stream<AbstractInsnNode> stepsFrom(Predicate<MethodNode> isStart) {
+    return reached(methods().filter(isStart), MethodInsnNode.class::isInstance).stream()
+        .flatMap(OwnCode::stepsOf);
+  }
+
+  /** Returns some steps, and those of these classes' methods and lambdas that they lead to. */
+  public Stream<AbstractInsnNode> withCalled(List<AbstractInsnNode> steps) {
+    Set<MethodNode> called = reached(steps.stream().flatMap(this::targetsOf), any -> true);
+    return Stream.concat(steps.stream(), called.stream().flatMap(OwnCode::stepsOf));
+  }
+
+  private Set<MethodNode> reached(
+      Stream<MethodNode> first, Predicate<AbstractInsnNode> isFollowed) {
     Set<MethodNode> reached = new LinkedHashSet<>();
-    Deque<MethodNode> next = new ArrayDeque<>(methods().filter(isStart).toList());
+    Deque<MethodNode> next = new ArrayDeque<>(first.toList());
     while (!next.isEmpty()) {
       MethodNode method = next.remove();
       if (reached.add(method)) {
-        for (AbstractInsnNode step : method.instructions) {
-          if (step instanceof MethodInsnNode call && has(call.owner)) {
-            methods()
-                .filter(each -> each.name.equals(call.name) && each.desc.equals(call.desc))
-                .forEach(next::add);
-          }
-        }
+        stepsOf(method).filter(isFollowed).flatMap(this::targetsOf).forEach(next::add);
       }
     }
     return reached;
   }
 
-  public Stream<AbstractInsnNode> stepsFrom(Predicate<MethodNode> isStart) {
-    return reachedFrom(isStart).stream().flatMap(OwnCode::stepsOf);
-  }
-
-  /** Returns some steps, and those of these classes' methods that they lead to. */
-  public Stream<AbstractInsnNode> withCalled(List<AbstractInsnNode> steps) {
-    Set<String> called =
-        steps.stream()
-            .flatMap(
-                step ->
-                    step instanceof MethodInsnNode call && has(call.owner)
-                        ? Stream.of(call.name + call.desc)
-                        : Stream.empty())
-            .collect(Collectors.toSet());
-    return Stream.concat(steps.stream(), stepsFrom(each -> called.contains(each.name + each.desc)));
+  private Stream<MethodNode> targetsOf(AbstractInsnNode step) {
+    return Call.in(step)
+        .filter(call -> has(call.owner()))
+        .flatMap(call -> methods().filter(call::fits));
   }
 
   /** Returns the names of the classes' fields that some instructions get, or put. */

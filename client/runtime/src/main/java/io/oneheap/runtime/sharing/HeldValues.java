@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the decimals, UUIDs and the like that a static field holds at any depth. It runs none of
- * the program's code.
+ * the program's code. Not for programs.
  */
-final class HeldValues {
+public final class HeldValues {
   private static final Set<Class<?>> TYPES =
       Set.of(BigDecimal.class, BigInteger.class, UUID.class, URI.class, Locale.class);
 
@@ -70,7 +70,7 @@ final class HeldValues {
       if (holder instanceof Object[] array) {
         Arrays.stream(array).limit(MOST_PARTS).forEach(walk::add);
       } else {
-        for (Field field : REFERENCE_FIELDS.get(holder.getClass())) {
+        for (Field field : referenceFieldsOf(holder)) {
           walk.add(JdkInternals.get(holder, field));
         }
       }
@@ -78,7 +78,11 @@ final class HeldValues {
     return walk.values;
   }
 
-  static List<Field> staticFields(Class<?> type) {
+  public static List<Field> referenceFieldsOf(Object holder) {
+    return REFERENCE_FIELDS.get(holder.getClass());
+  }
+
+  public static List<Field> staticFields(Class<?> type) {
     return referenceFields(type, true);
   }
 

@@ -2,12 +2,14 @@ package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.gson.Gson;
 import io.oneheap.Heap;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -170,12 +172,14 @@ class AddedFieldsIT extends MoreFields {
   private static final String WITH_TWO_SIDES =
       """
       implements java.util.function.Function<Runnable, String> {
-        final List<String> tags = new ArrayList<>();
+        List<String> tags = new ArrayList<>();
         final List<String> log = Collections.synchronizedList(new ArrayList<>());
         int twin = 1;
         public String peek() { return "" + tags; }
         public synchronized void raise() { id++; twin++; }
-        public synchronized void tag() { tags.add("t"); }
+        public synchronized void tag() { tags.add("t"); log.add("l"); }
+        public synchronized void replace() { tags = new LinkedList<>(); }
+        public synchronized String toString() { return "" + tags + log; }
         public String apply(Runnable midway) {
           int first = id;
           midway.run();
@@ -202,6 +206,8 @@ class AddedFieldsIT extends MoreFields {
     }
     Files.delete(paused.toPath());
     assertThat(reader.get()).isEqualTo("10[]true1");
+    old.on(bob, box -> call(box, "tag"));
+    assertShows(old, carol, List.of(calls).contains("tag") ? "[t, t][l, l]" : "[t][l]");
   }
 
   /** Waits in a way that starts no new moment, unlike a sleep or a loop. */
@@ -228,11 +234,16 @@ class AddedFieldsIT extends MoreFields {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "new-field-ends-moment: no server keeps the first version of a younger object",
-      withExceptions = AssertionError.class)
   void soItDoesIfThatReaderHasChangedTheObjectToo() throws Exception {
     assertKeepsItsMoment("Changed", "raise", "tag");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new-field-ends-moment: the field never had the object that the moment should show",
+      withExceptions = AssertionError.class)
+  void soItDoesIfAnotherThreadHasAssignedTheField() throws Exception {
+    assertKeepsItsMoment("Assigned", "raise", "replace");
   }
 
   /** Each run reads another object's list, which another thread then stores first. */
@@ -268,6 +279,77 @@ class AddedFieldsIT extends MoreFields {
               assertThatThrownBy(() -> passedSnapshot(all, runs, captured::add))
                   .isInstanceOf(HeapUnavailableException.class);
             });
+  }
+
+  @Test
+  void soDoesOneThatLeavesItInAStaticOrAThreadLocal() throws Exception {
+    release("Left", WITH_TAGS.replace("final List", "public static Object last; final List"));
+    manyOld()
+        .on(
+            bob,
+            all -> {
+              int[] runs = {0};
+              ThreadLocal<List<Object>> local = ThreadLocal.withInitial(ArrayList::new);
+              assertThatThrownBy(() -> passedSnapshot(all, runs, tags -> local.get().add(tags)))
+                  .hasMessageContaining("Left#tags");
+              assertThatThrownBy(() -> passedSnapshot(all, runs, AddedFieldsIT::leaveInStatic))
+                  .hasMessageContaining("Left#tags");
+              // What the earlier runs have left does not count.
+              assertThat(AddedFieldsIT.<Integer>passedSnapshot(all, runs, List::size)).isZero();
+            });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "deploy-restarts-snapshot-for-ever: a library's statics are not searched",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatLeavesItWithALibrary() throws Exception {
+    release("Lent", WITH_TAGS);
+    manyOld()
+        .on(
+            bob,
+            all -> {
+              Function<List<String>, Boolean> leave =
+                  tags -> System.getProperties().put("tags", tags) == null;
+              Throwable refusal = catchThrowable(() -> passedSnapshot(all, new int[1], leave));
+              System.getProperties().remove("tags");
+              assertThat(refusal).hasMessageContaining("Lent#tags");
+            });
+  }
+
+  private static boolean leaveInStatic(Object value) {
+    try {
+      deployed.getField("last").set(null, value);
+      return true;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("The deployed class has no such field", e);
+    }
+  }
+
+  private static final String WITH_NOTE =
+      "{ String note; public String toString() { return \"\" + note; } }";
+
+  private void assertGetsALaterInitializer(String name, Root<Box> old) throws Exception {
+    assertShows(old, bob, "null");
+    TestNode third = CLUSTER.node();
+    deploy(third, name, WITH_NOTE.replace("String note;", "String note = \"none\";"));
+    assertShows(old, third, "none");
+  }
+
+  @Test
+  void aReferenceMayGetItsInitializerInALaterVersion() throws Exception {
+    release("Noted", WITH_NOTE);
+    assertGetsALaterInitializer("Noted", madeBy(alice));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "added-field-reads-zero: such a field's null is stored as no value",
+      withExceptions = AssertionError.class)
+  void soMayOneThatTheHeapMetBeforeTheOldVersion() throws Exception {
+    release("Ahead", WITH_NOTE);
+    madeBy(bob);
+    assertGetsALaterInitializer("Ahead", madeBy(alice));
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -484,5 +485,29 @@ class ArraysIT extends TwoNodes {
             box ->
                 assertThat(new MessageFormat("{0} costs {1}").format(box.value))
                     .isEqualTo("7C costs 40"));
+  }
+
+  /** Each stream's stage writes an element that the stream has yet to reach. */
+  record Sums(Integer[] sieve, int[] ints, long[] longs, double[] doubles) {
+    Sums() {
+      this(new Integer[] {2, 3, 4, 5}, new int[] {1, 1, 1}, new long[] {1, 1}, new double[] {1, 1});
+    }
+
+    String run() {
+      List<Object> seen = new ArrayList<>();
+      Arrays.stream(sieve).peek(any -> sieve[2] = 0).forEach(seen::add);
+      Arrays.spliterator(sieve, 1, 4).forEachRemaining(each -> sieve[3] += each);
+      Arrays.stream(ints).forEach(each -> ints[2] += each);
+      Arrays.spliterator(ints, 1, 3).forEachRemaining((int each) -> ints[2] += each);
+      LongStream.of(longs).forEach(each -> longs[1] += each);
+      Arrays.stream(doubles, 0, 2).forEach(each -> doubles[1] += each);
+      seen.addAll(List.of(sieve[3], longs[1], doubles[1], Arrays.stream(ints).parallel().sum()));
+      return "" + seen + Arrays.stream(sieve).parallel().sorted().toList();
+    }
+  }
+
+  @Test
+  void aStreamSeesWhatItsOwnStagesWrite() {
+    share(Sums::new).locked(bob, sums -> assertThat(sums.run()).isEqualTo(new Sums().run()));
   }
 }

@@ -9,6 +9,7 @@ import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.Program.Outcome;
 import io.oneheap.unwoven.BootLibrary;
 import io.oneheap.unwoven.EarlyNative;
+import io.oneheap.unwoven.EarlyWorker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Classes that the agent does not meet in the usual way, and calls from before a rewriting. */
 class EarlyClassesIT extends TwoNodes {
@@ -123,6 +125,16 @@ class EarlyClassesIT extends TwoNodes {
   @Test
   void aHiddenClassThatAnEarlierAgentDefinedStopsTheStart() throws IOException {
     assertThat(refusalAfter(Hiding.class)).contains("EarlierAgent/", "before the others");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unwoven-code-loses-writes: a running call keeps its old code",
+      withExceptions = AssertionError.class)
+  void aCallThatAnEarlierAgentHasBegunChangesASharedArray() throws IOException {
+    Root<int[]> root = share(() -> new int[] {40});
+    root.on(CLUSTER.node(agent(EarlyWorker.class)), EarlyWorker::raiseFirst);
+    root.locked(alice, numbers -> assertThat(numbers[0]).isEqualTo(41));
   }
 
   @Test

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import javax.swing.JLabel;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The JDK's own {@code ==}, on a string that another node has stored. */
 @Tag("newer-java")
@@ -38,5 +40,14 @@ class JdkComparisonsIT extends TwoNodes {
               label.change(names.get(0), "<html><b>sold</b>");
               assertThat(label.getClientProperty("html")).isNotNull();
             });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "jdk-tells-string-from-literal: the comparisons of java.base are not woven",
+      withExceptions = AssertionError.class)
+  void soDoesAShortCutOfJavaBase() {
+    share(() -> new Box("text"))
+        .on(bob, box -> assertThat(Objects.compare(box.value, "text", (one, other) -> 1)).isZero());
   }
 }

@@ -3,7 +3,6 @@ package io.oneheap.runtime.collections.contents;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.jvm.PrivateFields;
-import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ArrayView;
 import io.oneheap.runtime.spi.Shareable;
@@ -106,14 +105,7 @@ public final class SharedElements {
       boolean isCall = holdsShared(array, from, to, MAX_DEPTH);
       return StreamSupport.stream(isCall ? new SharedSpliterator<>(plain) : plain, false);
     }
-    return StreamSupport.stream(
-        LateSpliterators.<@Nullable Object>of(
-            () -> Arrays.spliterator(copyOf(array, handle, from, to)), plain.characteristics()),
-        false);
-  }
-
-  private static @Nullable Object[] copyOf(Object array, Handle handle, int from, int to) {
-    return (Object[]) Elements.copy(array, Shared.read(handle), from, to - from);
+    return ArrayStreams.ofObjects(array, handle, from, to);
   }
 
   private static boolean isOrHoldsShared(@Nullable Object object, int depth) {
