@@ -10,8 +10,14 @@ import java.util.regex.Pattern;
  * until an operator raises it.
  */
 public record Release(String version, int lowestLevel, int highestLevel) {
-  /** The level of a stripe that has never been raised. */
+  /** The level of a stripe that has saved none. */
   public static final int FIRST_LEVEL = 1;
+
+  /**
+   * Nodes are told the level, a printing section's answer names its inner locks, and a snapshot
+   * names the stripes that were removed.
+   */
+  public static final int SECOND_LEVEL = 2;
 
   /** A caller's version is shown in logs and terminals. */
   private static final Pattern VERSION = Pattern.compile("[\\w.+-]{1,64}");

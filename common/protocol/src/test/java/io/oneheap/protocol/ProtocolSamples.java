@@ -218,6 +218,7 @@ final class ProtocolSamples {
     to.pong();
     to.rejected("no");
     to.era(1_800_000_000);
+    to.level(2);
     to.welcome(3, 3_000_000_000L, 18, new ActiveClock(1_800_000_000_000L, 7, -1));
     to.through(18);
     to.expired(ToNode.FORGOTTEN, 19);

@@ -2,11 +2,13 @@ package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 
 /** Writes and reads {@link SessionMessages}. */
 public final class SessionCodec {
+  private static final int LEVEL = Tags.SESSION;
   private static final int PING = Tags.SESSION + 1;
   private static final int CHECK_IN = Tags.SESSION + 2;
   private static final int CHECKED_IN = Tags.SESSION + 3;
@@ -119,6 +121,11 @@ public final class SessionCodec {
     }
 
     @Override
+    default void level(int level) {
+      begin(LEVEL).writeVar(level);
+    }
+
+    @Override
     default void welcome(long lastBatch, long leaseNanos, long through, ActiveClock clock) {
       begin(WELCOME)
           .writeVar(lastBatch)
@@ -150,6 +157,7 @@ public final class SessionCodec {
       case ROLE -> to.role(readRole(in));
       case PONG -> to.pong();
       case REJECTED -> to.rejected(in.readText());
+      case LEVEL -> to.level(Release.readLevel(in));
       case ERA -> to.era(in.readVar());
       case WELCOME -> to.welcome(in.readVar(), in.readVar(), in.readVar(), readClock(in));
       case EXPIRED -> to.expired(in.readSigned(), in.readVar());

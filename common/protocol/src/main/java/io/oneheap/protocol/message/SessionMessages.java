@@ -50,6 +50,9 @@ public final class SessionMessages {
      */
     void era(long era);
 
+    /** Names the stripe's saved level, if that is above the first. Every member speaks it. */
+    void level(int level);
+
     /**
      * The incarnation is live, and its join is saved. Only {@linkplain ResumeMessages.ToNode#kept
      * kept} copies are followed.

@@ -28,7 +28,10 @@ final class StateSnapshots {
     state.timeline().write(chunks.begin(SnapshotChunks.TIMELINE));
     StripeList list = state.knownStripes().saved();
     if (list != null) {
-      state.knownStripes().writeRemoved(list.write(chunks.begin(SnapshotChunks.STRIPES)));
+      Output stripes = list.write(chunks.begin(SnapshotChunks.STRIPES));
+      if (state.level >= Release.SECOND_LEVEL) {
+        state.knownStripes().writeRemoved(stripes);
+      }
     }
     if (state.hasGivenTokens()) {
       chunks.begin(SnapshotChunks.TOKENS_USED);

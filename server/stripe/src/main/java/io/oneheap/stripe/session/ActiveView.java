@@ -6,6 +6,8 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.ReadSet;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.ThisRelease;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.BatchLogger;
 import io.oneheap.stripe.commit.Clock;
@@ -165,7 +167,11 @@ public final class ActiveView implements StateObserver {
     this.formers = new FormerIncarnations(saved, calls);
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
-    this.level = new StripeLevel(log, admissions.all(), saved.level());
+    this.level = new StripeLevel(log, admissions, saved.level());
+    if (saved.eraName() == 0 && !StripeId.isAdded(saved.knownStripes().ownId())) {
+      // A new heap has no release to go back to. An added stripe is given its heap's level.
+      level.raise(ThisRelease.RELEASE.highestLevel());
+    }
     this.inUse = new StripesInUse(saved, log, others, settings.stripe());
     this.moves = new Moves(featuresFor(settings, members.values()));
     this.edits = new StripeEdits(saved, log, others, collector, moves, settings.stripe());
@@ -411,7 +417,7 @@ public final class ActiveView implements StateObserver {
   @Override
   public void tokenEra(long name) {
     tokens.eraSaved(Eras.numberOf(name));
-    admissions.tellEra(name);
+    admissions.tellAll(to -> to.era(name));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.oneheap.stripe.session;
 
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Partitions;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.stripe.commit.BatchWindow;
@@ -18,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -235,6 +237,9 @@ final class Admissions {
     Incarnation incarnation = saved.roster().live(node.member.incarnation);
     ToNode to = session.outbox().now();
     to.era(saved.eraName());
+    if (saved.level() >= Release.SECOND_LEVEL) {
+      to.level(saved.level());
+    }
     incarnation.tellResults(to);
     saved.parts().retell(incarnation.id, to);
     to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through(), active.time.read());
@@ -277,12 +282,12 @@ final class Admissions {
     }
   }
 
-  /** An era has begun in the middle of this view. */
-  void tellEra(long era) {
+  /** Tells the welcomed nodes of something that the others will hear with their welcome. */
+  void tellAll(Consumer<ToNode> news) {
     for (MemberNode member : members.values()) {
       NodeStream stream = member.stream();
       if (stream != null) {
-        stream.outbox.now().era(era);
+        news.accept(stream.outbox.now());
       }
     }
   }

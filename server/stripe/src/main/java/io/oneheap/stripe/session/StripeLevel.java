@@ -4,7 +4,6 @@ import io.oneheap.protocol.Release;
 import io.oneheap.protocol.ThisRelease;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
-import java.util.Collection;
 import java.util.Optional;
 
 /**
@@ -13,12 +12,12 @@ import java.util.Optional;
  */
 final class StripeLevel {
   private final Appender log;
-  private final Collection<AdmittedNode> nodes;
+  private final Admissions admissions;
   private int logged;
 
-  StripeLevel(Appender log, Collection<AdmittedNode> nodes, int saved) {
+  StripeLevel(Appender log, Admissions admissions, int saved) {
     this.log = log;
-    this.nodes = nodes;
+    this.admissions = admissions;
     this.logged = saved;
   }
 
@@ -40,7 +39,7 @@ final class StripeLevel {
     if (!ThisRelease.RELEASE.speaks(level)) {
       return Optional.of("It runs " + ThisRelease.RELEASE + ". Upgrade it first.");
     }
-    for (AdmittedNode node : nodes) {
+    for (AdmittedNode node : admissions.all()) {
       if (node.release == null) {
         return Optional.of("Node " + node.member + " has yet to check in or expire. Try again.");
       } else if (!node.release.speaks(level)) {
@@ -50,6 +49,7 @@ final class StripeLevel {
     }
     logged = level;
     log.append(out -> Records.level(out, level));
+    log.afterConfirmation(() -> admissions.tellAll(to -> to.level(level)));
     return Optional.empty();
   }
 }

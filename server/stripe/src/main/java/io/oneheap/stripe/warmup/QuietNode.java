@@ -10,6 +10,9 @@ abstract class QuietNode implements ToNode {
   public void pong() {}
 
   @Override
+  public void level(int level) {}
+
+  @Override
   public void time(long micros) {}
 
   @Override

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavedStateTest {
   private final SavedState state = empty();
@@ -97,8 +98,10 @@ class SavedStateTest {
     assertThat(state.includes(new CheckIn(1, 7, false, 1, 0, 0, lost, "n"))).isFalse();
   }
 
-  @Test
-  void aSnapshotKeepsWhichStripesWereRemoved() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSnapshotKeepsWhichStripesWereRemoved_fromLevelTwoOn(int level) {
+    apply(state, out -> Records.level(out, level));
     long added = StripeId.added(7, 1);
     StripeList both =
         StripeList.founding(42, new Topology(List.of(List.of(new Address("server", 1)))))
@@ -107,7 +110,7 @@ class SavedStateTest {
     apply(state, out -> Records.stripes(out, both.withoutLast()));
 
     KnownStripes known = restored(state.snapshot()).knownStripes();
-    assertThat(known.wasRemoved(added)).isTrue();
+    assertThat(known.wasRemoved(added)).isEqualTo(level == 2);
     assertThat(known.wasRemoved(42)).isFalse();
   }
 

@@ -60,6 +60,7 @@ final class TestNode implements Connection.Listener, ToNode {
   long highestStamp;
   long lastChange;
   long era;
+  int toldLevel;
   long through;
   long lockStamp;
   ActiveClock welcomeClock = new ActiveClock(0, 0, 0);
@@ -229,6 +230,11 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void rejected(String reason) {
     heard.add("rejected " + reason);
+  }
+
+  @Override
+  public void level(int saved) {
+    toldLevel = saved;
   }
 
   @Override

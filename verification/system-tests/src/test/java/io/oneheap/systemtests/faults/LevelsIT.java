@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A rolling upgrade to a stand-in for a later release: this code, saying that it has level 2. */
+/** A rolling upgrade to a stand-in for a later release: this code, saying that it has level 3. */
 class LevelsIT {
   private static final String OLD = ThisRelease.RELEASE.version();
 
@@ -47,7 +47,7 @@ class LevelsIT {
     LocalServer first = cluster.servers().server(0);
     installLaterRelease();
     restart(first);
-    assertThat(order("status").out()).contains("version 9.0.0, level 1", "version " + OLD);
+    assertThat(order("status").out()).contains("version 9.0.0, level 2", "version " + OLD);
     assertThat(order("upgrade", "--finish").err())
         .contains("Nothing was changed", "server " + cluster.servers().server(1).address());
     installThisRelease();
@@ -65,9 +65,9 @@ class LevelsIT {
     assertThat(
             Await.within(Duration.ofMinutes(1), () -> order("upgrade", "--finish").exitCode() == 0))
         .isTrue();
-    assertThat(order("upgrade", "--json").json().get("level").getAsInt()).isEqualTo(2);
+    assertThat(order("upgrade", "--json").json().get("level").getAsInt()).isEqualTo(3);
     assertThatThrownBy(() -> cluster.node("-Doneheap.connect.timeout=3s").run(heap -> {}))
-        .hasMessageContaining("The heap is at level 2, and this node runs OneHeap " + OLD);
+        .hasMessageContaining("The heap is at level 3, and this node runs OneHeap " + OLD);
 
     installThisRelease();
     first.stop();
@@ -75,7 +75,7 @@ class LevelsIT {
     assertThat(Await.within(Duration.ofMinutes(1), () -> !first.isRunning())).isTrue();
     assertThat(first.log())
         .content()
-        .contains("The heap is at level 2, and this is OneHeap " + OLD);
+        .contains("The heap is at level 3, and this is OneHeap " + OLD);
     assertThat(later.<Long>call(heap -> Tally.of(heap, Traffic.TALLY).add(1))).isEqualTo(count + 1);
   }
 
@@ -98,7 +98,7 @@ class LevelsIT {
             """
             package io.oneheap.protocol;
             public final class ThisRelease {
-              public static final Release RELEASE = new Release("9.0.0", 1, 2);
+              public static final Release RELEASE = new Release("9.0.0", 1, 3);
             }
             """);
     String[] arguments = {"-cp", protocolClasses(), "-d", installed.toString(), source.toString()};

@@ -97,6 +97,12 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void level(int level) {
+    link.expectActive();
+    membership.onLevel(level);
+  }
+
+  @Override
   public void kept() {
     link.expectActive();
     resumption.onKept();

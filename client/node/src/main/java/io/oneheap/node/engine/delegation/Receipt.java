@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.section.ShippedBody;
 import io.oneheap.node.section.ShippedReads;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
@@ -28,9 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Then comes each stripe that the call wrote to, as a {@code Byte}, apart from its lock's. Then
  * comes each object that the call wrote, as a {@code Long} and its slots. The last part, if the
  * call reports its reads, has the id and the stamp of each, and the {@link ShippedReads#bitOf bits}
- * of the slots that later calls of the run have written. A section that prints has the ids of its
- * inner locks ahead of that part, which is then always there. So a node that does not look for them
- * passes them over.
+ * of the slots that later calls of the run have written. From level 2 on, a section that prints has
+ * the ids of its inner locks ahead of that part, which is then always there.
  */
 final class Receipt {
   /** Hears of one slot that a call wrote, or of {@link Edit#ANY_SLOT}. */
@@ -65,14 +63,13 @@ final class Receipt {
    */
   static Composite of(
       boolean saved,
-      @Nullable ShippedBody body,
+      List<Handle> fetched,
+      List<Handle> ordering,
       long otherStripes,
       Long2ObjectMap<int[]> written,
       Long2LongMap reads,
       LaterWrites later) {
     int kind = saved ? SAVED : READ_ONLY;
-    List<Handle> fetched = body == null ? List.of() : body.fetched;
-    List<Handle> ordering = body == null ? List.of() : body.orderingOutput();
     if (fetched.isEmpty()
         && ordering.isEmpty()
         && otherStripes == 0

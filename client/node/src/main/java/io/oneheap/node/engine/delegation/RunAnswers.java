@@ -1,12 +1,14 @@
 package io.oneheap.node.engine.delegation;
 
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Drafts;
 import io.oneheap.node.section.ShippedBody;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -30,7 +32,8 @@ final class RunAnswers {
   private record Answer(
       ServedCall call,
       boolean saved,
-      @Nullable ShippedBody body,
+      List<Handle> fetched,
+      List<Handle> ordering,
       Long2ObjectMap<int[]> written,
       Long2LongMap reads,
       @Nullable Object[] values) {}
@@ -60,7 +63,12 @@ final class RunAnswers {
     Long2ObjectMap<int[]> written = writtenBy(call, drafts);
     Long2LongMap read =
         reads.isEmpty() ? Long2LongMaps.EMPTY_MAP : new Long2LongLinkedOpenHashMap(reads);
-    Answer answer = new Answer(call, drafts != null, body, written, read, values);
+    List<Handle> fetched = body == null ? List.of() : body.fetched;
+    List<Handle> ordering =
+        body == null || call.membership.level() < Release.SECOND_LEVEL
+            ? List.of()
+            : body.orderingOutput();
+    Answer answer = new Answer(call, drafts != null, fetched, ordering, written, read, values);
     // The bits for each read may yet grow to a whole number.
     if (!write(answer, none)
         || parcel.size() + (Long.BYTES + 1L) * reads.size() > Answers.PARCEL_BYTES) {
@@ -91,7 +99,14 @@ final class RunAnswers {
     parcel.clear();
     Values.write(
         parcel,
-        Receipt.of(answer.saved, answer.body, otherStripes(answer), told, answer.reads, later));
+        Receipt.of(
+            answer.saved,
+            answer.fetched,
+            answer.ordering,
+            otherStripes(answer),
+            told,
+            answer.reads,
+            later));
     return Parcels.write(parcel, answer.values);
   }
 

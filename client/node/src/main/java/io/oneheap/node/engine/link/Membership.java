@@ -1,6 +1,7 @@
 package io.oneheap.node.engine.link;
 
 import io.oneheap.protocol.Incarnations;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.CheckIn;
@@ -39,6 +40,7 @@ public final class Membership {
   private long highestStamp;
   private long lastChange;
   private long era;
+  private volatile int level = Release.FIRST_LEVEL;
   private long renewAtNanos;
   private boolean leaving;
   private boolean stopped;
@@ -205,6 +207,15 @@ public final class Membership {
   /** With 0, no cover counts until the next renewal. */
   public void limitCovers(long stamp) {
     coverLimit = stamp;
+  }
+
+  /** Returns a {@linkplain Release level} that every member of the stripe speaks. */
+  public int level() {
+    return level;
+  }
+
+  public void onLevel(int saved) {
+    level = saved;
   }
 
   public void onEra(long saved) {
