@@ -1,4 +1,4 @@
-# A stripe on older directories had the others free live data (fixed, unless no other stripe had heard of the difference)
+# A stripe on older directories had the others free live data (fixed, unless neither another stripe nor a running node had heard of the difference)
 
 - **Found** by a model acting as a tester of the operator's tools.
 - **Showed:** one of two stripes ran for 30 s on directories from before a move. A garbage cycle freed the other stripe's entries of the maps that it lacked. Back on its latest directories, 28 of 400 entries were gone.
@@ -16,3 +16,14 @@
   If stripe 0 then starts on a copy from before that batch, every disk in use is as it would be had the node died before sending it. In that case the object must be freed, so no rule can keep it in the other.
   Saving progress before each verdict, as was proposed, saves only what was heard. Only a witness on another stripe for every batch would tell them apart, and then no stripe could serve alone.
   `OlderDirectoryTest.norDoesItIfTheCopyLacksOnlyTheLastInstant` is expected to fail.
+
+## Nodes as witnesses
+
+That argument leaves out the node, which does witness every batch. And the gap is not always 0.4 s: while stripes are cut off from each other, or one is down, it grows without bound.
+
+- **Showed:** the old stripe rejected such a node, and told the operator to put the latest data back. A grace later, the others freed what only that data linked.
+- **Fix:** on several stripes, each such rejection restarts the grace. A rejected node keeps calling, so nothing is freed until the data is back, or the node is ended to accept the loss. No message or record is new.
+- **Cost:** a rejected node that is left running keeps all garbage. Its error and the server's log say so.
+- **Test:** `NodeAsWitnessTest`.
+- **Still open** if every node that saw the lost changes has ended too. Nothing that runs then knows of them.
+- **Not chosen:** freeing nothing after a whole stripe's restart until it has saved a change. New nodes write at once, so it would protect only an idle heap, which would then keep its garbage after every power cut.

@@ -26,6 +26,6 @@ The stall follows if the stripe saves its removal before it hears of the next li
 | Keep removed ids in `StripeList`, as it keeps former addresses | Not tried. It changes the list's encoding, which nodes read too |
 | **Note the ids that leave the list as it is applied, and refuse them in `StripeEdits.edit`** | Chosen, since stripe 0 alone knows for sure |
 
-**Cost.** Eight bytes for each, after the list in a snapshot. The last release passes over those, so a snapshot that it writes forgets them.
+**Cost.** Eight bytes for each, after the list in a snapshot. They are written from [level 2](../decisions/levels.md#level-2) on, so below it a server that loads a snapshot forgets them.
 
-**Tests.** `GrowthScenariosTest.aRemovedStripeThatIsAddedAgainDoesNotStayListedForGood` and `SavedStateTest.aSnapshotKeepsWhichStripesWereRemoved`.
+**Tests.** `GrowthScenariosTest.aRemovedStripeThatIsAddedAgainDoesNotStayListedForGood` and `SavedStateTest.aSnapshotKeepsWhichStripesWereRemoved_fromLevelTwoOn`.

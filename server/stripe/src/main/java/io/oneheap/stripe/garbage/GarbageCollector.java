@@ -240,8 +240,8 @@ public final class GarbageCollector {
     reports.lapsing(member);
   }
 
-  /** A stripe is about to be removed. A node that only it knew of gets the whole grace. */
-  public void losingStripe() {
+  /** Has no stripe free anything for a whole grace, whatever has been reported. */
+  public void awaitWholeGrace() {
     grace.setDoubtsStand(false);
     grace.restart(false);
   }

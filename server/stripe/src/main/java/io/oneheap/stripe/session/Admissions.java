@@ -183,12 +183,19 @@ final class Admissions {
     String reason =
         ("The stripe has lost saved changes: this node has seen stamp %d of era %d, and the stripe's"
                 + " data has not. Stop all its servers and then put back their latest data, or"
-                + " restart the node to accept the loss.")
-            .formatted(checkIn.highestStamp(), checkIn.era());
+                + " restart the node to accept the loss.%s")
+            .formatted(
+                checkIn.highestStamp(),
+                checkIn.era(),
+                active.isStriped ? " Until then no garbage is freed." : "");
     session.ignore();
     active.log.afterConfirmation(
         () -> {
           active.notices.warn("Rejected {}. {}", printableName(checkIn), reason);
+          if (active.isStriped) {
+            // The lost changes may be put back, and may be all that links other stripes' objects.
+            active.collector.awaitWholeGrace();
+          }
           session.endWith(to -> to.rejected(reason));
         });
   }

@@ -119,7 +119,7 @@ public final class StripeEdits {
             released = isDoneWithLast() ? list.edition() : 0;
           });
     } else if (self == EDITOR && releasesLast() && others.allOthers(others::releasesLast)) {
-      collector.losingStripe();
+      collector.awaitWholeGrace(); // For a node that only the last stripe knew of.
       append(list.withoutLast());
     }
   }
