@@ -11,6 +11,7 @@ import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stripes come and go, and servers move, while nodes work. */
 class GrowthScenariosTest extends Story {
@@ -50,6 +51,24 @@ class GrowthScenariosTest extends Story {
     List.of(3, 2, 1).forEach(this::resizeTo);
     assertThat(sim.active().status().view()).isEqualTo(stripedView);
     assertThat(a.core.memberships().isStriped()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "resize-stalls-callers: free locks wait until every node has checked in again",
+      withExceptions = AssertionError.class)
+  void aNodesPauseHoldsUpNobodyElseAsTheHeapGrows() {
+    Faults.Fault pause = sim.faults.pause(b);
+    new Resizer(sim, sim.faults).add();
+    sim.await("a to join", () -> a.hasLease(1));
+
+    var writer = a.thread().increment(one.field());
+    sim.world.runFor(500 * World.MILLISECOND);
+    boolean wasServed = writer.isIdle();
+    pause.heal();
+
+    succeeds(writer);
+    assertThat(wasServed).as("served within 0.5 s").isTrue();
   }
 
   @Test

@@ -57,6 +57,12 @@ public final class SlowActiveDetector {
   /** The same, for the time in which nodes complained. */
   private long complaintsForNanos;
 
+  /** What would be left of the delay, had nothing been late since it was last renewed. */
+  private long fadedNanos;
+
+  /** Whether the present spell of slowness has lasted long enough for a switchover. */
+  private boolean hasLasted;
+
   private long echoLeftNanos;
   private long promptForNanos;
   private boolean isOnTrial;
@@ -119,6 +125,7 @@ public final class SlowActiveDetector {
   /** Notes that another server leads. */
   public void forget() {
     isSuspect = false;
+    hasLasted = false;
     slowForNanos = 0;
     complaintsForNanos = 0;
     promptForNanos = 0;
@@ -156,7 +163,8 @@ public final class SlowActiveDetector {
     slowForNanos = bounded(slowForNanos + (slow ? slowNanos : -elapsedNanos));
     complaintsForNanos = bounded(complaintsForNanos + (lossy ? elapsedNanos : -elapsedNanos));
     isSuspect = slowForNanos > (isSuspect ? 0 : SUSPECT_NANOS) && slowForNanos < HAND_OVER_NANOS;
-    if (slow && slowForNanos == HAND_OVER_NANOS) {
+    hasLasted = slowForNanos >= (hasLasted ? 1 : HAND_OVER_NANOS);
+    if (isRenewed(delayNanos) && slow && hasLasted) {
       // A starved process hears of its writes late too, while a slow disk delays no answer.
       String reason =
           lateNanos >= Math.max(SLOW_NANOS, disk.nanos() / TIMES_SLOWER)
@@ -169,6 +177,17 @@ public final class SlowActiveDetector {
     return lossy && complaintsForNanos == HAND_OVER_NANOS
         ? "its links to the nodes keep stalling, and the mirrors' do not, so its network is at fault"
         : null;
+  }
+
+  /**
+   * Returns whether something has just been late. An average outlasts the stalls that raised it,
+   * and a switchover after those have ended would only be one more.
+   */
+  private boolean isRenewed(long delayNanos) {
+    fadedNanos = AverageDelay.faded(fadedNanos, elapsedNanos);
+    boolean isRenewed = delayNanos > fadedNanos + fadedNanos / 4; // Reports come in steps.
+    fadedNanos = isRenewed ? delayNanos : fadedNanos;
+    return isRenewed;
   }
 
   private static long bounded(long nanos) {

@@ -28,6 +28,11 @@ public final class AverageDelay {
     meanNanos = Math.min(MAX_NANOS, meanNanos + weight * (waitedNanos - meanNanos));
   }
 
+  /** Returns what is left of an average after a time with no wait. */
+  public static long faded(long nanos, long afterNanos) {
+    return (long) (nanos * Math.exp(-afterNanos / MEMORY_NANOS));
+  }
+
   public long nanos() {
     return (long) meanNanos;
   }

@@ -5,9 +5,12 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.simulator.world.FakeProcess.Death;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a slow active hands over, and when it must not. Times are simulated. */
 class SlowActiveTest extends Story {
@@ -101,6 +104,47 @@ class SlowActiveTest extends Story {
       world.after(350 * MILLISECOND, a.process()::resume);
       assertViewLasts(6 * SECOND);
     }
+  }
+
+  @Test
+  void anActiveWhoseStallsHaveEndedStays() {
+    stallBriefly(3);
+
+    assertViewLasts(10 * SECOND);
+  }
+
+  @Test
+  void oneWhoseStallsGoOnHandsOver() {
+    stallBriefly(5);
+
+    assertThat(awaitSuccessorOf(a)).isLessThan(3 * SECOND);
+  }
+
+  private void stallBriefly(int times) {
+    for (long stall = 0; stall < times; stall++) {
+      world.after(stall * 600 * MILLISECOND, a.process()::pause);
+      world.after((stall * 600 + 200) * MILLISECOND, a.process()::resume);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "active-changes-with-no-fault: each calm makes a server forget the last burst",
+      withExceptions = AssertionError.class)
+  void burstsThatSlowWhicheverServerIsActiveMoveTheRoleOnlyOnce() {
+    Set<Long> views = new HashSet<>();
+    for (int burst = 0; burst < 3; burst++) {
+      for (int second = 0; second < 8; second++) {
+        ToyServer slowed = stripe.active().orElse(a);
+        inflict(Fault.DELAY, slowed);
+        world.runFor(SECOND);
+        network.repair(slowed.host());
+      }
+      world.runFor(15 * SECOND);
+      views.add(active().replica().view());
+    }
+
+    assertThat(views).hasSize(1);
   }
 
   @Test
