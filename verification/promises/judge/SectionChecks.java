@@ -70,7 +70,8 @@ final class SectionChecks {
       verdicts.that("truthful", !saved, time, "part of it is saved", unwound + " " + calls);
     } else if (REASONS.containsKey(type)) {
       boolean mayBeSaved =
-          calls.stream().anyMatch(call -> taskWentOn(call, time))
+          unwound.word(4).endsWith("+signal")
+              || calls.stream().anyMatch(call -> taskWentOn(call, time))
               || tasks.stream().anyMatch(task -> !task.failed());
       verdicts.that(
           "truthful", saved || mayBeSaved, time, "none of it is saved", unwound + " " + calls);

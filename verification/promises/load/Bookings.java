@@ -74,6 +74,7 @@ final class Bookings {
             index,
             (key, same) -> {
               result.set(body.get());
+              Section.signals();
               return same;
             });
     return result.get();

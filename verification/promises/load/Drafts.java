@@ -59,6 +59,7 @@ final class Drafts {
               cell.far.mark = id;
               if (random(2) == 0) {
                 signal = new Signal(key, id);
+                Section.signals();
               }
               if (random(4) == 0) {
                 readInTask(cell, id);

@@ -19,6 +19,7 @@ final class Section {
 
   private final List<Long> calls = new ArrayList<>();
   private boolean entered;
+  private boolean hasSignalled;
   private Throwable recorded;
 
   /** Runs a body that takes a lock and leaves it. The thread's open call belongs to it. */
@@ -45,6 +46,11 @@ final class Section {
     }
   }
 
+  /** A section that has set an unshared flag or reference may have woken a worker. */
+  static void signals() {
+    own.get().hasSignalled = true;
+  }
+
   static boolean claimsASave(Throwable e) {
     return e instanceof PartlySavedException || e instanceof LaterBatchRefusedException;
   }
@@ -66,6 +72,7 @@ final class Section {
 
   private void begin(long call) {
     calls.clear();
+    hasSignalled = false;
     if (call != 0) {
       calls.add(call);
     }
@@ -78,7 +85,7 @@ final class Section {
         e.getClass().getSimpleName(),
         reason(e).getClass().getSimpleName(),
         now(),
-        Thread.currentThread().getName().replace(' ', '-'),
+        Thread.currentThread().getName().replace(' ', '-') + (hasSignalled ? "+signal" : ""),
         Audit.words(calls));
   }
 }
