@@ -311,6 +311,44 @@ class CacheChecks {
     }
   }
 
+  /** Until the body is saved, other threads work their results out from the state before it. */
+  void loadDuringBodyThatCleared(Cache cache) {
+    Runnable loads =
+        () -> {
+          cache.get("York", () -> "old");
+          cache.get(new Search(), () -> "old");
+          cache.retrieve("Leeds", () -> completedFuture("old")).join();
+          if (cache.get("Hull") == null) {
+            cache.put("Hull", "old");
+          }
+        };
+    CountDownLatch cleared = new CountDownLatch(1);
+    CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+    new Thread(
+            () -> {
+              try {
+                cleared.await();
+                loads.run();
+                loaded.complete(true);
+              } catch (InterruptedException | RuntimeException e) {
+                loaded.completeExceptionally(e);
+              }
+            })
+        .start();
+    atomically(
+        () -> {
+          cache.clear();
+          cleared.countDown();
+          loaded.join();
+          cache.get("Bath", () -> "new");
+        });
+    assertThat(List.of("York", new Search(), "Leeds", "Hull"))
+        .allMatch(key -> cache.get(key) == null);
+    assertThat(cache.get("Bath", String.class)).isEqualTo("new");
+    cache.get("York", () -> "new");
+    assertThat(cache.get("York", String.class)).isEqualTo("new");
+  }
+
   /** Entries live for 1 s here, so sweeps pass during the load. */
   void loadOutlastsLife(Cache cache) {
     long loaded =

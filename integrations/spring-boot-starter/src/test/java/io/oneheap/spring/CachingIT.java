@@ -81,6 +81,7 @@ class CachingIT {
                   "loaderWritesArgument",
                   "evictionByChangeableKey",
                   "evictionPassesLoad",
+                  "loadDuringBodyThatCleared",
                   "loadOutlastsLife")
               .map(
                   name ->

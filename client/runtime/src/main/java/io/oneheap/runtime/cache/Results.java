@@ -91,12 +91,22 @@ final class Results implements ResultCache {
   @Override
   public Consumer<Object> expect(Key key) {
     MISSES.get().remove(missOf(key));
+    Object standIn = Shared.node().strand().isAtomic() ? null : StandIns.of(key.stored());
+    Consumer<Object> store = mark(key, standIn);
+    // Any later clear finds the mark.
+    return isBeingCleared(standIn == null ? key.stored() : standIn) ? outdated -> {} : store;
+  }
+
+  private boolean isBeingCleared(Object stored) {
+    return rules.isBeingCleared(entries.lockOf(stored));
+  }
+
+  private Consumer<Object> mark(Key key, @Nullable Object standIn) {
     if (late.mustWait(key.stored())) {
       Consumer<Cached<Object>> store = late.expect(key.stored(), old -> resultIn(old, key) == null);
       return result -> store.accept(cache.written(result, key.variant()));
     }
     cache.brake();
-    Object standIn = Shared.node().strand().isAtomic() ? null : StandIns.of(key.stored());
     if (standIn != null) {
       return expectUnder(standIn, key);
     }
@@ -147,6 +157,8 @@ final class Results implements ResultCache {
     boolean fillsMiss = MISSES.get().remove(missOf(key));
     if (!fillsMiss) {
       outdate(key);
+    } else if (isBeingCleared(key.stored())) {
+      return;
     }
     cache.brake();
     Cached<Object> entry = cache.written(result, key.variant());
@@ -184,6 +196,7 @@ final class Results implements ResultCache {
 
   @Override
   public void clear() {
+    rules.beginClear();
     late.removeAll();
     entries.clear();
     entries.clear(); // A load may have moved from its stand-in to its key behind the first scan.

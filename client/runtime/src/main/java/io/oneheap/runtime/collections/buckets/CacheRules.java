@@ -6,6 +6,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.sharing.Hold;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +57,33 @@ public final class CacheRules<V> {
     map.bulk.sweep(
         cursor ->
             unwanted.test(cursor.value())
-                && !(isMark.test(cursor.value()) && isLoading(cursor.bucket())));
+                && !(isMark.test(cursor.value()) && isHeld(loadLockOf(cursor.bucket()))));
   }
 
-  private boolean isLoading(Handle bucket) {
+  /** An atomic body's clear takes effect only with its save. It keeps these locks until then. */
+  public void beginClear() {
+    Node node = map.contents.node();
+    for (int stripe = 0; stripe < node.stripes() && node.strand().isAtomic(); stripe++) {
+      try (Hold untilSaved = new Hold(clearLockOn(stripe), Mode.WRITE)) {
+        untilSaved.written(true);
+      }
+    }
+  }
+
+  /** Tells whether another thread's body has cleared, and so will not see this bucket fill. */
+  public boolean isBeingCleared(Handle bucket) {
+    Node node = map.contents.node();
+    Handle lock = clearLockOn(node.stripeOf(bucket.id()));
+    return !node.strand().holds(lock) && isHeld(lock);
+  }
+
+  private Handle clearLockOn(int stripe) {
+    return map.table.bucketOn(stripe, "the unsaved clear");
+  }
+
+  private boolean isHeld(Handle lock) {
     Node node = map.contents.node();
     Strand probe = node.newStrand();
-    Handle lock = loadLockOf(bucket);
     boolean isFree = node.lookUps.acquireUnlessKept(probe, lock, Mode.READ, PROBE_NANOS);
     if (isFree) {
       node.releaseUnchanged(probe, lock);
