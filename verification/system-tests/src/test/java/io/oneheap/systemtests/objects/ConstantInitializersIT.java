@@ -350,6 +350,30 @@ class ConstantInitializersIT extends TwoNodes {
             });
   }
 
+  static class Reentering {
+    static final Customer SOURCE = new Customer("reentering");
+
+    static {
+      Startup.work.run();
+    }
+  }
+
+  @Test
+  void anInitializerCanTakeItsReadersLockAgain() {
+    share(() -> new TwoLocks(new ReentrantLock(), new Box(), new Box(Reentering.SOURCE)))
+        .on(
+            bob,
+            locks -> {
+              boolean[] hasTaken = {false};
+              Startup.work = () -> hasTaken[0] = locks.first.tryLock();
+              locks.first.lock();
+              assertThat(locks.data.value).isSameAs(Reentering.SOURCE);
+              locks.first.unlock();
+              assertThat(hasTaken[0]).isTrue();
+              locks.first.unlock();
+            });
+  }
+
   /** On Bob, it reads its own stored constant before it has made it. */
   static class Hasty {
     static final Throwable REFUSAL = catchThrowable(() -> Inbox.box.get());

@@ -55,7 +55,7 @@ class EarlyClassesIT extends TwoNodes {
     Path jar = directory.resolve(premain.getSimpleName() + ".jar");
     try (FileSystem zip = FileSystems.newFileSystem(jar, Map.of("create", true))) {
       Files.write(
-          Files.createDirectory(zip.getPath("META-INF")).resolve("MANIFEST.MF"),
+          Files.createDirectories(zip.getPath("META-INF")).resolve("MANIFEST.MF"),
           List.of("Premain-Class: " + premain.getName()));
     }
     return "-javaagent:" + jar;
@@ -135,6 +135,18 @@ class EarlyClassesIT extends TwoNodes {
     Root<int[]> root = share(() -> new int[] {40});
     root.on(CLUSTER.node(agent(EarlyWorker.class)), EarlyWorker::raiseFirst);
     root.locked(alice, numbers -> assertThat(numbers[0]).isEqualTo(41));
+  }
+
+  @Test
+  void suchACallMayGoOnWithUnsharedArrays() throws IOException {
+    CLUSTER
+        .node(agent(EarlyWorker.class))
+        .run(
+            heap -> {
+              int[] own = {40};
+              EarlyWorker.raiseFirst(own);
+              assertThat(own).containsExactly(41);
+            });
   }
 
   @Test

@@ -227,4 +227,19 @@ class StaticValuesIT extends TwoNodes {
     share(() -> new Box(Tenant.IDS.get(0)))
         .on(bob, box -> assertThat(box.value).isSameAs(id(Heap.connect())));
   }
+
+  @Test
+  @SuppressWarnings("ReferenceEquality")
+  void aComparisonThatOnlySparesAWriteIsNotRefused() {
+    share(() -> new Box(Settings.get("5.25")))
+        .locked(
+            bob,
+            box -> {
+              BigDecimal rate = Settings.get("5.25");
+              if (box.value != rate) {
+                box.value = rate;
+              }
+              assertThat(box.value).isSameAs(rate);
+            });
+  }
 }
