@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.NEW;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.fields.Comparisons;
+import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeapStrings;
 import java.util.ArrayDeque;
@@ -89,8 +90,11 @@ public final class ComparisonWeaver {
   }
 
   static void weave(MethodNode method) {
+    boolean callsEquals =
+        OwnCode.stepsOf(method)
+            .anyMatch(step -> step instanceof MethodInsnNode call && call.name.equals("equals"));
     for (JumpInsnNode jump : allIn(method)) {
-      ask("isSame", method, jump);
+      ask(callsEquals ? "isSame" : "isKnownToBeSame", method, jump);
     }
     // For each box or string under construction, whether a reference outlasts its constructor.
     Deque<Boolean> stayOnStack = new ArrayDeque<>();
