@@ -199,11 +199,11 @@ final class Transformer implements ClassFileTransformer {
   /** Weaves an early class. It throws if a thread would go on using fields in the old code. */
   byte @Nullable [] transformEarly(Class<?> type, byte[] classFile, Set<String> running) {
     String name = Type.getInternalName(type);
-    byte[] woven = weaver.weaveEarly(type.getClassLoader(), name, classFile);
-    if (woven != null && running.contains(type.getName())) {
+    if (running.contains(type.getName())
+        && Reach.of(installation.packages(), name, classFile).includes(Reach.CODE)) {
       throw new UnweavableException("a thread is already running " + type.getName());
     }
-    return woven;
+    return weaver.weaveEarly(type.getClassLoader(), name, classFile);
   }
 
   byte[] transformHidden(Class<?> host, byte[] classFile) {

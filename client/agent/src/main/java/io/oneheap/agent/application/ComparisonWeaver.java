@@ -9,7 +9,6 @@ import static org.objectweb.asm.Opcodes.NEW;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.fields.Comparisons;
-import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeapStrings;
 import java.util.ArrayDeque;
@@ -90,11 +89,8 @@ public final class ComparisonWeaver {
   }
 
   static void weave(MethodNode method) {
-    boolean callsEquals =
-        OwnCode.stepsOf(method)
-            .anyMatch(step -> step instanceof MethodInsnNode call && call.name.equals("equals"));
     for (JumpInsnNode jump : allIn(method)) {
-      ask(callsEquals ? "isSame" : "isKnownToBeSame", method, jump);
+      ask("isSame", method, jump);
     }
     // For each box or string under construction, whether a reference outlasts its constructor.
     Deque<Boolean> stayOnStack = new ArrayDeque<>();

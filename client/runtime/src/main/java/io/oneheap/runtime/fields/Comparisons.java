@@ -8,7 +8,6 @@ import io.oneheap.runtime.sharing.HeapStrings;
 import io.oneheap.runtime.sharing.LibraryTypes;
 import io.oneheap.runtime.sharing.StandIns;
 import io.oneheap.runtime.sharing.StaticConstants;
-import io.oneheap.runtime.sharing.StaticValues;
 import org.jspecify.annotations.Nullable;
 
 /** What woven code calls in place of {@code ==}. Not for programs. */
@@ -20,16 +19,6 @@ public final class Comparisons {
 
   public static boolean isSame(@Nullable Object one, @Nullable Object other) {
     return one == other || (one != null && other != null && isJoined && areOne(one, other));
-  }
-
-  /** Does {@link #isSame} in a method that never falls back on {@code equals}. */
-  public static boolean isKnownToBeSame(@Nullable Object one, @Nullable Object other) {
-    boolean isSame = isSame(one, other);
-    if (!isSame && one != null && other != null && isJoined) {
-      StaticValues.requireKnownToDiffer(one, other);
-      StaticValues.requireKnownToDiffer(other, one);
-    }
-    return isSame;
   }
 
   /** Does {@link #isSame} where one side has a library's own type, as no string or box has. */

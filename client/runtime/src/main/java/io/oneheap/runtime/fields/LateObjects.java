@@ -201,7 +201,7 @@ public final class LateObjects {
   }
 
   /** Puts slot values in those of their places that are empty. Returns what each then holds. */
-  static Map<Place, Object> offer(Map<Place, Object> offers) {
+  private static Map<Place, Object> offer(Map<Place, Object> offers) {
     // The program may assign a field meanwhile, under its own lock. Each can refuse this once.
     for (int left = offers.size(); ; left--) {
       try {

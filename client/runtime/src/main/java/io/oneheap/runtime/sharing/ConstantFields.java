@@ -49,7 +49,8 @@ public final class ConstantFields {
   /** Returns the value once it is made, or null once no other thread is about to make it. */
   private static @Nullable Object awaitOtherThread(Field field) {
     Class<?> declarer = field.getDeclaringClass();
-    Thread started = runnerOf(declarer) == null && holdsLocks() ? startInitializer(field) : null;
+    Thread started =
+        runnerOf(declarer) == null && holdsOnlyReadLocks() ? startInitializer(field) : null;
     for (long stuckNanos = 0; stuckNanos < PATIENCE.toNanos(); ) {
       Thread runner = runnerOf(declarer);
       if (runner == null && started != null && started.isAlive()) {
@@ -81,10 +82,16 @@ public final class ConstantFields {
     return runner != null ? runner : runnerOf(type.getSuperclass());
   }
 
-  /** On such a thread an initializer could take locks in the wrong order. */
-  private static boolean holdsLocks() {
+  /**
+   * On such a thread an initializer could not write under those locks. On any other it stays, since
+   * there it can take again what the reader holds.
+   */
+  private static boolean holdsOnlyReadLocks() {
     Strand strand = Shared.node().strand();
-    return strand.holds.count() > 0 && !InitializerEffects.isThreadInAny();
+    return strand.holds.count() > 0
+        && !strand.holdsWriteLock()
+        && !ThreadLocks.current().any()
+        && !InitializerEffects.isThreadInAny();
   }
 
   /** The new thread passes on what it inherits to any that the initializer starts. */

@@ -6,7 +6,6 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Composite;
 import io.oneheap.runtime.jvm.Installation;
-import io.oneheap.runtime.jvm.MemberLines;
 import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
@@ -192,13 +191,6 @@ public final class StaticConstants implements ValueKind, Catalog {
     Constant constant = KNOWN.get(value);
     if (constant == null || constant.declarer.refersTo(null) || constant.isListed()) {
       return;
-    } else if (value.getClass() == Object.class
-        && Installation.get().packages().contain(constant.declarer())
-        && !MemberLines.say(Woven.FIELDS_FILE, constant.declarer(), constant.field, "default")) {
-      throw new UnshareableException(
-          ("It is the static field %1$s.%2$s, which may be a marker for all nodes or a token of this"
-                  + " one. List it in %3$s: %1$s#%2$s = default for a marker, or = shared for a token.")
-              .formatted(constant.declarer().getName(), constant.field, Woven.FIELDS_FILE));
     } else if (!constant.isImmutable(value)) {
       throw new UnshareableException(
           ("It is the static field %1$s.%2$s, of which each node has its own, and it can change."

@@ -242,15 +242,4 @@ class StaticValuesIT extends TwoNodes {
               assertThat(box.value).isSameAs(rate);
             });
   }
-
-  @Test
-  @SuppressWarnings("ReferenceEquality")
-  void aComparisonRefusesToTellLateValuesApart() {
-    share(() -> new Box(Settings.get("9.75")))
-        .on(
-            bob,
-            box ->
-                assertThatThrownBy(() -> box.set(box.value == Settings.get("9.75")))
-                    .hasMessageContaining("Settings.LOADED"));
-  }
 }
