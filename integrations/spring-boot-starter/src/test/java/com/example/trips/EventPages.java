@@ -1,13 +1,22 @@
 package com.example.trips;
 
+import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
+import io.oneheap.Heap;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
+import jakarta.servlet.Filter;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpSession;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -15,13 +24,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.context.annotation.Bean;
+import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 
 /** One request confirms its change on the stream of another. */
 @RestController
 class EventPages {
+  private static final Map<String, ThrowingConsumer<String>> LISTENERS = new ConcurrentHashMap<>();
+
   private final Map<String, SseEmitter> streams = new ConcurrentHashMap<>();
   private final BlockingQueue<AsyncContext> polls = new LinkedBlockingQueue<>();
   private final ExecutorService pool = Executors.newSingleThreadExecutor();
@@ -65,14 +80,99 @@ class EventPages {
     return true;
   }
 
-  @GetMapping("/feed/take")
-  void take(HttpSession session, String gate, String change, boolean byWorker, boolean completes)
-      throws Exception {
+  @GetMapping("/feed/poll")
+  DeferredResult<String> poll(HttpServletRequest request, String gate, long millis) {
+    DeferredResult<String> result = new DeferredResult<>(millis);
+    request.setAttribute("afterwards", (Runnable) () -> listen(gate, result::setResult));
+    return result;
+  }
+
+  @GetMapping("/feed/slowPoll")
+  DeferredResult<String> slowPoll(String gate) {
+    DeferredResult<String> result = new DeferredResult<>();
+    listen(gate, result::setResult);
+    pause("poll" + gate);
+    return result;
+  }
+
+  @Bean
+  static FilterRegistrationBean<Filter> afterPolls() {
+    FilterRegistrationBean<Filter> filter = new FilterRegistrationBean<>(EventPages::afterPoll);
+    filter.addUrlPatterns("/feed/poll");
+    return filter;
+  }
+
+  /** Lets a result be set only once Spring waits for it. */
+  private static void afterPoll(ServletRequest request, ServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    chain.doFilter(request, response);
+    if (request.getAttribute("afterwards") instanceof Runnable work) {
+      request.getAsyncContext().addListener(new TimeoutNote(request.getParameter("gate")));
+      work.run();
+    }
+  }
+
+  /** Spring tells of no time-out once a result is set. */
+  private record TimeoutNote(String gate) implements AsyncListener {
+    @Override
+    public void onTimeout(AsyncEvent event) {
+      note("timed out " + gate);
+    }
+
+    @Override
+    public void onComplete(AsyncEvent event) {}
+
+    @Override
+    public void onError(AsyncEvent event) {}
+
+    @Override
+    public void onStartAsync(AsyncEvent event) {}
+  }
+
+  static void listen(String gate, ThrowingConsumer<String> listener) {
+    LISTENERS.put(gate, listener);
+    note("listening " + gate);
+  }
+
+  @GetMapping("/feed/tell")
+  void tell(HttpSession session, String gate, String change, String by) throws Exception {
+    Trip.Train train = Trip.train(session);
+    Runnable tell = () -> LISTENERS.get(gate).accept("taken");
+    change(session, change);
+    switch (by) {
+      case "self" -> tell.run();
+      case "worker" -> pool.submit(tell).get();
+      default -> Heap.connect().atomically(List.of(train), tell);
+    }
+    pause(gate);
+  }
+
+  @GetMapping("/feed/tellInBlock")
+  Callable<String> tellInBlock(HttpSession session, String gate) {
+    Trip.Train train = Trip.train(session);
+    return () -> {
+      synchronized (train) {
+        train.free--;
+        LISTENERS.get(gate).accept("taken");
+        pause(gate);
+        train.free--;
+      }
+      return "";
+    };
+  }
+
+  private static void change(HttpSession session, String change) {
     switch (change) {
       case "shared" -> Trip.train(session).free--;
       case "copy" -> Trip.of(session).seats.append("4C");
       default -> Trip.of(session).extra = Thread.currentThread();
     }
+  }
+
+  @GetMapping("/feed/take")
+  void take(HttpSession session, String gate, String change, boolean byWorker, boolean completes)
+      throws Exception {
+    change(session, change);
     SseEmitter stream = streams.get(session.getId());
     Callable<Boolean> tell =
         () -> {

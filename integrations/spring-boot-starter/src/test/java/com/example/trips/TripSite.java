@@ -105,6 +105,15 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
           }
         };
     registry.addHandler(echo, "/echo").addInterceptors(new HttpSessionHandshakeInterceptor());
+    registry.addHandler(
+        new TextWebSocketHandler() {
+          @Override
+          public void afterConnectionEstablished(WebSocketSession socket) {
+            EventPages.listen(
+                socket.getUri().getQuery(), news -> socket.sendMessage(new TextMessage(news)));
+          }
+        },
+        "/news");
     registry
         .addHandler(echo, "/pass")
         .addInterceptors(

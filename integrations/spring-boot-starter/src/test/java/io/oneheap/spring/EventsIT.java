@@ -3,13 +3,17 @@ package io.oneheap.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.cluster.Await;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -67,6 +71,76 @@ class EventsIT extends OnTripSite {
     user.get(a, "/feed/redraft?how=%s&flushes=%s".formatted(how, flushes));
 
     assertThat(poll.join().body()).isEqualTo(flushes ? "draft refused true" : "false");
+  }
+
+  @CartesianTest
+  void whatADeferredResultConfirmsIsSaved(
+      @Values(strings = {"shared", "copy"}) String change,
+      @Values(strings = {"self", "worker", "body"}) String by) {
+    var poll = poll("/feed/poll?millis=0");
+    assertSavedIfConfirmed(paused("/feed/tell?change=%s&by=%s".formatted(change, by)), poll);
+    assertThat(poll.join().body()).isEqualTo("taken");
+  }
+
+  @CartesianTest
+  void aDeferredResultFailsIfThatCannotBeSaved(@Values(strings = {"self", "worker"}) String by) {
+    var poll = poll("/feed/poll?millis=0");
+    var request = send(a, "/feed/tell?change=bad&by=%s&gate=%s".formatted(by, gate));
+
+    assertThat(resume(request).statusCode()).isEqualTo(500);
+    assertThat(poll.join().statusCode()).isEqualTo(500);
+  }
+
+  @Test
+  void aResultThatABlockSetsWaitsForAllOfIt_alsoPastItsTimeout() {
+    var poll = poll("/feed/poll?millis=10000");
+    var request = paused("/feed/tellInBlock");
+    await(() -> poll.isDone() || a.events("timed out " + gate) == 1);
+    boolean wasAnswered = poll.isDone();
+    String saved = a.get("/saved?id=" + id);
+    resume(request);
+
+    assertThat(wasAnswered).isFalse();
+    assertThat(saved).isEqualTo("10 ");
+    assertThat(poll.join().body()).isEqualTo("taken");
+    assertEverywhere("8 ");
+  }
+
+  @Test
+  @ExpectedToFail("deferred-result-confirms-unsaved-cart")
+  void aResultThatIsSetBeforeItsControllerReturnsConfirmsOnlyWhatIsSaved() {
+    var poll = poll("/feed/slowPoll?");
+    var request = paused("/feed/tell?change=copy&by=worker");
+    a.get("/release?gate=poll" + gate);
+    Await.within(Duration.ofSeconds(20), poll::isDone);
+    assertSavedIfConfirmed(request, poll);
+  }
+
+  @Test
+  @ExpectedToFail("socket-confirms-unsaved-cart")
+  void soDoesAMessageOnAWebSocket() {
+    var message = new FutureTask<>(new EchoSocket(new Client(), a, "/news?" + gate)::next);
+    new Thread(message).start();
+    await(() -> a.events("listening " + gate) == 1);
+    var request = paused("/feed/tell?change=copy&by=worker");
+    Await.within(Duration.ofSeconds(20), message::isDone);
+    assertSavedIfConfirmed(request, message);
+  }
+
+  private CompletableFuture<HttpResponse<String>> poll(String path) {
+    Client other = new Client();
+    var poll = other.send(other.request(a, path + "&gate=" + gate), BodyHandlers.ofString());
+    await(() -> a.events("listening " + gate) == 1);
+    return poll;
+  }
+
+  private void assertSavedIfConfirmed(
+      CompletableFuture<HttpResponse<String>> request, Future<?> confirmation) {
+    boolean isConfirmed = Await.within(Duration.ofMillis(500), confirmation::isDone);
+    String saved = a.get("/saved?id=" + id);
+
+    assertThat(resume(request).statusCode()).isEqualTo(200);
+    assertThat(isConfirmed && saved.equals("10 ")).as("confirmed and not saved").isFalse();
   }
 
   /** Jetty opens a socket without asking the request. */

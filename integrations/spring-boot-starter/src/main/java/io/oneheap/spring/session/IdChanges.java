@@ -61,6 +61,12 @@ final class IdChanges implements SmartLifecycle {
     return isRunning;
   }
 
+  /** The web server serves through a pause. */
+  @Override
+  public boolean isPauseable() {
+    return false;
+  }
+
   @Override
   public int getPhase() {
     return PHASE;

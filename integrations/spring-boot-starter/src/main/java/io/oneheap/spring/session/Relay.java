@@ -54,6 +54,16 @@ final class Relay {
     return isInUse && !last.isDone();
   }
 
+  /** Runs {@code work} once all that is held back has been sent, or cannot be. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Late work fails only if the request has ended.
+  void afterwards(Runnable work) {
+    if (isHoldingBack()) {
+      last.whenCompleteAsync((nothing, failure) -> work.run(), threads);
+    } else {
+      work.run();
+    }
+  }
+
   boolean holdsCommit() {
     return commits && isHoldingBack();
   }

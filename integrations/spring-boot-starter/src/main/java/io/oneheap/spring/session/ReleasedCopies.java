@@ -74,6 +74,7 @@ final class ReleasedCopies implements Releases {
   }
 
   private void released(boolean hasFailed) {
+    visits.blockFollowers().released(hasFailed);
     Visit visit = visits.entered();
     if (visit != null) {
       visit.released(hasFailed);

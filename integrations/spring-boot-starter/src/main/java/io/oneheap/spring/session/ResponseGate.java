@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class ResponseGate {
   private final Duration limit;
   private final Visits visits;
   private final Relay relay;
+  private final AtomicReference<@Nullable Runnable> heldDispatch = new AtomicReference<>();
 
   /**
    * Set from when a step is put off, or the queue is being sent, until all have run. Later steps
@@ -155,12 +157,20 @@ final class ResponseGate {
 
   /** This thread may work for another request, whose changes its output may confirm. */
   private void followSender() throws IOException {
+    followSender(true);
+    requireUnfailed();
+  }
+
+  private void followSender(boolean maySave) {
     Visit other = visits.workedFor();
     if (other == null || other.isWithin(visit)) {
       return;
     } else if (other.hasFailedSince(visit.arrivedNanos())) {
       failWithSender(null);
-      requireUnfailed();
+    } else if (other.isDispatching() && !maySave) {
+      if (other.allSessions().anyMatch(OneHeapSession::hasUnwritten)) {
+        relay.holdBackUntil(other.nextSave(), this::failWithSender);
+      }
     } else if (other.isDispatching() && other.isOpenRequest()) {
       other.save();
     } else if (other.isOpen()) {
@@ -168,6 +178,33 @@ final class ResponseGate {
       if (!saved.isDone() || saved.isCompletedExceptionally()) {
         relay.holdBackUntil(saved, this::failWithSender);
       }
+    }
+  }
+
+  /**
+   * Asks for a dispatch, whose output may confirm this thread's changes, once those are saved. A
+   * block is waited for, since a save would split it.
+   */
+  void dispatch(Runnable dispatch) {
+    boolean isInBlock = visits.blocks().isInBlock();
+    CompletableFuture<?> block = isInBlock ? visits.blockFollowers().add() : null;
+    if (block != null) {
+      relay.holdBackUntil(block, this::failWithSender);
+    }
+    try {
+      followSender(!isInBlock);
+    } catch (RuntimeException e) {
+      failWithSender(e); // The sender has failed too, and learns of it at its next save.
+    }
+    heldDispatch.set(dispatch);
+    relay.afterwards(this::dispatchNow);
+  }
+
+  /** Call it also at a time-out, which the request has not earned. Its output still waits. */
+  void dispatchNow() {
+    Runnable dispatch = heldDispatch.getAndSet(null);
+    if (dispatch != null) {
+      async.dispatch(dispatch);
     }
   }
 

@@ -55,17 +55,17 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
 
   @Override
   public void dispatch() {
-    exchange.async().dispatch(container::dispatch);
+    exchange.gate().dispatch(container::dispatch);
   }
 
   @Override
   public void dispatch(String path) {
-    exchange.async().dispatch(() -> container.dispatch(path));
+    exchange.gate().dispatch(() -> container.dispatch(path));
   }
 
   @Override
   public void dispatch(ServletContext context, String path) {
-    exchange.async().dispatch(() -> container.dispatch(context, path));
+    exchange.gate().dispatch(() -> container.dispatch(context, path));
   }
 
   @Override

@@ -119,7 +119,9 @@ final class SessionRequest extends HttpServletRequestWrapper implements AsyncLis
   }
 
   @Override
-  public void onTimeout(AsyncEvent event) {}
+  public void onTimeout(AsyncEvent event) {
+    exchange.gate().dispatchNow();
+  }
 
   @Override
   public void onError(AsyncEvent event) {}

@@ -26,10 +26,16 @@ final class Visits {
 
   private final FrameworkHooks hooks;
   private final BlockCopies blocks;
+  private final BlockFollowers blockFollowers;
 
   Visits(FrameworkHooks hooks) {
     this.hooks = hooks;
     this.blocks = new BlockCopies(this, hooks);
+    this.blockFollowers = new BlockFollowers(hooks);
+  }
+
+  BlockFollowers blockFollowers() {
+    return blockFollowers;
   }
 
   BlockCopies blocks() {
