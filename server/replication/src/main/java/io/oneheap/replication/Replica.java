@@ -251,6 +251,14 @@ public final class Replica {
     hasNodes = count > 0;
   }
 
+  /** Says that a node has left the active, and for how long the mirrors may still count it. */
+  public void nodeLeft(long lingersNanos) {
+    ActiveRole active = roles.serving();
+    if (active != null) {
+      active.countAsReachedFor(lingersNanos);
+    }
+  }
+
   /** Returns where the owner says how busy this server is, and how its nodes fare. */
   public Workload workload() {
     return workload;

@@ -285,7 +285,7 @@ public final class ActiveRole {
       followedNanos = timing.nowNanos();
     }
     if (hasNodes || !serving || streams.stream().noneMatch(this::couldServeNodes)) {
-      reachedNanos = timing.nowNanos();
+      countAsReachedFor(0);
     }
     if (!areMirrorsApart()) {
       togetherNanos = timing.nowNanos();
@@ -305,6 +305,10 @@ public final class ActiveRole {
       return "its disk does not keep up";
     }
     return timing.since(reachedNanos) > limitNanos ? "nodes reach a mirror, and not it" : null;
+  }
+
+  public void countAsReachedFor(long nanos) {
+    reachedNanos = Math.max(reachedNanos, context.timing().nowNanos() + nanos);
   }
 
   void close() {

@@ -185,6 +185,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     arriving.ended(connection);
     if (caller != null && caller.node != null) {
       caller.node.close();
+      if (caller.node.hasLeft()) {
+        replica.nodeLeft(HEARD_LATELY_NANOS);
+      }
     } else if (caller != null && caller.peer != null) {
       caller.peer.closed(connection);
     } else if (caller != null && caller.operator != null) {

@@ -483,6 +483,7 @@ final class NodeMessages implements ToStripe {
   public void leave() {
     AdmittedNode leaver = session.welcomedNode();
     leaver.member.coverLimit = 0; // It has shown its highest stamp, and reads no more.
+    session.hasLeft = true;
     active().admissions.expire(leaver, "left");
   }
 

@@ -65,6 +65,8 @@ public final class NodeSession {
   /** The moves that the node knows of, as it checks in. */
   Tenures believed = Tenures.FIRST;
 
+  boolean hasLeft;
+
   private final Connection connection;
   private final Outbox outbox;
   private final ThrottledLog notices;
@@ -262,6 +264,11 @@ public final class NodeSession {
 
   public boolean hasComplainedLately() {
     return complaintLeftNanos > 0;
+  }
+
+  /** Returns whether the node has ended its membership by its own choice. */
+  public boolean hasLeft() {
+    return hasLeft;
   }
 
   void complain() {

@@ -65,6 +65,22 @@ class ConnectionsTest {
   }
 
   @Test
+  void theActiveStaysThoughItsLastNodeLeavesItBeforeTheMirrors() {
+    TestStripe three = new TestStripe(3);
+    long view = three.status().view();
+    TestNode leaver = three.stranger();
+    three.servers.stream()
+        .filter(server -> !server.equals(three.active()))
+        .forEach(leaver::connect);
+    leaver.checkIn(s -> {});
+
+    leaver.say(ToStripe::leave);
+    three.pass(3_000);
+
+    assertThat(three.status().view()).isEqualTo(view);
+  }
+
+  @Test
   void aNodeThatHasNotCheckedInMayOnlyPing() {
     node.connect(stripe.active());
     assertThat(node.roles).last().matches(Role::active);
