@@ -83,11 +83,11 @@ final class Callees {
     }
 
     private void follow(Call call) {
-      if (Packages.isReserved(call.owner())) {
-        followIntoJdk(call);
-      } else if (own.has(call.owner())) {
+      if (own.has(call.owner())) {
         // A constructor makes another object.
         enter(own.methods().filter(method -> call.fits(method) && !call.constructs()));
+      } else if (isLibrary(call.owner()) && call.parameters().noneMatch(own::has)) {
+        followIntoLibrary(call);
       } else if (takesObject(call) || call.parameters().anyMatch(Callees.this::mayBeHolder)) {
         enterHolder(call.owner(), call);
         if (call.isVirtual()) {
@@ -103,8 +103,10 @@ final class Callees {
       }
     }
 
-    /** The JDK's methods may run any holder that they are given. Its constructors only keep it. */
-    private void followIntoJdk(Call call) {
+    /**
+     * A library's methods may run any holder that they are given. Its constructors only keep it.
+     */
+    private void followIntoLibrary(Call call) {
       if (call.constructs()) {
         return;
       }
@@ -125,7 +127,7 @@ final class Callees {
       enter(methods.stream());
       if (methods.isEmpty()) { // It is inherited from the JDK.
         enterCallbacks(holder);
-        followIntoJdk(call);
+        followIntoLibrary(call);
       }
     }
 
@@ -150,10 +152,10 @@ final class Callees {
           .forEach(this::followCallIn);
     }
 
-    /** Enters a holder's overrides of the JDK's methods, but for those that any object has. */
+    /** Enters a holder's overrides of libraries' methods, but for those that any object has. */
     private void enterCallbacks(String holder) {
       lineageOf(holder).classes().stream()
-          .filter(each -> Packages.isReserved(each.name) && !each.name.equals(OBJECT))
+          .filter(each -> isLibrary(each.name) && !each.name.equals(OBJECT))
           .flatMap(each -> each.methods.stream())
           .filter(method -> !method.name.startsWith("<"))
           .map(method -> new Call(holder, method.name, method.desc, true))
@@ -163,6 +165,11 @@ final class Callees {
     private void enter(Stream<MethodNode> methods) {
       methods.filter(entered::add).flatMap(OwnCode::stepsOf).forEach(steps::add);
     }
+  }
+
+  /** The JDK counts as one. Following their code would read most of it. */
+  private static boolean isLibrary(String name) {
+    return !Installation.get().packages().contain(name);
   }
 
   private boolean takesObject(Call call) {

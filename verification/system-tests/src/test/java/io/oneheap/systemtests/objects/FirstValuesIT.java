@@ -211,6 +211,7 @@ class FirstValuesIT extends MoreFields {
           public Parent() {
             listeners.add(new Runnable() { public void run() { heard++; } });
             first.open();
+            if (id == 0) { new com.fasterxml.jackson.databind.ObjectMapper().valueToTree(this); }
             new Relay(first).pass();
             items.forEach(Items::open);
             Relay.times(2, each -> byTimes += 2);
