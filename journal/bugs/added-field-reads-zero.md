@@ -1,4 +1,4 @@
-# A new field of a copied session attribute read zero (fixed)
+# A new field of a copied session attribute read zero (partly fixed)
 
 - **Found** by a model-run reading of the manual's limits. After a release added `int percent = 100`, an older copy had 0.
 - **Cause:** copies were unpacked with no thought for the fields that they lack.

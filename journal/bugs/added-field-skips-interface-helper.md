@@ -6,6 +6,6 @@
 - **The release, `45bfa442`:** has it too.
 - **Fix:** `ProgramClasses` searches the class files of the named packages for the overrides and lambdas that such a call may run. The same mistake hid a subclass's override, and a helper whose parameter is generic.
 - **Not chosen:** taking any such call to set every field. `listener.created(this)` would then make all of a class's new fields unreadable.
-- **Not seen:** a helper that uses reflection, one behind a JDK interface that another class makes, and one in a jar that lists no folders.
+- **Not seen:** a helper that uses reflection, one behind an interface of the JDK or a library that another class makes, and one in a jar that lists no folders.
 - **Cost:** those class files are read once for each such method, as a node adds a field to the heap or first reads an older object's.
 - **Tests:** `FirstValuesIT.aHelperIsFoundBehindAnInterfaceOrASuperclass`, and the case of this name.

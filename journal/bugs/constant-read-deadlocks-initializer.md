@@ -35,3 +35,5 @@ Making a class's first instance also runs its initializer outside the reader's s
 
 The writer cannot know of an initializer that locks only on other nodes, or only after it has put its own constant in a new root. Nor was a constant checked that an earlier release stored. The reader's waits above stay for those.
 `aReaderTakesNoSecondLockForAnInitializer` shows the deadlock that is left, and is expected to fail.
+
+`d47f13aa` tried another thread again, now that most such stores are refused. That test passed. But the initializer could no longer take its reader's lock (`anInitializerCanTakeItsReadersLockAgain`), which would hang a reader that goes on to use the class. It was removed.

@@ -1,4 +1,4 @@
-# Swing told a stored string from its literal (fixed)
+# Swing told a stored string from its literal (partly fixed)
 
 - **Found** by an independent, model-run test of the manual's limits. A label ignored a change of the property `"text"` if that name came from the heap.
 - **Cause:** [strings are no longer interned](../decisions/strings-without-interning.md) as they are read, and the JDK's `==` was not woven.

@@ -24,3 +24,6 @@ The proof does not cover one class's initializer that fills another class's map.
 | Naming at each `new` in an initializer | Six more bytes for each would take large tables past 64 KB of code. Not built |
 | Refusing to store a value that a static got later | It stops `order.rate = Settings.rate`, which is right |
 | Throwing at `==` | It stops `a == b \|\| a.equals(b)`, and would search the statics at each such comparison |
+| Throwing at `==` only in a method that never calls `equals` | Built in `b8e7fc72`, and removed. The wrong answer became an exception, but so did `if (order.rate != rate) order.rate = rate`, which is right with either answer (`aComparisonThatOnlySparesAWriteIsNotRefused`) |
+
+`StaticValuesIT.aValueThatIsLoadedOnceAfterTheInitializerIsOne` is expected to fail.

@@ -57,3 +57,11 @@ That also refuses a program that sets the field after sharing, and before any no
 
 It stays open for a change to another object, such as a list that the cache is made from. Refusing every cache that reads one would fail the right programs whose list never changes.
 `aCacheOfAListThatChangesIsTheSameOnAllNodes_orIsRefused` is expected to fail.
+
+`faaafd2f` had the first node that fills a cache save a digest of its value in the object. Any node that worked out another value threw, and that test passed. It was removed, for these reasons:
+
+- A release that edits the filling code, say a label's format, could use no older object (`EditedCachesIT`). `aLazyValueMayBeZeroOrEmptyOrWorkedOutTwice` failed too.
+- Each first fill, which only reads, waited for a save.
+- A cached secret, such as a decrypted PIN, could be guessed from its digest in the servers' files.
+
+A digest of the list, in place of the value, would refuse a cache of its first element after any addition. That was not built.
