@@ -2,9 +2,11 @@ package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -48,5 +50,36 @@ class NewStringsIT extends TwoNodes {
               assertThat(codes.cell.compareAndSet(codes.twin, "twin")).isFalse();
               assertThat(codes.cell.compareAndSet(codes.first, "first")).isTrue();
             });
+  }
+
+  @Test
+  void suchAStringsMonitorGuardsAllNodes() {
+    Root<Box> root = share(() -> new Box(new String("lock")));
+    Stream.of(alice, bob)
+        .map(node -> node.start(heap -> raise(100, heap.root(root.name(), Box::new))))
+        .toList()
+        .forEach(pending -> pending.get());
+    root.on(bob, box -> assertThat(raise(1, box)).isEqualTo(201));
+  }
+
+  private static int raise(int times, Box box) {
+    Object lock = box.value;
+    int last = 0;
+    for (int i = 0; i < times; i++) {
+      synchronized (lock) {
+        last = ++box.count;
+      }
+    }
+    return last;
+  }
+
+  @Test
+  void aCacheFindsSuchAKeyByItsText() {
+    alice.run(
+        heap ->
+            heap.cache("codes", Duration.ofHours(1), 9).put(new String("7C"), new String("Ann")));
+    bob.run(
+        heap ->
+            assertThat(heap.cache("codes", Duration.ofHours(1), 9).remove("7C", "Ann")).isTrue());
   }
 }
