@@ -12,3 +12,8 @@
 Either way the thread's stack is logged after 1 s without timers, so the next such stall names its place.
 
 **Tests.** `BusyHeartbeatTest.aCoreThatDoesNotRunIsLoggedAndNotCoveredFor`, and `aCoreThatWorksIsCoveredForBeyondASecond`.
+
+**A later stall that looked alike.** In a model-run test with disk faults, a stripe served nobody for 8 s while one mirror's disk hung.
+All three servers had logged their stacks in that time, and each was applying a large batch, on overloaded cores. So it points to [large batches](large-batch-stalls-stripe.md), and not to the disk.
+
+**Not seen again.** In [35 minutes on full cores](garbage-lags-at-peak.md), none of nine servers logged a held-up thread once it had started.

@@ -34,6 +34,25 @@ the message that tells of level 2 is itself of level 2.
 `LevelsIT` rolls servers and nodes under counted load, goes back, rolls again and finishes. Its later release is a stand-in: this code with another `ThisRelease`.
 That tests the refusals and the command. It does not test that a release keeps to a lower level, which needs a real second one.
 
+## Level 2
+
+Two fixes first came with no level, since by reading 45bfa442 passes over what they add: removed stripes' ids in a snapshot, and inner locks in a printing section's answer.
+Both were then tried beside its real jars.
+
+| Tried, at 99fe21fb | Result |
+|---|---|
+| After `stripes remove`, an empty old mirror installs a new active's snapshot and takes over. Then the reverse | Every change was there |
+| Old and new nodes share a hot section that prints under an inner lock | Each line came once. But neither runs the other's sections: OneHeap's own stored classes have changed, and count as the program's code. The lock moves instead |
+
+So neither did harm, the second only by chance. Both still change what is sent, so both are now of level 2.
+
+- A stripe at level 2 tells each node so, ahead of its welcome and when it is raised.
+- A new heap starts at its servers' highest level, or it would lack those fixes until somebody finished an upgrade that never began. An added stripe gets its heap's level, as before.
+- **Cost:** a new heap refuses the agent of 45bfa442, and an upgraded one has the two fixes in full only after `upgrade --finish`.
+
+A heap of the real 45bfa442 was then rolled to this code. `--finish` refused while an old server ran, and while an old node did, and then raised the level under a running node.
+After that an old node was refused and an old server stopped, each naming the level. `LevelsTest` and `SavedStateTest` cover what a stripe sends and saves at each level.
+
 ## What moving partitions needs of level 1
 
 A saved table of partitions, a saved list of stripes and a saved flag for several stripes only add records and messages. Nothing would write them until
