@@ -407,7 +407,19 @@ class StripeCallScenariosTest extends StripesStory {
   }
 
   @Test
-  void soDoesOneOnAnotherStripe() {
+  void oneThatWasLeftBeforeTheLineDoesNotWaitForIt() {
+    heatTheLock();
+    transfer = sim.transfers.newTransfer(0, HOT, Transfers.LEDGER);
+    transfer.printsAfterInnerLock = true;
+    payer.strand.waiter.mayPrint = true;
+    payer.make(transfer);
+    takesEffect();
+    succeeds(a.thread().lock(Transfers.LEDGER).unlock(Transfers.LEDGER));
+    a.execute(payer.strand.waiter.outputTurn::end);
+  }
+
+  @Test
+  void anInnerLockOnAnotherStripeWaitsForItsLineToo() {
     printsBeforeTheNextHolderOf(OTHER_ACCOUNT, false);
   }
 

@@ -28,10 +28,7 @@ public final class ShippedBody {
 
   public Mode missingMode = Mode.NONE;
 
-  /** Whether its caller has lines to print. */
-  public boolean prints;
-
-  /** The locks that it has taken, apart from its own and its caller's. */
+  /** The locks that it has printed under, apart from its own and its caller's. */
   private List<Handle> inner = List.of();
 
   private final Handle hotLock;
@@ -65,12 +62,20 @@ public final class ShippedBody {
 
   public void took(Handle lock) {
     taken.add(lock);
-    inner = inner.contains(lock) ? inner : Lists.plus(inner, lock);
+  }
+
+  /** Only the locks that are held now may wait for this line. Any other could deadlock. */
+  public void printsLine() {
+    for (Handle lock : taken) {
+      if (!lock.equals(hotLock) && callers(lock) == null && !inner.contains(lock)) {
+        inner = Lists.plus(inner, lock);
+      }
+    }
   }
 
   /** Returns the inner locks whose order its lines must follow. */
   public List<Handle> orderingOutput() {
-    return prints ? inner : List.of();
+    return inner;
   }
 
   /** Returns false if the body is not inside the lock. */

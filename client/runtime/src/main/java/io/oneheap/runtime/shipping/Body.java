@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.ShippedBody;
+import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.types.UnguardedCode;
 import java.util.List;
@@ -138,6 +140,15 @@ final class Body extends ServedBody {
   void trapIfLate() {
     if (System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(LIMIT_MILLIS)) {
       throw trap("runs for more than " + LIMIT_MILLIS + " ms");
+    }
+  }
+
+  /** Notes a statement that the section's caller is to make. */
+  void record(OutletType type, Object outlet, List<OutletCall> chain) {
+    recorded.add(type, outlet, chain);
+    ShippedBody shipped = Shared.node().strand().shipped;
+    if (shipped != null && type.prints() && !chain.isEmpty()) {
+      shipped.printsLine();
     }
   }
 }

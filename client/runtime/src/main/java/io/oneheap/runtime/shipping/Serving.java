@@ -60,7 +60,6 @@ public final class Serving {
     } else if (LoadedClasses.count() != loaded && caller.digest() != CodeDigest.current()) {
       run.sendBack(OTHER_CODE); // The section itself has loaded it.
     } else {
-      requireNonNull(run.strand().shipped).prints = body.recorded.prints();
       run.answer(answer);
     }
   }

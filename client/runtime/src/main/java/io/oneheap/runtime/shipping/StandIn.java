@@ -63,7 +63,7 @@ final class StandIn {
       chain.add(render(method, arguments));
     }
     if (result == void.class) {
-      body.recorded.add(field.type, outlet, chain);
+      body.record(field.type, outlet, chain);
       return null;
     }
     return proxy(result, (event, next, values) -> takeFluent(chain, event, next, values));
@@ -78,7 +78,7 @@ final class StandIn {
     if (method.getReturnType() != void.class) {
       return event;
     }
-    body.recorded.add(field.type, outlet, chain);
+    body.record(field.type, outlet, chain);
     return null;
   }
 
@@ -134,12 +134,12 @@ final class StandIn {
               text.endsWith(end)
                   ? render(PRINTLN, text.substring(0, text.length() - end.length()))
                   : render(PRINT, text));
-      body.recorded.add(field.type, outlet, call);
+      body.record(field.type, outlet, call);
     }
 
     @Override
     public void flush() {
-      body.recorded.add(field.type, outlet, List.of(render(FLUSH)));
+      body.record(field.type, outlet, List.of(render(FLUSH)));
     }
   }
 
@@ -177,7 +177,7 @@ final class StandIn {
               source.substring(dot + 1),
               line.getMessage(),
               line.getThrown() == null ? parameters : line.getThrown());
-      body.recorded.add(field.type, outlet, List.of(call));
+      body.record(field.type, outlet, List.of(call));
     }
   }
 }

@@ -67,7 +67,6 @@ public final class Cashier extends TillWorker {
           (Long) Objects.requireNonNull(parcel[1]),
           last -> marker[0] = last.transfer.number < 0 ? null : last.batch.marker);
     } else if (TransferBody.PAY.equals(parcel[0])) {
-      Objects.requireNonNull(current.strand().shipped).prints = transferIn(parcel).prints;
       section.pay(transferIn(parcel), (Handle) parcel[2], body -> marker[0] = body.batch.marker);
     } else if (parcel.length > 1) {
       RacedSection.serve(this, current.strand(), parcel, answer -> marker[0] = answer);

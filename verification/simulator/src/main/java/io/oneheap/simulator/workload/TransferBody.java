@@ -51,7 +51,9 @@ record TransferBody(Worker worker, Strand strand, Transfers transfers) {
       }
       acquire(transfer.inner, Mode.WRITE);
       replaceMarker(transfer.inner, body);
+      printIf(transfer.prints);
       release(transfer.inner);
+      printIf(transfer.printsAfterInnerLock);
       worker.run(() -> published.accept(body));
     }
     release(transfer.account);
@@ -70,6 +72,12 @@ record TransferBody(Worker worker, Strand strand, Transfers transfers) {
           release(account);
           worker.run(() -> then.accept(transfers.lastIn(version)));
         });
+  }
+
+  private void printIf(boolean prints) {
+    if (prints) {
+      worker.run(() -> Objects.requireNonNull(strand.shipped).printsLine());
+    }
   }
 
   private void dawdle(Transfer transfer) {

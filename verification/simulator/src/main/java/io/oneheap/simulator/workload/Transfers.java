@@ -52,8 +52,10 @@ public final class Transfers {
     /** A script's body does not end until this is cleared. */
     public boolean isHeldUp;
 
-    /** A script sets this for a section that has lines to print. */
+    /** A script sets this for a section that prints inside its inner lock. */
     public boolean prints;
+
+    public boolean printsAfterInnerLock;
 
     /** A script has the holder undo the body. */
     public boolean isSentBack;

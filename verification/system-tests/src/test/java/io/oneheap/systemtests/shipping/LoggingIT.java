@@ -22,6 +22,9 @@ import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.apache.logging.log4j.LogManager;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A section that logs is shipped, and its caller prints what it would have printed in place. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LoggingIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
 
@@ -258,6 +262,7 @@ class LoggingIT {
   /** Some sections of each node are shipped, and one in fifty runs in place between them. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Order(Integer.MAX_VALUE) // On busy cores its rush marks the holder as slow, for a minute.
   void eachTicketIsLoggedOnce_andInTheLocksOrder(boolean isInner) {
     List<TestNode> nodes = List.of(holder, caller);
     List<Integer> logged = new ArrayList<>();
