@@ -66,13 +66,17 @@ It was not taken further: it changes how nearly every string is stored, and cann
 
 The other way, `==` is true for two such values that are equal and have both been in the heap, and for one that equals a constant of the JDK's, such as `Duration.ZERO`. [Another entry](equal-values-taken-for-one.md) tells how far that was narrowed.
 
-## Strings that are made with `new`
+## Strings that are made with `new` (built in c3ee8242, and removed)
 
-A program that wants a string of its own writes `new String(text)` or `new String(chars)`. Woven code now marks such a string, and it is stored with a number, unless it has become the interned one or a static constant.
-So `==`, a monitor and `compareAndSet` tell it from an equal one, and no other string's form changes. The number and the text use a form that the last release reads.
+Woven code marked each `new String(text)` and `new String(chars)`, and such a string was stored with a number. That gave it its identity and a shared monitor.
+An independent, model-run test of that change found three faults, and the first two were worse than this bug:
 
-It costs a mark at each such `new`, and for each one that is stored about 12 bytes, two weak entries and an `intern`. `NewStringsIT` and `ValueIdentityIT.aStringThatWasMadeWithNewIsNotTheLiteral` show it.
-A string from a concatenation or a library stays open, since that is nearly every string: `aStringThatWasWorkedOutIsNotTheLiteral` is expected to fail.
+- `intern-strips-string-number`: a node that interned its instance stored it again as bare text. Its owner's `compareAndSet` then failed for good.
+- `old-node-strips-string-number`: so did a node of 45bfa442 that wrote back what it had read.
+- `added-new-string-is-two`: an added field with such an initializer was another string on each node.
+
+Left to try: let a string keep its number once it has one, number none below level 2, and refuse such an added field. A string that was stored before `upgrade --finish` must then stay bare.
+`ValueIdentityIT.aStringThatWasMadeWithNewIsNotTheLiteral` is expected to fail.
 
 ## Not chosen
 

@@ -10,7 +10,6 @@ import static org.objectweb.asm.Opcodes.NEW;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.fields.Comparisons;
 import io.oneheap.runtime.sharing.HeapBoxes;
-import io.oneheap.runtime.sharing.HeapStrings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,11 +27,9 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Has {@link Comparisons} decide each {@code ==} and {@code !=} of references, and shows {@link
- * HeapBoxes} each box that is made with {@code new}, and {@link HeapStrings} each such copy of a
- * text.
+ * HeapBoxes} each box that is made with {@code new}.
  */
 public final class ComparisonWeaver {
-  private static final String STRING = "java/lang/String";
   private static final Pattern BOX =
       Pattern.compile("java/lang/(Boolean|Byte|Character|Short|Integer|Long|Float|Double)");
 
@@ -92,27 +89,20 @@ public final class ComparisonWeaver {
     for (JumpInsnNode jump : allIn(method)) {
       ask("isSame", method, jump);
     }
-    // For each box or string under construction, whether a reference outlasts its constructor.
+    // For each box under construction, whether a reference to it outlasts its constructor.
     Deque<Boolean> stayOnStack = new ArrayDeque<>();
-    for (AbstractInsnNode step : method.instructions.toArray()) {
-      if (step.getOpcode() == NEW && isBoxOrString(((TypeInsnNode) step).desc)) {
-        stayOnStack.push(step.getNext().getOpcode() == DUP);
-      } else if (step instanceof MethodInsnNode call
-          && call.name.equals("<init>")
-          && isBoxOrString(call.owner)
-          && Boolean.TRUE.equals(stayOnStack.poll())
-          && (constructsBox(call) || ConstantWeaver.isCopying(call, STRING))) {
-        Class<?> hooks = constructsBox(call) ? HeapBoxes.class : HeapStrings.class;
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      int opcode = instruction.getOpcode();
+      if (opcode == NEW && BOX.matcher(((TypeInsnNode) instruction).desc).matches()) {
+        stayOnStack.push(instruction.getNext().getOpcode() == DUP);
+      } else if (constructsBox(instruction) && Boolean.TRUE.equals(stayOnStack.poll())) {
         method.instructions.insert(
-            call,
+            instruction,
             Code.listOf(
-                new InsnNode(DUP), Code.hook(hooks, "constructed", Type.VOID_TYPE, Code.OBJECT)));
+                new InsnNode(DUP),
+                Code.hook(HeapBoxes.class, "constructed", Type.VOID_TYPE, Code.OBJECT)));
       }
     }
-  }
-
-  private static boolean isBoxOrString(String type) {
-    return type.equals(STRING) || BOX.matcher(type).matches();
   }
 
   static boolean constructsBox(AbstractInsnNode instruction) {

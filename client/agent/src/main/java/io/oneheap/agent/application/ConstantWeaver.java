@@ -119,7 +119,7 @@ public final class ConstantWeaver {
         && KOTLINS_READ_ONLY.contains(call.name);
   }
 
-  static boolean isCopying(AbstractInsnNode step, String type) {
+  private static boolean isCopying(AbstractInsnNode step, String type) {
     return step instanceof MethodInsnNode call
         && call.owner.equals(type)
         && call.name.equals("<init>")

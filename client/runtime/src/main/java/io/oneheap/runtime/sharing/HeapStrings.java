@@ -3,7 +3,6 @@ package io.oneheap.runtime.sharing;
 import io.oneheap.protocol.DecodedStrings;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.StringMarks;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A string that has been in the heap stands for the interned one with its text, which is also the
@@ -12,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality")
 public final class HeapStrings {
-  /** The program has copied it with {@code new}, so it is stored with a number. */
-  private static final int DISTINCT = -1;
-
   private static final int UNMARKED = 0;
 
   /** It has not been in the heap, and its monitor or its identity hash has been used. */
@@ -45,25 +41,6 @@ public final class HeapStrings {
     }
     StringMarks.giveToNew(text, COPY);
     return text;
-  }
-
-  /** Follows a constructor that copies a text, as one does to get a string that no other is. */
-  public static void constructed(Object text) {
-    StringMarks.replace((String) text, UNMARKED, DISTINCT);
-  }
-
-  /** Tells whether a value is such a string, unless it has become the literal by being interned. */
-  public static boolean isDistinct(@Nullable Object value) {
-    return value instanceof String text
-        && StringMarks.of(text) == DISTINCT
-        && new String(text).intern() != text;
-  }
-
-  /** Returns a new such string. */
-  static String distinctFrom(String text) {
-    String made = new String(text);
-    constructed(made);
-    return made;
   }
 
   /** Precedes the store of a string. */

@@ -128,9 +128,7 @@ public final class Shared {
   public static boolean storesAsItIs(@Nullable Object value) {
     if (value == null || !isSlotValue(value)) {
       return value == null;
-    } else if (ConstantValues.contain(value)
-        || Sentinels.contain(value)
-        || HeapStrings.isDistinct(value)) {
+    } else if (ConstantValues.contain(value) || Sentinels.contain(value)) {
       return false;
     } else if (value instanceof String text) {
       HeapStrings.storing(text);

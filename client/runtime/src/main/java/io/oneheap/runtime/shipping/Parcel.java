@@ -229,8 +229,6 @@ final class Parcel {
       kind = Sentinels.KIND;
     } else if (ConstantValues.contain(value)) {
       kind = ConstantValues.KIND;
-    } else if (HeapStrings.isDistinct(value)) {
-      kind = ValueInstances.KIND;
     }
     if (kind != Constants.KIND && StaticConstants.travelsByName(value)) {
       kind = StaticConstants.KIND;

@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values come from the heap as copies, yet two reads of one are the same object. */
 @SuppressWarnings({
@@ -430,6 +431,9 @@ class ValueIdentityIT extends TwoNodes {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "value-has-no-identity: only the text is stored",
+      withExceptions = AssertionError.class)
   void aStringThatWasMadeWithNewIsNotTheLiteral() {
     share(Box::new)
         .on(
