@@ -42,7 +42,7 @@ Both were then tried beside its real jars.
 | Tried, at 99fe21fb | Result |
 |---|---|
 | After `stripes remove`, an empty old mirror installs a new active's snapshot and takes over. Then the reverse | Every change was there |
-| Old and new nodes share a hot section that prints under an inner lock | Each line came once. But neither runs the other's sections: OneHeap's own stored classes have changed, and count as the program's code. The lock moves instead |
+| Old and new nodes share a hot section that prints under an inner lock | Each line came once. But neither runs the other's sections, which "would meet other code". By reading, that is because OneHeap's own stored classes count as the program's, and have changed. The lock moves instead |
 
 So neither did harm, the second only by chance. Both still change what is sent, so both are now of level 2.
 

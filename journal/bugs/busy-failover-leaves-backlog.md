@@ -1,0 +1,20 @@
+# A failover near capacity leaves a long backlog (open)
+
+**Found** by a model, in the run at [the customer's size](../measurements/customers-size.md). After a stall of 2.9 s, three quarters of the load was served for 22 s. No call failed.
+
+It repeats on one machine. Each row is one run of `bench booking --fault freeze-active` at 99fe21fb, with all processes on six cores.
+
+| Nodes | Offered | Stall | Then | Prompt again after |
+|---|---|---|---|---|
+| 4 | 8,000 a second | 1.4 s | About 6,500 a second for 8 s, rising to 12,500 | 18 s |
+| 24 | 3,000 | 1.3 s | 3,100 to 3,700 a second | 9 s |
+
+**Cause.** Only spare capacity works a backlog off, and there is less of it just after a failover. Code that the new active and the nodes have yet to compile would fit, as [was measured before](../decisions/failing-over-at-speed.md).
+In the second run a mirror's warm-up took 88 s, and ended after the fault.
+
+**A guess that did not hold.** A hot lock that keeps moving was suspected. In the simulator, 60 nodes rushed for one seat map on four stripes while an active froze.
+In three runs the lock moved at most nine times, and the rate was back within a second, with one later dip of a second.
+
+**Not done.** What is left is to make a new active faster, or to drop calls, which the promises forbid.
+
+**Test.** The open case `busy-failover-leaves-backlog`.
