@@ -1,7 +1,10 @@
-# A WebSocket's message confirms a change that is not saved (open)
+# A WebSocket's message confirms a change that is not saved (partly fixed)
 
 - **Found by:** a lead from an independent, model-run test of the fix of `event-confirms-unsaved-cart`.
 - **Shows:** a request changes its session, and has a task send a message on a WebSocket. The client has the message while the change is unsaved, so a crash would lose it.
 - **Cause:** a socket's output goes straight to the container, and passes no filter.
-- **Considered, and not built:** handing Spring's handlers a decorated session with a `Relay`. Programs cast that session to its class, `ConcurrentWebSocketSessionDecorator` sends one thread's message on another, and Jakarta endpoints get the container's own session.
-- **Test:** `EventsIT.soDoesAMessageOnAWebSocket`, which is expected to fail.
+- **Fix:** Spring's handlers get a `SavingSocket`, whose messages and close pass through a `Relay`, as a response's output does. It extends `StandardWebSocketSession`, since programs cast to that.
+- **Not chosen:** replacing the remote endpoint inside Tomcat's session. It would reach Jakarta endpoints too, but a close would overtake the messages that are held back.
+- **Cost:** a message from a request's own thread costs a save, and a task's is late until its request saves. A request that cannot save closes each socket that it wrote to.
+- **Tests:** `EventsIT.whatASocketConfirmsIsSaved_andItsCloseComesLast` and `aSocketIsClosedIfThatCannotBeSaved`.
+- **Left:** Jakarta's own sessions, for which `EventsIT.soDoesAMessageOnTheContainersOwnSocket` is expected to fail. By reading, so are Jetty's and SockJS's sockets, and a message that `ConcurrentWebSocketSessionDecorator` queues for another thread to send, as under STOMP.

@@ -33,6 +33,7 @@ import org.springframework.web.servlet.support.RequestContextUtils;
 import org.springframework.web.socket.TextMessage;
 import org.springframework.web.socket.WebSocketHandler;
 import org.springframework.web.socket.WebSocketSession;
+import org.springframework.web.socket.adapter.standard.StandardWebSocketSession;
 import org.springframework.web.socket.config.annotation.EnableWebSocket;
 import org.springframework.web.socket.config.annotation.WebSocketConfigurer;
 import org.springframework.web.socket.config.annotation.WebSocketHandlerRegistry;
@@ -109,8 +110,17 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
         new TextWebSocketHandler() {
           @Override
           public void afterConnectionEstablished(WebSocketSession socket) {
+            String gate = socket.getUri().getQuery();
+            var remote = ((StandardWebSocketSession) socket).getNativeSession().getBasicRemote();
             EventPages.listen(
-                socket.getUri().getQuery(), news -> socket.sendMessage(new TextMessage(news)));
+                gate,
+                gate.endsWith("jakarta")
+                    ? remote::sendText
+                    : news -> {
+                      socket.sendMessage(new TextMessage(news));
+                      socket.sendMessage(new TextMessage("enjoy"));
+                      socket.close();
+                    });
           }
         },
         "/news");

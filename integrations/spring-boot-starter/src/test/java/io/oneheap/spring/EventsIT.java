@@ -118,13 +118,46 @@ class EventsIT extends OnTripSite {
 
   @Test
   @ExpectedToFail("socket-confirms-unsaved-cart")
-  void soDoesAMessageOnAWebSocket() {
-    var message = new FutureTask<>(new EchoSocket(new Client(), a, "/news?" + gate)::next);
-    new Thread(message).start();
-    await(() -> a.events("listening " + gate) == 1);
+  void soDoesAMessageOnTheContainersOwnSocket() {
+    gate += "jakarta";
+    var message = next(news());
     var request = paused("/feed/tell?change=copy&by=worker");
     Await.within(Duration.ofSeconds(20), message::isDone);
     assertSavedIfConfirmed(request, message);
+  }
+
+  @CartesianTest
+  void whatASocketConfirmsIsSaved_andItsCloseComesLast(
+      @Values(strings = {"shared", "copy"}) String change,
+      @Values(strings = {"self", "worker", "body"}) String by)
+      throws Exception {
+    EchoSocket socket = news();
+    var message = next(socket);
+    assertSavedIfConfirmed(paused("/feed/tell?change=%s&by=%s".formatted(change, by)), message);
+    assertThat(List.of(message.get(), socket.next(), socket.next()))
+        .containsExactly("taken", "enjoy", "closed 1000");
+  }
+
+  @CartesianTest
+  void aSocketIsClosedIfThatCannotBeSaved(@Values(strings = {"self", "worker"}) String by)
+      throws Exception {
+    EchoSocket socket = news();
+    var request = send(a, "/feed/tell?change=bad&by=%s&gate=%s".formatted(by, gate));
+
+    assertThat(resume(request).statusCode()).isEqualTo(500);
+    assertThat(socket.next()).isEqualTo("closed 1011");
+  }
+
+  private EchoSocket news() {
+    EchoSocket socket = new EchoSocket(new Client(), a, "/news?" + gate);
+    await(() -> a.events("listening " + gate) == 1);
+    return socket;
+  }
+
+  private static Future<String> next(EchoSocket socket) {
+    var message = new FutureTask<>(socket::next);
+    new Thread(message).start();
+    return message;
   }
 
   private CompletableFuture<HttpResponse<String>> poll(String path) {

@@ -4,7 +4,9 @@ import io.oneheap.UnshareableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.http.server.ServerHttpRequest;
 import org.springframework.http.server.ServerHttpResponse;
@@ -18,9 +20,16 @@ import org.springframework.web.socket.sockjs.transport.TransportHandlingSockJsSe
 
 /**
  * Refuses a WebSocket that would keep a copied attribute which can change. The socket would neither
- * see the session's changes nor save its own. This runs after each endpoint's own interceptors.
+ * see the session's changes nor save its own. This runs after each endpoint's own interceptors. It
+ * also gives each endpoint {@link SavingSockets}.
  */
 final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
+  private final Supplier<Store> store;
+
+  HandshakeGuard(Supplier<Store> store) {
+    this.store = store;
+  }
+
   @Override
   public Object postProcessAfterInitialization(Object bean, String name) {
     if (bean instanceof SimpleUrlHandlerMapping mapping) {
@@ -33,10 +42,20 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
 
   private void guard(Object handler) {
     if (handler instanceof WebSocketHttpRequestHandler plain) {
+      decorate(plain);
       plain.setHandshakeInterceptors(after(plain.getHandshakeInterceptors()));
     } else if (handler instanceof SockJsHttpRequestHandler sockJs
         && sockJs.getSockJsService() instanceof TransportHandlingSockJsService service) {
       service.setHandshakeInterceptors(after(service.getHandshakeInterceptors()));
+    }
+  }
+
+  /** Spring has no setter for it. */
+  private void decorate(WebSocketHttpRequestHandler endpoint) {
+    WebSocketHandler handler = endpoint.getWebSocketHandler();
+    if (!(handler instanceof SavingSockets)) {
+      new DirectFieldAccessor(endpoint)
+          .setPropertyValue("wsHandler", new SavingSockets(handler, store));
     }
   }
 

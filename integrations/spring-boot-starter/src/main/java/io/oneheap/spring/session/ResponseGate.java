@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -33,7 +32,7 @@ final class ResponseGate {
   private final Runnable save;
   private final JettyOutput jetty;
   private final Duration limit;
-  private final Visits visits;
+  private final Senders senders;
   private final Relay relay;
   private final AtomicReference<@Nullable Runnable> heldDispatch = new AtomicReference<>();
 
@@ -60,8 +59,8 @@ final class ResponseGate {
     this.async = async;
     this.save = save;
     this.limit = store.locks().limit();
-    this.visits = store.visits();
     this.relay = new Relay(store.threads(), limit);
+    this.senders = new Senders(store.visits(), relay, visit, this::failWithSender);
   }
 
   boolean isClosed() {
@@ -157,45 +156,13 @@ final class ResponseGate {
 
   /** This thread may work for another request, whose changes its output may confirm. */
   private void followSender() throws IOException {
-    followSender(true);
+    senders.follow(true);
     requireUnfailed();
   }
 
-  private void followSender(boolean maySave) {
-    Visit other = visits.workedFor();
-    if (other == null || other.isWithin(visit)) {
-      return;
-    } else if (other.hasFailedSince(visit.arrivedNanos())) {
-      failWithSender(null);
-    } else if (other.isDispatching() && !maySave) {
-      if (other.allSessions().anyMatch(OneHeapSession::hasUnwritten)) {
-        relay.holdBackUntil(other.nextSave(), this::failWithSender);
-      }
-    } else if (other.isDispatching() && other.isOpenRequest()) {
-      other.save();
-    } else if (other.isOpen()) {
-      CompletableFuture<?> saved = other.saveSoon();
-      if (!saved.isDone() || saved.isCompletedExceptionally()) {
-        relay.holdBackUntil(saved, this::failWithSender);
-      }
-    }
-  }
-
-  /**
-   * Asks for a dispatch, whose output may confirm this thread's changes, once those are saved. A
-   * block is waited for, since a save would split it.
-   */
+  /** Asks for a dispatch, whose output may confirm this thread's changes, once those are saved. */
   void dispatch(Runnable dispatch) {
-    boolean isInBlock = visits.blocks().isInBlock();
-    CompletableFuture<?> block = isInBlock ? visits.blockFollowers().add() : null;
-    if (block != null) {
-      relay.holdBackUntil(block, this::failWithSender);
-    }
-    try {
-      followSender(!isInBlock);
-    } catch (RuntimeException e) {
-      failWithSender(e); // The sender has failed too, and learns of it at its next save.
-    }
+    senders.followWholeBlock();
     heldDispatch.set(dispatch);
     relay.afterwards(this::dispatchNow);
   }
@@ -208,7 +175,7 @@ final class ResponseGate {
     }
   }
 
-  private void failWithSender(@Nullable Throwable cause) {
+  private void failWithSender(Throwable cause) {
     RuntimeException failure =
         new IllegalStateException(
             "Another request has written to this response, and its changes were not saved.", cause);

@@ -1,0 +1,59 @@
+package io.oneheap.spring.session;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Has one client's output follow the changes of whoever sends it. Thread-safe. */
+final class Senders {
+  private final long openedNanos = System.nanoTime();
+  private final Visits visits;
+  private final Relay relay;
+
+  /** The request whose response this is, which saves for itself. */
+  private final @Nullable Visit own;
+
+  private final Consumer<Throwable> fail;
+
+  Senders(Visits visits, Relay relay, @Nullable Visit own, Consumer<Throwable> fail) {
+    this.visits = visits;
+    this.relay = relay;
+    this.own = own;
+    this.fail = fail;
+  }
+
+  /** Saves the request that this thread works for, or holds output back until that has. */
+  void follow(boolean maySave) {
+    Visit other = visits.workedFor();
+    if (other == null || (own != null && other.isWithin(own))) {
+      return;
+    } else if (other.hasFailedSince(openedNanos)) {
+      fail.accept(new IllegalStateException("The sending request has failed."));
+    } else if (other.isDispatching() && !maySave) {
+      if (other.allSessions().anyMatch(OneHeapSession::hasUnwritten)) {
+        relay.holdBackUntil(other.nextSave(), fail);
+      }
+    } else if (other.isDispatching() && other.isOpenRequest()) {
+      other.save();
+    } else if (other.isOpen()) {
+      CompletableFuture<?> saved = other.saveSoon();
+      if (!saved.isDone() || saved.isCompletedExceptionally()) {
+        relay.holdBackUntil(saved, fail);
+      }
+    }
+  }
+
+  /** Also waits for the block that this thread is in, since a save would split it. */
+  void followWholeBlock() {
+    boolean isInBlock = visits.blocks().isInBlock();
+    CompletableFuture<?> block = isInBlock ? visits.blockFollowers().add() : null;
+    if (block != null) {
+      relay.holdBackUntil(block, fail);
+    }
+    try {
+      follow(!isInBlock);
+    } catch (RuntimeException e) {
+      fail.accept(e); // The sender has failed too, and learns of it at its next save.
+    }
+  }
+}
