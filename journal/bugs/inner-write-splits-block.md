@@ -70,3 +70,12 @@ Each is one run, so they suggest a cost and do not measure it.
 | One addition, then a write | 4,453 (3,793) | 1,549 (2,288) |
 | Three additions | 1,137 (1,321) | 381 (407) |
 | The same, beside atomic bodies in the opposite order | 1,469 (2,086) | 1,016 (984) |
+
+## A log line
+
+A call on a logger or a meter saved the waiting additions, as any library's call does. So `from -= 10; count.incrementAndGet(); log.info(…); to += 10;` could leave 90 of 100.
+The calls that shipping knows as a logger's or a meter's now let them wait. A `PrintStream` still saves first, since it may be a socket or a pipe whose reader acts on the line.
+
+**Cost.** Whoever reads a log can see a line before the addition ahead of it is saved, as was always so for the block's plain writes.
+
+**Tests.** `DeferredAdditionsIT.aLogLineSavesNothing` and `aLoggerThatPrintsTheCounterShowsTheAddition`.

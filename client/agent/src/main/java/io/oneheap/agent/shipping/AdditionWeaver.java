@@ -17,6 +17,7 @@ import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.QuietCode;
+import io.oneheap.runtime.shipping.OutletType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -174,6 +175,9 @@ public final class AdditionWeaver {
       return true;
     } else if (call.desc.equals("(J)V") && call.name.equals("sleep")) {
       return weaveIfSleep(method, call);
+    } else if (logsOrMeters(call)) {
+      ExposureWeaver.weaveCall(method, call);
+      return true;
     }
     Check check = checks.of(call);
     String declarer =
@@ -190,6 +194,12 @@ public final class AdditionWeaver {
       weaveArguments(method, call);
     }
     return true;
+  }
+
+  /** A stream does not count, since it may carry an answer to somebody who acts on it. */
+  private static boolean logsOrMeters(MethodInsnNode call) {
+    OutletType outlet = OutletType.named(call.owner);
+    return outlet != null && outlet != OutletType.STREAM && outlet.records(call.name);
   }
 
   /** The JDK has no hooks, and may call a library's function or fill a concurrent collection. */

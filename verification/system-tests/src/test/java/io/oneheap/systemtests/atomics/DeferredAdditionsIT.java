@@ -1,11 +1,13 @@
 package io.oneheap.systemtests.atomics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Serializable;
@@ -31,6 +33,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -190,6 +196,38 @@ class DeferredAdditionsIT {
     one.run(heap -> cutShort(heap.root(name, Bank::new), Bank::countOne, signal.step));
 
     assertThat(stateOf(name)).isEqualTo("90+0, 1");
+  }
+
+  @Test
+  void aLogLineSavesNothing() {
+    one.run(
+        heap -> {
+          Logger log = Logger.getLogger("bank");
+          cutShort(heap.root("logged", Bank::new), Bank::countOne, bank -> log.info("Counted"));
+        });
+
+    assertThat(stateOf("logged")).isEqualTo("100+0, 0");
+  }
+
+  @Test
+  void aLoggerThatPrintsTheCounterShowsTheAddition() {
+    one.run(
+        heap -> {
+          var bytes = new ByteArrayOutputStream();
+          var handler = new StreamHandler(bytes, new SimpleFormatter());
+          Logger log = Logger.getAnonymousLogger();
+          log.addHandler(handler);
+          transfer(
+              heap.root("printed", Bank::new),
+              Bank::countOne,
+              bank -> log.log(Level.INFO, "Count: {0}", bank.count),
+              Addition.ADDER.step,
+              bank -> log.log(Level.INFO, "Sum: {0}", bank.adder),
+              bank -> bank.queue.add("paid"),
+              bank -> log.log(Level.INFO, "Queue: {0}", bank.queue));
+          handler.flush();
+          assertThat(bytes.toString(UTF_8)).contains("Count: 1", "Sum: 1", "Queue: [paid]");
+        });
   }
 
   @Test
