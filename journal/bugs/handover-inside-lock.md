@@ -25,7 +25,7 @@ Only waiting fails whenever the writer waits for the reader. Waiting at the sign
 **What remains.** Each has a test that is expected to fail.
 
 - A block that lasts over 1 s, or waits for the reader, shows its drafts only to its tasks. Java demands the new value there, and the promise `whole` forbids part of a batch, so only an exception could serve both. That failed ordinary requests.
-- A library's or the JDK's own lock or volatile field, as in a `Vector`, passes nothing on. Nor does a method reference to an atomic, or a queue's `isEmpty`. Nothing tells it from a logger's, so every log line in a block would order all threads after it, and a slow block would hold up all who read its writes.
+- A library's or the JDK's own lock or volatile field, as in a `Vector`, passes nothing on. Nor does a queue's `isEmpty`. Nothing tells it from a logger's, so every log line in a block would order all threads after it, and a slow block would hold up all who read its writes.
 - A told thread's shipped section or delegated call stays in place only if it is given the written object. Keeping all in place would move a hot lock for each request.
 - The application's subclass of a JDK queue, concurrent collection or lock passes nothing on, since the hooks are in the classes that stand in for the JDK's own. A model acting as a tester of the clients found that. The last release has it too.
 

@@ -3,7 +3,9 @@ package io.oneheap.agent;
 import io.oneheap.agent.application.ChangeWeaver;
 import io.oneheap.agent.application.ClassWeaver;
 import io.oneheap.agent.application.NativeWeaver;
+import io.oneheap.agent.application.SignalWeaver;
 import io.oneheap.agent.application.Survey;
+import io.oneheap.agent.application.SynchronizingWeaver;
 import io.oneheap.agent.classfile.Checksum;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
@@ -157,6 +159,7 @@ final class Weaver {
     AdditionWeaver additions = new AdditionWeaver(node, hierarchy);
     boolean guarded = false;
     for (MethodNode method : node.methods) {
+      guarded |= weaveSignals(node, method, hierarchy);
       guarded |= packages.contain(name) && additions.weave(method);
       guarded |= ShippingWeaver.guardOutsider(node, method, hierarchy);
       guarded |= ChangeWeaver.weave(method, hierarchy);
@@ -167,6 +170,13 @@ final class Weaver {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     node.accept(writer);
     return writer.toByteArray();
+  }
+
+  private static boolean weaveSignals(ClassNode node, MethodNode method, Hierarchy hierarchy) {
+    int size = method.instructions.size();
+    SignalWeaver.weave(method, hierarchy);
+    SynchronizingWeaver.weave(node, method, hierarchy);
+    return method.instructions.size() != size;
   }
 
   /** Loads and links the passes, so that another core can do that while the application starts. */

@@ -26,7 +26,7 @@ import org.objectweb.asm.tree.MethodNode;
  * Tells {@link TaskHooks} where the application wakes another thread through a synchronizer, and
  * where it is woken. A library's signals, such as a logger's, pass nothing on.
  */
-final class SignalWeaver {
+public final class SignalWeaver {
   private static final String CONCURRENT = "java/util/concurrent/";
 
   /** How the names of a synchronizer's methods begin. One may both tell and hear. */
@@ -62,7 +62,7 @@ final class SignalWeaver {
 
   private SignalWeaver() {}
 
-  static void weave(MethodNode method, Hierarchy hierarchy) {
+  public static void weave(MethodNode method, Hierarchy hierarchy) {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction instanceof MethodInsnNode call
           && (call.getOpcode() == INVOKEVIRTUAL || call.getOpcode() == INVOKEINTERFACE)) {

@@ -39,7 +39,7 @@ import org.objectweb.asm.tree.VarInsnNode;
  * Tells {@link SignalHooks} of the application's monitors, volatile fields, atomics and stamped
  * locks. A library's own, such as a logger's, pass nothing on.
  */
-final class SynchronizingWeaver {
+public final class SynchronizingWeaver {
   private static final String ATOMICS = "java/util/concurrent/atomic/";
   private static final String STAMPED_LOCK = "java/util/concurrent/locks/StampedLock";
   private static final String VAR_HANDLE = "java/lang/invoke/VarHandle";
@@ -50,7 +50,11 @@ final class SynchronizingWeaver {
 
   /** The writes of a counter or a lock, as against a flag's. */
   private static final Pattern PASSES =
-      Pattern.compile("(?i).*(add|crement|accumulate|update|unlock|convert).*");
+      Pattern.compile("(?i).*(add|crement|accumulate|unlock|convert).*");
+
+  /** The writes by a function, which may be either. */
+  private static final Pattern UPDATES =
+      Pattern.compile("(update|accumulate)AndGet|getAnd(Update|Accumulate)");
 
   private static final Pattern READS =
       Pattern.compile(".*([gG]et|And|Value|Lock|Read|sum|isMarked).*");
@@ -58,7 +62,7 @@ final class SynchronizingWeaver {
   private SynchronizingWeaver() {}
 
   /** Precedes the passes that replace calls, fields and monitors. */
-  static void weave(ClassNode node, MethodNode method, Hierarchy hierarchy) {
+  public static void weave(ClassNode node, MethodNode method, Hierarchy hierarchy) {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction.getOpcode() == MONITORENTER) {
         weaveBlock(method.instructions, PauseWeaver.startOfLocking(instruction));
@@ -139,11 +143,18 @@ final class SynchronizingWeaver {
           method,
           call,
           takesObject ? 1 : 0,
-          writes ? hook(PASSES.matcher(call.name).matches() ? "passing" : "writing") : null,
+          writes ? hookForWrite(call.name) : null,
           reads && !(writes && (next == POP || next == POP2)) ? hook("read") : null);
     } else if (PauseWeaver.polls(call, hierarchy)) {
       SignalWeaver.hookAround(method, call, 0, null, hook("read"));
     }
+  }
+
+  private static MethodInsnNode hookForWrite(String method) {
+    if (UPDATES.matcher(method).matches()) {
+      return hook("updating");
+    }
+    return hook(PASSES.matcher(method).matches() ? "passing" : "writing");
   }
 
   /** Only the application's own subclasses are looked into, which spares reading other classes. */

@@ -12,6 +12,7 @@ import io.oneheap.node.section.Parents.Link;
 import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Strand;
 import io.oneheap.node.section.TaskTable;
+import io.oneheap.node.section.UnfinishedTasks;
 import io.oneheap.node.section.UnsharedLocks;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -102,12 +103,20 @@ public final class Tasks {
     }
   }
 
-  /** Precedes giving a future its outcome. */
+  /** Precedes giving a future its outcome. That may wake a worker, unless it only ends a task. */
   public void completing(Object future) {
     loans.tell(future);
-    if (openParents.get() > 0) {
-      finished(current.get().parents.links(), future);
+    Strand strand = current.get();
+    if ((strand.holds.count() > 0 || strand.isTask()) && !isOfCountedTask(future, strand)) {
+      strand.noteWorkSetOff();
     }
+    finished(strand.parents.links(), future);
+  }
+
+  private static boolean isOfCountedTask(Object future, Strand strand) {
+    UnfinishedTasks own = strand.section.tasks;
+    return (own != null && own.counts(future))
+        || strand.parents.links().stream().anyMatch(link -> link.unfinished().counts(future));
   }
 
   private static void finished(List<Link> links, Object task) {

@@ -44,7 +44,7 @@ public final class Section {
   public volatile boolean hasSetOffWork;
 
   /** Set while the section has tasks. */
-  volatile @Nullable UnfinishedTasks tasks;
+  public volatile @Nullable UnfinishedTasks tasks;
 
   /** What must leave the section in place of its cause, which says that nothing is saved. */
   public @Nullable HeapException correction;

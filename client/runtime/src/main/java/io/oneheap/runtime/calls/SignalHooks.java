@@ -26,10 +26,19 @@ public final class SignalHooks {
 
   /** Precedes the application's write to a volatile field, an atomic or a synchronizer. */
   public static void writing(@Nullable Object place) {
+    setOffWork(place, true);
+  }
+
+  /** Precedes an atomic's update by a function. That may be a count, or a job for a worker. */
+  public static void updating(@Nullable Object place) {
+    setOffWork(place, false);
+  }
+
+  private static void setOffWork(@Nullable Object place, boolean wakes) {
     Signals signals = joined;
     if (signals != null && signals.mayTell() && isUnshared(place)) {
       signals.setOffWork();
-      signals.tell(System.identityHashCode(place), true);
+      signals.tell(System.identityHashCode(place), wakes);
     }
   }
 

@@ -17,6 +17,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -29,11 +30,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -136,7 +139,20 @@ class RethrownRefusalsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"latch", "semaphore", "backlog", "flag", "atomic", "promise"})
+  @ValueSource(
+      strings = {
+        "latch",
+        "semaphore",
+        "backlog",
+        "flag",
+        "atomic",
+        "promise",
+        "update",
+        "atomic by reference",
+        "latch by reference",
+        "promise by reference",
+        "future task"
+      })
   void soDoesASignalThatMayWakeAWorker(String kind) {
     node.run(
         heap -> assertThat(failAfter(heap, kind)).isInstanceOf(LaterBatchRefusedException.class));
@@ -155,16 +171,17 @@ class RethrownRefusalsIT {
 
   private static Throwable failAfter(Heap heap, String kind) {
     Order order = heap.root("signal " + kind, Order::new);
+    Runnable awaited = new FutureTask<>(() -> true);
     return catchThrowable(
         () -> {
           synchronized (order) {
-            signal(kind);
+            signal(kind, awaited);
             debitAndReserve(order, false);
           }
         });
   }
 
-  private static void signal(String kind) {
+  private static void signal(String kind, Runnable awaited) {
     switch (kind) {
       case "latch" -> new CountDownLatch(1).countDown();
       case "semaphore" -> new Semaphore(0).release();
@@ -172,6 +189,13 @@ class RethrownRefusalsIT {
       case "flag" -> new Flag().isSet = true;
       case "atomic" -> new AtomicBoolean().set(true);
       case "promise" -> new CompletableFuture<>().complete(true);
+      case "update" -> new AtomicReference<>().updateAndGet(old -> kind);
+      case "atomic by reference" -> Optional.of(kind).ifPresent(new AtomicReference<>()::set);
+      case "latch by reference" ->
+          List.of(new CountDownLatch(1)).forEach(CountDownLatch::countDown);
+      case "promise by reference" ->
+          Optional.of(kind).ifPresent(new CompletableFuture<>()::complete);
+      case "future task" -> awaited.run();
       case "counter" -> new AtomicInteger().incrementAndGet();
       case "log line" -> System.getLogger("orders").log(System.Logger.Level.INFO, "Booking");
       default -> {

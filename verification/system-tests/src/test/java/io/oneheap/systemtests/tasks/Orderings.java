@@ -74,6 +74,7 @@ final class Orderings {
     VAR_HANDLE,
     ATOMIC,
     COUNTER,
+    METHOD_REFERENCE,
     BLOCK,
     METHOD,
     STATIC_METHOD,
@@ -99,17 +100,14 @@ final class Orderings {
   enum Unseen {
     LIBRARYS_MONITOR,
     SUBCLASS_OF_A_QUEUE,
-    METHOD_REFERENCE,
     PIPE;
 
     Signal signal() {
       List<Boolean> vector = new Vector<>();
       Queue<String> jobs = new Jobs();
-      AtomicInteger counter = new AtomicInteger();
       return switch (this) {
         case LIBRARYS_MONITOR -> new Signal(() -> vector.add(true), () -> !vector.isEmpty());
         case SUBCLASS_OF_A_QUEUE -> new Signal(() -> jobs.add("job"), () -> jobs.poll() != null);
-        case METHOD_REFERENCE -> new Signal(counter::incrementAndGet, () -> counter.get() > 0);
         case PIPE -> {
           Pipe pipe = unchecked(Pipe::open);
           yield new Signal(
@@ -160,6 +158,7 @@ final class Orderings {
               () -> (int) ELEMENTS.getAcquire(array, 0) > 0);
       case ATOMIC -> new Signal(() -> atomic.set(true), () -> atomic.get());
       case COUNTER -> new Signal(() -> counter.incrementAndGet(), () -> counter.get() > 0);
+      case METHOD_REFERENCE -> new Signal(counter::incrementAndGet, () -> counter.get() > 0);
       case BLOCK -> new Signal(() -> inBlock(flag, true), () -> inBlock(flag, false));
       case METHOD -> new Signal(flag::raise, flag::isRaised);
       case STATIC_METHOD -> new Signal(() -> Flag.raise(flag), () -> Flag.isRaised(flag));
