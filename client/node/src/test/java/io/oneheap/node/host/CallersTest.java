@@ -222,7 +222,7 @@ class CallersTest {
           attemptsFill = true;
           RUNNER.run(lastStrand::wake);
         } else {
-          RUNNER.run(Shortage::queueCallsAndFill);
+          runOutInTheQueue();
         }
       } catch (OutOfMemoryError expected) {
         ballast = null;
@@ -236,8 +236,16 @@ class CallersTest {
           "Still asleep: " + SLEEPERS.stream().filter(Thread::isAlive).count() + ".");
     }
 
-    private static void queueCallsAndFill() {
-      for (int i = 0; i < QUEUED_CALLS; i++) {
+    /** A few calls may fit in what another thread has freed since the heap was filled. */
+    private static void runOutInTheQueue() {
+      for (int calls : new int[] {QUEUED_CALLS, 4 * QUEUED_CALLS, 16 * QUEUED_CALLS}) {
+        RUNNER.run(() -> queueCallsAndFill(calls));
+        ballast = null;
+      }
+    }
+
+    private static void queueCallsAndFill(int calls) {
+      for (int i = 0; i < calls; i++) {
         startSleeper();
       }
       fill();
