@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ public final class PlainData {
    * Tells whether a sealed rendering of this can have changed nothing unshared. Shared objects lead
    * to no unshared ones, so only the code of an unshared object could.
    */
-  public static boolean mayBeRenderedTwice(Object top) {
+  static boolean cannotBeChangedByRendering(Object top) {
     return isAllPlainAnd(top, PlainData::changesNothingUnshared)
         || isAllPlainAnd(top, PlainData::hasNoUnsharedState);
   }
@@ -78,28 +79,33 @@ public final class PlainData {
     return isInHeap(object) || !(isNamed(object.getClass()) || isView(object));
   }
 
-  private static boolean hasNoUnsharedState(Object object) {
+  static boolean hasNoUnsharedState(Object object) {
     return isInHeap(object) || object instanceof Record || Shared.partsOfValue(object) != null;
   }
 
   /** A view that is no container, such as an iterator, has a position of its own. */
-  private static boolean isInHeap(Object object) {
+  static boolean isInHeap(Object object) {
     return Shared.handleOf(object) != null
         || object instanceof Enum
         || (isView(object) && (object instanceof Collection || object instanceof Map));
   }
 
-  private static boolean isView(Object object) {
+  static boolean isView(Object object) {
     return VIEWS.contains(object.getClass().getPackageName());
   }
 
   private static boolean isAllPlainAnd(Object top, Predicate<Object> test) {
+    return walk(top, (object, parts) -> test.test(object));
+  }
+
+  /** Tests each object with its parts, and stops at one that fails or is not plain. */
+  static boolean walk(Object top, BiPredicate<Object, Collection<?>> test) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Deque<Object> due = new ArrayDeque<>(List.of(top)); !due.isEmpty(); ) {
       try {
         Object object = due.pop();
         Collection<?> parts = partsOf(object);
-        if (parts == null || !test.test(object)) {
+        if (parts == null || !test.test(object, parts)) {
           return false;
         }
         for (Object part : parts) {

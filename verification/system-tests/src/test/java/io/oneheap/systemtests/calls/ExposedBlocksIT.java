@@ -42,6 +42,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -460,23 +461,56 @@ class ExposedBlocksIT {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesALongOneInTheMidstOfADocument(boolean asChars) {
+    node.run(
+        heap -> {
+          Show show = fresh(heap, Plain::new);
+          List<Object> top = List.of("a \"line\"\n".repeat(3000), show, "é".repeat(9000));
+          assertThat(besideAnExposedSale(show, () -> streamed(top, asChars)))
+              .contains(AFTER_THE_SALE)
+              .isEqualTo(new ObjectMapper().writeValueAsString(List.of("be\"fore", top)));
+        });
+  }
+
   @Test
   @ExpectedToFail(
-      value = "sealed-rendering-splits: what has left Jackson's buffer cannot be taken back",
+      value = "sealed-rendering-splits: what has reached a stream cannot be taken back",
       withExceptions = AssertionError.class)
-  void soDoesALongOne() {
-    assertThat(node.call(ExposedBlocksIT::renderAfterALongText))
+  void soDoesOneOfMegabytes() {
+    assertThat(node.call(ExposedBlocksIT::renderAfterMegabytes))
         .containsAnyOf(BEFORE_THE_SALE, AFTER_THE_SALE);
   }
 
   @Test
-  void aLongOneIsWrittenOnce() {
-    assertThat(node.call(ExposedBlocksIT::renderAfterALongText)).matches("\\[\"x{20000}\",[^x]*]");
+  void oneOfMegabytesIsWrittenOnce() {
+    assertThat(node.call(ExposedBlocksIT::renderAfterMegabytes)).matches("[^x]*\"text\"[^x]*");
   }
 
-  private static String renderAfterALongText(Heap heap) throws Exception {
+  private static String renderAfterMegabytes(Heap heap) throws Exception {
     Show show = fresh(heap, Plain::new);
-    return besideAnExposedSale(show, () -> streamed(List.of("x".repeat(20_000), show)));
+    String text = "x".repeat(2_000_000);
+    return besideAnExposedSale(show, () -> streamed(List.of(text, show), false))
+        .replace(text, "text");
+  }
+
+  record Broken(int divisor) {
+    public int getShare() {
+      return 1 / divisor;
+    }
+  }
+
+  @Test
+  void aStreamGetsWhatARenderingWroteBeforeItThrew() {
+    node.run(
+        heap -> {
+          StringWriter out = new StringWriter();
+          String text = "x".repeat(20_000);
+          assertThatThrownBy(() -> new ObjectMapper().writeValue(out, List.of(text, new Broken(0))))
+              .hasCauseInstanceOf(ArithmeticException.class);
+          assertThat(out.toString()).startsWith("[\"" + text + "\"");
+        });
   }
 
   private static String besideAnExposedSale(Show show, Callable<String> render) throws Exception {
@@ -537,6 +571,21 @@ class ExposedBlocksIT {
     Job.run(() -> block.inMonitor(monitor, change));
     Job.await(() -> block.isInside);
     return block;
+  }
+
+  private static String streamed(Object top, boolean asChars) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var out = new BufferedOutputStream(bytes);
+    var mapper = new ObjectMapper();
+    try (var document =
+        asChars
+            ? mapper.createGenerator(new OutputStreamWriter(out, UTF_8))
+            : mapper.createGenerator(out)) {
+      document.writeStartArray();
+      document.writeString("be\"fore");
+      mapper.writeValue(document, top);
+    }
+    return bytes.toString(UTF_8);
   }
 
   private static String streamed(Object top) throws IOException {
