@@ -8,3 +8,4 @@
 - **Tests:** `RethrownRefusalsIT.soDoesASignalThatMayWakeAWorker` and `whatWakesNobodyDoesNot`. Tests that mark a point inside a block now use a counter, and not a latch.
 - **Cost:** a block that sets a flag which no worker watches is told to look, and not just to repeat.
 - **Left:** work that starts through a socket, a library's queue, or a counter or collection that a worker polls. Those look like logging, metering and caching.
+  `RethrownRefusalsIT.workThatIsLeftWhereTheAgentHasNoHookCountsToo` is expected to fail.

@@ -7,3 +7,4 @@
 - **Cost:** such a release waits for a save, and splits its outer block as an inner write lock does.
 - **Elsewhere:** `heap.atomically` and a shipped section left such a read lock before their batch was saved. Both now keep it, which `WritesUnderReadLocksIT` shows.
 - **Left:** an atomic body that goes on to ask for the write lock first lets the read lock go, or two such bodies would deadlock. A writer that gets in between misses the body's writes.
+  With two such bodies, Java has each see the other's write under the write lock, and atomicity forbids both. Only refusing one would be right, and that is not built.

@@ -5,7 +5,7 @@
 - **Fixed** for [JSON in a stream](fault-splits-streamed-rendering.md), up to 1 MiB, and for [an unshared page](rendering-throws-in-failover.md) that the rendering leaves unchanged.
 - **Left:** longer or other streamed output, a rendering that changes an unshared object, a stripe that goes away, and several locks whose exposed blocks never pause.
   The last also makes a rendering run up to nine times, which is `repeated-rendering-is-slow`. One JVM can print each of these outputs.
-- **Tests,** expected to fail: `ExposedBlocksIT.soDoesOneOfMegabytes` and `itRunsNoMoreOftenBesideTwoBusyLocksThanBesideOne`.
+- **Tests,** expected to fail: `LongRenderingsIT.soDoesOneOfMegabytes` and `ExposedBlocksIT.itRunsNoMoreOftenBesideTwoBusyLocksThanBesideOne`.
 
 ## A second run as a snapshot failed
 

@@ -14,6 +14,7 @@ import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rendering's getter takes a lock on stripe 1, which guards a counter on stripe 0. */
 class RenderingScenariosTest extends StripesStory {
@@ -54,6 +55,30 @@ class RenderingScenariosTest extends StripesStory {
 
     assertThat(getter.failures).isEmpty();
     assertThat(new Getter(join("c")).readCounter().finish().seen).isEqualTo(2);
+  }
+
+  @Test
+  void aBlockThatWritesNothingPassesOnAChangeThatItsNodeHasRead() {
+    assertThat(counterSeenAfterASilentBlock(() -> new Getter(a).readCounter().finish())).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "silent-block-hides-remote-change: the block leaves no later stamp",
+      withExceptions = AssertionError.class)
+  void soItDoesIfOnlyASocketCouldHaveToldIt() {
+    assertThat(counterSeenAfterASilentBlock(this::aWhile)).isOne();
+  }
+
+  private int counterSeenAfterASilentBlock(Runnable beforeItsEnd) {
+    Getter block = new Getter(a).lock(EARLIER).finish();
+    block.strand.expose();
+    Getter getter = new Getter(a).render().readCounter().finish();
+    new Getter(b).increment().finish();
+    aWhile();
+    beforeItsEnd.run();
+    block.unlock(EARLIER).finish();
+    return getter.readUnder(EARLIER).finish().seen;
   }
 
   @Test

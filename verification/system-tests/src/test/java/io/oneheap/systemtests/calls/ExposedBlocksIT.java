@@ -42,7 +42,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -51,8 +50,8 @@ import tools.jackson.databind.json.JsonMapper;
 class ExposedBlocksIT {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
 
-  private static final String BEFORE_THE_SALE = "100 0";
-  private static final String AFTER_THE_SALE = "99 1";
+  static final String BEFORE_THE_SALE = "100 0";
+  static final String AFTER_THE_SALE = "99 1";
 
   private static TestNode node;
   private static TestNode other;
@@ -461,59 +460,7 @@ class ExposedBlocksIT {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesALongOneInTheMidstOfADocument(boolean asChars) {
-    node.run(
-        heap -> {
-          Show show = fresh(heap, Plain::new);
-          List<Object> top = List.of("a \"line\"\n".repeat(3000), show, "é".repeat(9000));
-          assertThat(besideAnExposedSale(show, () -> streamed(top, asChars)))
-              .contains(AFTER_THE_SALE)
-              .isEqualTo(new ObjectMapper().writeValueAsString(List.of("be\"fore", top)));
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "sealed-rendering-splits: what has reached a stream cannot be taken back",
-      withExceptions = AssertionError.class)
-  void soDoesOneOfMegabytes() {
-    assertThat(node.call(ExposedBlocksIT::renderAfterMegabytes))
-        .containsAnyOf(BEFORE_THE_SALE, AFTER_THE_SALE);
-  }
-
-  @Test
-  void oneOfMegabytesIsWrittenOnce() {
-    assertThat(node.call(ExposedBlocksIT::renderAfterMegabytes)).matches("[^x]*\"text\"[^x]*");
-  }
-
-  private static String renderAfterMegabytes(Heap heap) throws Exception {
-    Show show = fresh(heap, Plain::new);
-    String text = "x".repeat(2_000_000);
-    return besideAnExposedSale(show, () -> streamed(List.of(text, show), false))
-        .replace(text, "text");
-  }
-
-  record Broken(int divisor) {
-    public int getShare() {
-      return 1 / divisor;
-    }
-  }
-
-  @Test
-  void aStreamGetsWhatARenderingWroteBeforeItThrew() {
-    node.run(
-        heap -> {
-          StringWriter out = new StringWriter();
-          String text = "x".repeat(20_000);
-          assertThatThrownBy(() -> new ObjectMapper().writeValue(out, List.of(text, new Broken(0))))
-              .hasCauseInstanceOf(ArithmeticException.class);
-          assertThat(out.toString()).startsWith("[\"" + text + "\"");
-        });
-  }
-
-  private static String besideAnExposedSale(Show show, Callable<String> render) throws Exception {
+  static String besideAnExposedSale(Show show, Callable<String> render) throws Exception {
     Announcer sale = exposedIn(show, show::sell);
     Job<String> rendering = Job.start(render).awaitIn(".readSold");
     sale.mayGoOn = true;
@@ -573,28 +520,13 @@ class ExposedBlocksIT {
     return block;
   }
 
-  private static String streamed(Object top, boolean asChars) throws IOException {
-    var bytes = new ByteArrayOutputStream();
-    var out = new BufferedOutputStream(bytes);
-    var mapper = new ObjectMapper();
-    try (var document =
-        asChars
-            ? mapper.createGenerator(new OutputStreamWriter(out, UTF_8))
-            : mapper.createGenerator(out)) {
-      document.writeStartArray();
-      document.writeString("be\"fore");
-      mapper.writeValue(document, top);
-    }
-    return bytes.toString(UTF_8);
-  }
-
   private static String streamed(Object top) throws IOException {
     StringWriter out = new StringWriter();
     new ObjectMapper().writeValue(out, top);
     return out.toString();
   }
 
-  private static <T extends Show> T fresh(Heap heap, Supplier<T> maker) {
+  static <T extends Show> T fresh(Heap heap, Supplier<T> maker) {
     return heap.root(UUID.randomUUID().toString(), maker);
   }
 

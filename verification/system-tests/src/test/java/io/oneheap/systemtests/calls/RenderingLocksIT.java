@@ -313,7 +313,8 @@ class RenderingLocksIT {
     Renderer renderer =
         show -> {
           StringWriter text = new StringWriter();
-          new ObjectMapper().writeValue(new PrintWriter(text), new Page(show, " ".repeat(10_000)));
+          String tooLongToHoldBack = " ".repeat(2_000_000);
+          new ObjectMapper().writeValue(new PrintWriter(text), new Page(show, tooLongToHoldBack));
           return text.toString();
         };
 

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task's refusal that leaves the block around it tells whether that block has saved anything. */
 class RethrownRefusalsIT {
@@ -206,13 +207,15 @@ class RethrownRefusalsIT {
     }
   }
 
-  /** A limit: that is an effect outside the heap, as a message through a socket is. */
   @Test
-  void workThatIsLeftWhereTheAgentHasNoHookDoesNot() {
+  @ExpectedToFail(
+      value = "plain-exception-hides-set-off-work: a subclass of a queue has no hook",
+      withExceptions = AssertionError.class)
+  void workThatIsLeftWhereTheAgentHasNoHookCountsToo() {
     node.run(
         heap ->
             assertThat(failAheadOfATask(heap.root("unseen", Order::new), "unseen"))
-                .isExactlyInstanceOf(BatchRefusedException.class));
+                .isInstanceOf(LaterBatchRefusedException.class));
   }
 
   private static Throwable failAheadOfATask(Order order, String kind) {
