@@ -29,6 +29,7 @@ class CoreRunnerTest {
   private static final Duration LIMIT = Duration.ofSeconds(10);
 
   private final CompletableFuture<Void> isSending = new CompletableFuture<>();
+  private final CompletableFuture<Void> hasAnswered = new CompletableFuture<>();
   private final Semaphore framesSent = new Semaphore(0);
   private volatile boolean mayGoOn;
   private volatile Thread caller;
@@ -99,8 +100,10 @@ class CoreRunnerTest {
     CoreRunner runner =
         new CoreRunner(
             new NodeSettings(List.of(address), 1 << 20, LIMIT, LIMIT, "node", Security.LOOPBACK),
-            (to, listener) -> new SlowWrites(sockets.dial(to, listener)));
+            (to, listener) -> new SlowWrites(sockets.dial(to, new FirstAnswer(listener))));
     runner.run(runner.core()::tick);
+    // Until then the network thread may still be writing, and would send the caller's frame too.
+    assertThat(hasAnswered).succeedsWithin(LIMIT);
     assertThat(runner.await(core -> core.statistics().bytesSent() > 0, LIMIT)).isTrue();
     return runner;
   }
@@ -109,6 +112,22 @@ class CoreRunnerTest {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       return new Address("127.0.0.1", socket.getLocalPort());
     }
+  }
+
+  /** Tells when the network thread is done with the active's only frame. */
+  private final class FirstAnswer implements Connection.Listener {
+    private final Connection.Listener node;
+
+    FirstAnswer(Connection.Listener node) { this.node = node; }
+
+    @Override public void opened(Connection connection) { node.opened(connection); }
+
+    @Override public void received(Connection connection, byte[] frame) {
+      node.received(connection, frame);
+      hasAnswered.complete(null);
+    }
+
+    @Override public void closed(Connection connection) { node.closed(connection); }
   }
 
   /** Holds the caller up in its write. */
