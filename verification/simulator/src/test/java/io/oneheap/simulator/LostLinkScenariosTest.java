@@ -97,13 +97,12 @@ class LostLinkScenariosTest extends Story {
     assertThat(reader.stall.isWaiting()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 1})
-  void aFinalFieldThatIsSetDoesNotWaitForSilentServers(long value) {
+  @Test
+  void aFinalFieldThatIsSetDoesNotWaitForSilentServers() {
     succeeds(a.thread().read(one.detail()));
     outdateTheDetail();
     Handle object = a.handle(one.detail().object);
-    Slots cached = Slots.values(1, slot -> value);
+    Slots cached = Slots.values(1, slot -> 1L);
     boolean[] woken = {false};
     Strand reader = a.core.newStrand(() -> woken[0] = true);
     holdMessagesTo(a);

@@ -2,13 +2,16 @@ package io.oneheap.systemtests.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.oneheap.Heap;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Before JDK 24, a virtual thread keeps its carrier while it waits inside {@code synchronized}. */
 class VirtualThreadsIT {
@@ -102,6 +106,44 @@ class VirtualThreadsIT {
               QUEUE, thread -> () -> heap.atomically(List.of(desks[thread]), () -> gather(inside)));
           assertThat(counts.get("key")).isEqualTo(desk.arrived).isEqualTo(QUEUE);
         });
+  }
+
+  @Test
+  @Tag("newer-java")
+  @ExpectedToFail(
+      value = "virtual-threads-use-up-carriers: a waiter inside a monitor keeps its carrier",
+      withExceptions = AssertionError.class)
+  void soDoesABodyWhoseWaitersAreInsideOtherMonitors() {
+    TestNode node = cluster.node();
+    int java = node.call(heap -> Runtime.version().feature());
+    Assumptions.assumeTrue(java >= 21 && java < 24);
+    boolean hasEnded = node.call(VirtualThreadsIT::endsBehindPinnedWaiters);
+    assertThat(hasEnded).isTrue();
+  }
+
+  private static boolean endsBehindPinnedWaiters(Heap heap) throws Exception {
+    Desk desk = heap.root("desk", Desk::new);
+    CountDownLatch taken = new CountDownLatch(1);
+    Callable<Integer> body = () -> heap.atomically(List.of(desk), () -> openAndSleep(taken));
+    Callable<Integer> waiter =
+        () -> {
+          taken.await();
+          synchronized (new Object()) {
+            return heap.atomically(List.of(desk), () -> ++desk.arrived);
+          }
+        };
+    try {
+      runAll(QUEUE, thread -> thread == 0 ? body : waiter);
+      return true;
+    } catch (CancellationException e) {
+      return false;
+    }
+  }
+
+  private static int openAndSleep(CountDownLatch gate) {
+    gate.countDown();
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(10));
+    return 0;
   }
 
   /** The JVM cannot put a very deep stack aside, and throws where its thread would unmount. */

@@ -38,6 +38,44 @@ class FinalFieldsIT {
     }
   }
 
+  static final class Van {
+    final int bikes;
+    int trips;
+
+    Van(int bikes) {
+      this.bikes = bikes;
+    }
+
+    synchronized void drive() {
+      trips++;
+    }
+  }
+
+  @Test
+  void oneThatIsZeroIsReadWhileItsRefetchMeetsSilentServers() {
+    TestNode maker = cluster.node();
+    TestNode reader = cluster.node();
+    maker.run(heap -> heap.root("van", () -> new Van(0)));
+    Pending<Integer> bikes =
+        reader.submit(
+            heap -> {
+              Van van = heap.root("van", () -> new Van(1));
+              van.drive();
+              Cue.give("cached");
+              Cue.await("silent");
+              return van.bikes;
+            });
+    Cue.awaitFrom(reader, bikes, "cached");
+    maker.run(heap -> heap.root("van", () -> new Van(1)).drive());
+    cluster.servers().servers().forEach(server -> server.freeze());
+    try {
+      reader.run(heap -> Cue.give("silent"));
+      assertThat(bikes.get()).isZero();
+    } finally {
+      cluster.servers().servers().forEach(server -> server.thaw());
+    }
+  }
+
   @Test
   void oneThatWasSetAfterItsObjectWasSharedNeverReadsUnset() {
     TestNode maker = cluster.node();

@@ -172,7 +172,10 @@ class TakersInOutageIT {
               default -> jobs.poll(1, MILLISECONDS) != null;
             };
       }
-    } catch (LeaseExpiredException | HeapUnavailableException | PartlySavedException e) {
+    } catch (HeapUnavailableException e) {
+      assertThat(call).as("a call that may throw at its limit").isNotIn("put", "lock");
+      assertThat(e).hasMessageContaining("this call's time limit");
+    } catch (LeaseExpiredException | PartlySavedException e) {
       return answer;
     }
     return answer;
