@@ -55,13 +55,13 @@ class LongRenderingsIT {
       value = "sealed-rendering-splits: what has reached a stream cannot be taken back",
       withExceptions = AssertionError.class)
   void soDoesOneOfMegabytes() {
-    assertThat(node.call(ExposedBlocksIT::renderAfterMegabytes))
+    assertThat(node.call(LongRenderingsIT::renderAfterMegabytes))
         .containsAnyOf(BEFORE_THE_SALE, AFTER_THE_SALE);
   }
 
   @Test
   void oneOfMegabytesIsWrittenOnce() {
-    assertThat(node.call(ExposedBlocksIT::renderAfterMegabytes)).matches("[^x]*\"text\"[^x]*");
+    assertThat(node.call(LongRenderingsIT::renderAfterMegabytes)).matches("[^x]*\"text\"[^x]*");
   }
 
   private static String renderAfterMegabytes(Heap heap) throws Exception {
