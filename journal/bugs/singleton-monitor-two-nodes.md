@@ -54,13 +54,15 @@ A `size()` that is compared or logged gains two or three static calls, which do 
 
 662672a7 refused a write if a field that the thread had read since its last write had another value now, unless the program listed that field as a setting or a gauge.
 It was removed. In CI, its test saw a write saved after the rival's change had returned. The likely cause is that the node compared with its own copy before the invalidation came.
-A sound check must ask the servers.
+A sound check must ask the servers. `LocalLockIT.aWriteThatRestsOnOtherDataIsRefusedIfItOutlastsTheKeptGrant` is expected to fail.
 
-## A third attempt, which stays (partly fixed)
+## A third attempt (3f549f89, removed)
 
-- **Fix:** before a write, `Premises` asks the stripe of each field that the thread has read since its last one, and then compares values. It compares again if the thread later writes that field, since two nodes can both pass the first check.
-- **Sparing right programs:** one JVM keeps out only the writers that hold the lock. So a field counts only once some node has written it under an unshared lock, which `GuardedFields` marks in the heap. A setting then needs no listing.
-- **Cost:** a round trip for a write that follows such a read, and one small entry for each marked field and stripe. A program that reads a marked field as a mere hint can be refused, and must list it. Nodes of 0.1 set no marks.
-- **Tests:** `PremisesIT`. It replaces two tests of `LocalLockIT`. The rival of one held no monitor, so one JVM would have oversold too. The other's setting was a field that other tests write under the monitor.
-- **A mistake on the way:** an atomic's addition skipped the check, which that test showed.
-- **Still open,** with two tests that are expected to fail: `if (sold < 9) sold++`, whose second read passes for a double check, and reads of collections. Two nodes that each write what the other has read can also both pass. That has no test.
+Before a write under an unshared lock, the node asked the stripe of each field that the thread had read, and compared values. To spare settings, a field counted only once some node had written it under such a lock.
+That refused an oversell that rested on another field, though not `if (sold < 9) sold++` or a read of a collection. An independent, model-run test of the change then found three right programs that it broke, each on two nodes with no fault:
+
+| Find | With it | 45bfa442 | To try |
+|---|---|---|---|
+| `ticket-number-is-refused`: `seats.put(show.next(), 1)`, where `next` reads back its own increment | 22 of 97 calls refused | 0 of 266 | Note no read of a field that the section has written |
+| `double-check-is-refused`: a counter is raised between a check and its repeat under the shared lock | 79 of 158 refused | 0 of 420 | Let a read under the lock replace the earlier one |
+| `getter-in-loop-costs-round-trip`: 2,000 writes, each after a synchronized getter | 2 calls in 17 s | 120 in 3 s | Ask once for each batch, and only about marked fields |

@@ -27,3 +27,16 @@ A hot lock whose sections all log serves just over a third of what it did. The l
 
 The medians of `booking` are 11% lower, and the ranges overlap. The machine's host was busy in the first two rounds, where a time limit cut off three runs of `web`. In the third, quiet round the two commits are level. So these runs neither show a cost nor rule out one of that size.
 Every run that ended passed its audit. Caches, tasks, the agent's start, and commits after cc129fba have not been timed.
+
+## Logins, signals, renderings and level 2
+
+`./oneheap bench WORKLOAD --seconds 6 --warm-up 8 --sessions 5000 --nodes 4`, in requests a second. Every run exited with 0.
+
+| Workload | 1603304d | 74d8b656 |
+|---|---|---|
+| `booking` | 59,437; 64,565; 58,219 | 62,693; 65,623; 64,425 |
+| `hot` | 36,312; 36,579; 35,151 | 21,194; 38,549; 37,294 |
+| `hot --logging 100` | 10,623; 10,372; 10,137 | 10,238; 10,001; 9,394 |
+| `web` | 20,379; 24,151; 22,267 | 21,645; 19,556; 21,840 |
+
+The medians are within 9%. The one slow run of `hot` is unexplained. 74d8b656 still had the check of 3f549f89. Caches and JSON renderings were not timed by themselves.

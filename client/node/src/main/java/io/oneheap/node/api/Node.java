@@ -47,7 +47,6 @@ public final class Node implements AutoCloseable {
   public final Walks walks;
   public final Blocks blocks;
   public final Asides asides;
-  public final FreshReads freshReads;
   public final CommitListeners commitListeners;
   public final LockSets lockSets;
   public final ShippingCalls shipping;
@@ -71,7 +70,6 @@ public final class Node implements AutoCloseable {
     walks = new Walks(this, runner);
     blocks = new Blocks(this, runner);
     asides = new Asides(this, runner);
-    freshReads = new FreshReads(this, runner);
     commitListeners = new CommitListeners(this, runner);
     lockSets = new LockSets(this, runner);
     shipping = new ShippingCalls(runner);

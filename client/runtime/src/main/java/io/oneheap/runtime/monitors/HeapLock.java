@@ -371,7 +371,7 @@ public final class HeapLock {
 
   private void requireWriting() {
     if (node.strand().isInSnapshot()) {
-      Shared.coordinator("a wait set");
+      Shared.writer("a wait set");
     } else if (holds(Mode.WRITE) == 0) {
       throw LostHolds.whyNotHeld(handle);
     }

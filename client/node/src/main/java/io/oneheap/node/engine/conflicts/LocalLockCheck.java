@@ -123,23 +123,6 @@ public final class LocalLockCheck {
     return () -> seen == null ? presumed(what) : missed(what);
   }
 
-  /** Tells whether another node may have changed a slot since a thread saw it. */
-  public boolean mayBeChangedElsewhere(Handle handle, int slot, Seen seen) {
-    return recent.isChangedElsewhere(handle, slot, seen.time())
-        || recent.awaitsCopy(handle)
-        || (seen.mayBeOld() && !recent.isChangedHere(handle, slot));
-  }
-
-  /** Refuses a write because of another field than the one that it writes. */
-  public static HeapException outdated(String write, String field) {
-    return refusal(
-        ("%s may rest on %s, which has a change that this thread never saw: another node made it"
-                + " after this thread's read under an unshared lock. If an old value does no harm,"
-                + " as with a gauge, add the line Class#field = unguarded to"
-                + " META-INF/oneheap-fields.properties.")
-            .formatted(write, field));
-  }
-
   public static HeapException missed(String what) {
     return refusal(
         "It would overwrite a change to %s that this thread never saw: another node made it after this thread's read under an unshared lock."

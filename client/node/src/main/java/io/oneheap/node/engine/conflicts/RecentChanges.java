@@ -306,12 +306,6 @@ public final class RecentChanges {
     return time > after || gaps(handle, slot).stream().anyMatch(gap -> gap.time() > after);
   }
 
-  /** Returns whether an object's copy was given up, and only the next will show what changed. */
-  boolean awaitsCopy(Handle handle) {
-    ObjectChanges entry = entry(handle.id());
-    return entry != null && entry.expected != null;
-  }
-
   /** Returns whether this node has made the last dated change to a slot, or to any. */
   boolean isChangedHere(Handle handle, int slot) {
     return handle.hasOverlays || unseen(handle, slot, change -> change.batch() == null) != null;

@@ -72,7 +72,6 @@ final class NodeAssembly {
   final ChangeClock changes = new ChangeClock();
   final RecentChanges recent;
   final Conflicts conflicts;
-  final LocalLockCheck localLocks;
   final Drafting drafting;
   final Windows windows = new Windows();
   final SpanningBatches spanning;
@@ -121,7 +120,6 @@ final class NodeAssembly {
         new RecentChanges(cache, settings.cacheBytes(), changes, memberships, occupants.strands());
     CallCheck callCheck = new CallCheck(memberships, cache, copies, recent);
     conflicts = new Conflicts(cache, copies, recent, callCheck);
-    localLocks = new LocalLockCheck(recent, conflicts);
     grants = new Grants(memberships, cache, occupants, changes, clock, this::servesCalls);
     locks = new Locks(memberships, grants, occupants, dependents, changes);
     drafting = new Drafting(copies);
@@ -183,6 +181,7 @@ final class NodeAssembly {
   }
 
   private ObjectAccess newObjectAccess() {
+    LocalLockCheck localLocks = new LocalLockCheck(recent, conflicts);
     return new ObjectAccess(
         checks,
         stalls,
