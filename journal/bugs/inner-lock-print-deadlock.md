@@ -7,3 +7,4 @@
 - **Test:** `StripeCallScenariosTest.oneThatWasLeftBeforeTheLineDoesNotWaitForIt`.
 - **Cost:** a line from before an inner lock was taken can follow a line of that lock's next holder.
 - **Left, by reading:** all of a section's lines share one turn. If it prints to one stream inside the inner lock and to another outside it, the same deadlock can arise over the second stream.
+- **`LoggingIT`** once shipped nothing after its rush of tickets, on overloaded cores. By reading, the rush had marked the holder as slow for a minute, so it now runs last.

@@ -5,8 +5,9 @@ import static promises.load.Journal.now;
 import static promises.load.Load.random;
 import static promises.load.Load.slot;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
@@ -68,16 +69,15 @@ final class Bookings {
   }
 
   private static <T> T underKey(int index, Supplier<T> body) {
-    AtomicReference<T> result = new AtomicReference<>();
+    List<T> result = new ArrayList<>(); // Setting an atomic would count as a signal.
     all()
         .computeIfPresent(
             index,
             (key, same) -> {
-              result.set(body.get());
-              Section.signals();
+              result.add(body.get());
               return same;
             });
-    return result.get();
+    return result.get(0);
   }
 
   /** Needs no lock, since nothing writes any more. */

@@ -42,6 +42,7 @@ class WrongServerClockIT {
     cluster.servers().killAll();
     jvmWithWrongClock("+1h", home);
     cluster.servers().startAll();
+    cluster.servers().awaitServing();
     cluster.node().run(WrongServerClockIT::onlyWhatIsDueRuns);
     running.run(WrongServerClockIT::onlyWhatIsDueRuns);
   }
