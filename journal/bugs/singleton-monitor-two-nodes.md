@@ -66,3 +66,5 @@ That refused an oversell that rested on another field, though not `if (sold < 9)
 | `ticket-number-is-refused`: `seats.put(show.next(), 1)`, where `next` reads back its own increment | 22 of 97 calls refused | 0 of 266 | Note no read of a field that the section has written |
 | `double-check-is-refused`: a counter is raised between a check and its repeat under the shared lock | 79 of 158 refused | 0 of 420 | Let a read under the lock replace the earlier one |
 | `getter-in-loop-costs-round-trip`: 2,000 writes, each after a synchronized getter | 2 calls in 17 s | 120 in 3 s | Ask once for each batch, and only about marked fields |
+
+It also missed a field that was read by reflection.

@@ -118,16 +118,25 @@ class CoreRunnerTest {
   private final class FirstAnswer implements Connection.Listener {
     private final Connection.Listener node;
 
-    FirstAnswer(Connection.Listener node) { this.node = node; }
+    FirstAnswer(Connection.Listener node) {
+      this.node = node;
+    }
 
-    @Override public void opened(Connection connection) { node.opened(connection); }
+    @Override
+    public void opened(Connection connection) {
+      node.opened(connection);
+    }
 
-    @Override public void received(Connection connection, byte[] frame) {
+    @Override
+    public void received(Connection connection, byte[] frame) {
       node.received(connection, frame);
       hasAnswered.complete(null);
     }
 
-    @Override public void closed(Connection connection) { node.closed(connection); }
+    @Override
+    public void closed(Connection connection) {
+      node.closed(connection);
+    }
   }
 
   /** Holds the caller up in its write. */
