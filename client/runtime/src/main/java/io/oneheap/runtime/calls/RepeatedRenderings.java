@@ -6,7 +6,7 @@ import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Seal;
 import io.oneheap.runtime.jvm.PrivateFields;
-import io.oneheap.runtime.sharing.Seals;
+import io.oneheap.runtime.sharing.PlainData;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
 import java.lang.System.Logger.Level;
@@ -58,7 +58,7 @@ final class RepeatedRenderings {
 
   /** Returns a later result, or the first if a repetition could be noticed. */
   @Nullable Object repeat(@Nullable Object first) throws Throwable {
-    if (top == null || !view.hasLocksOfRenderingsCaller()) {
+    if (top == null || !view.hasLocksOfRenderingsCaller() || !PlainData.mayBeRenderedTwice(top)) {
       return unlessSplitByFault(first);
     }
     MethodHandle method;
@@ -68,16 +68,10 @@ final class RepeatedRenderings {
       return unlessSplitByFault(first);
     }
     OutputMark endOfFirst = start == null ? null : start.withOutputSince();
-    Object result = first;
-    for (int splits = 0; ; ) {
-      if (hasLeftTrace(top)) {
-        return unlessSplitByFault(result);
-      } else if (splits >= MAX_FURTHER_SPLITS && !seal.isSplitByFault()) {
-        break;
-      } else if (start != null) {
-        start.restore();
-      }
-      if (seal.isSplitByFault()) {
+    for (int splits = 0; seal.isSplitByFault() || splits < MAX_FURTHER_SPLITS; ) {
+      if (!takeOutputBack()) {
+        return unlessSplitByFault(null);
+      } else if (seal.isSplitByFault()) {
         view.dropRendering();
         LOG.log(Level.DEBUG, "A rendering starts again, since a fault ended its moment");
         return method.invokeWithArguments(arguments);
@@ -85,26 +79,33 @@ final class RepeatedRenderings {
       // The last moment was taken under the lock that needed it, so that lock splits no more.
       seal.runAgain(view.isOpen());
       try {
-        result = method.invokeWithArguments(arguments);
+        Object result = method.invokeWithArguments(arguments);
         if (!seal.isUnbroken() || seal.avoidableSplits() == 0) {
           return result;
         }
       } catch (HeapUnavailableException e) {
-        if (!seal.isUnbroken() || view.isUnderLock() || hasLeftTrace(top)) {
+        if (!seal.isUnbroken() || view.isUnderLock() || hasLeftBuffer()) {
           throw e;
         }
         break; // The failed run has left no trace, and has failed no section.
       }
       splits += seal.avoidableSplits();
     }
-    if (endOfFirst != null) {
+    if (endOfFirst != null && !hasLeftBuffer()) {
       endOfFirst.restore();
     }
     return first;
   }
 
-  private boolean hasLeftTrace(Object rendered) {
-    return (start != null && seal.hasWrittenOut) || !Seals.hasChangedNothing(seal, rendered);
+  private boolean hasLeftBuffer() {
+    return start != null && seal.hasWrittenOut;
+  }
+
+  private boolean takeOutputBack() {
+    if (start != null && !hasLeftBuffer()) {
+      start.restore();
+    }
+    return !hasLeftBuffer();
   }
 
   /** With no fault, one JVM could print the same, and an ordinary page must not fail. */

@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +69,7 @@ public final class PlainData {
    * Tells whether a sealed rendering of this can have changed nothing unshared. Shared objects lead
    * to no unshared ones, so only the code of an unshared object could.
    */
-  static boolean cannotBeChangedByRendering(Object top) {
+  public static boolean mayBeRenderedTwice(Object top) {
     return isAllPlainAnd(top, PlainData::changesNothingUnshared)
         || isAllPlainAnd(top, PlainData::hasNoUnsharedState);
   }
@@ -79,33 +78,28 @@ public final class PlainData {
     return isInHeap(object) || !(isNamed(object.getClass()) || isView(object));
   }
 
-  static boolean hasNoUnsharedState(Object object) {
+  private static boolean hasNoUnsharedState(Object object) {
     return isInHeap(object) || object instanceof Record || Shared.partsOfValue(object) != null;
   }
 
   /** A view that is no container, such as an iterator, has a position of its own. */
-  static boolean isInHeap(Object object) {
+  private static boolean isInHeap(Object object) {
     return Shared.handleOf(object) != null
         || object instanceof Enum
         || (isView(object) && (object instanceof Collection || object instanceof Map));
   }
 
-  static boolean isView(Object object) {
+  private static boolean isView(Object object) {
     return VIEWS.contains(object.getClass().getPackageName());
   }
 
   private static boolean isAllPlainAnd(Object top, Predicate<Object> test) {
-    return walk(top, (object, parts) -> test.test(object));
-  }
-
-  /** Tests each object with its parts, and stops at one that fails or is not plain. */
-  static boolean walk(Object top, BiPredicate<Object, Collection<?>> test) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Deque<Object> due = new ArrayDeque<>(List.of(top)); !due.isEmpty(); ) {
       try {
         Object object = due.pop();
         Collection<?> parts = partsOf(object);
-        if (parts == null || !test.test(object, parts)) {
+        if (parts == null || !test.test(object)) {
           return false;
         }
         for (Object part : parts) {
