@@ -11,7 +11,7 @@ import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Passes;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +23,14 @@ final class Handover implements Passes.Issuer {
   private final Node node;
   private final LockCore core;
   private final Handle handle;
-  private final CompletableFuture<Handover> ended = new CompletableFuture<>();
+
+  // Not futures, since a block that completes one counts as having set off work.
+  private final Phaser ready = new Phaser(1);
+  private final Phaser decided = new Phaser(1);
+  private final Phaser ended = new Phaser(1);
 
   /** Whether the lock was shared after all. */
-  private final CompletableFuture<Boolean> isNeeded = new CompletableFuture<>();
+  private volatile boolean isNeeded;
 
   private volatile @Nullable Strand proxy;
   private volatile @Nullable HeapException failure;
@@ -55,23 +59,24 @@ final class Handover implements Passes.Issuer {
    */
   static Handover prepare(LockCore core, Handle handle) {
     Handover handover = new Handover(Shared.node(), core, handle);
-    CompletableFuture<Handover> ready = new CompletableFuture<>();
-    Background.start(() -> handover.standIn(ready));
-    return ready.join();
+    Background.start(handover::standIn);
+    handover.ready.awaitAdvance(0);
+    return handover;
   }
 
   /** Runs {@code reveal}, which lets other threads ask for the shared lock. */
   void start(Runnable reveal) {
     Passes.add(this);
     reveal.run();
-    isNeeded.complete(true);
+    isNeeded = true;
+    decided.arrive();
   }
 
   void cancel() {
-    isNeeded.complete(false);
+    decided.arrive();
   }
 
-  private void standIn(CompletableFuture<Handover> ready) {
+  private void standIn() {
     Strand strand = node.strand();
     strand.standsFor = core::plainWriter;
     try {
@@ -80,15 +85,16 @@ final class Handover implements Passes.Issuer {
       failure = e;
     }
     proxy = strand;
-    ready.complete(this);
+    ready.arrive();
     try {
-      if (isNeeded.join()) {
+      decided.awaitAdvance(0);
+      if (isNeeded) {
         awaitPlainLock();
       }
       release(strand);
     } finally {
       strand.standsFor = null;
-      ended.complete(this);
+      ended.arrive();
     }
   }
 
@@ -116,7 +122,7 @@ final class Handover implements Passes.Issuer {
 
   /** Returns once the shared lock is free too. No thread may be keeping the plain one. */
   void awaitEnd() {
-    ended.join();
+    ended.awaitAdvance(0);
   }
 
   /** Throws if the shared lock has been lost. */
