@@ -11,7 +11,9 @@ import io.oneheap.Heap;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLConnection;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Date;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.assertj.core.util.Throwables;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
@@ -205,6 +208,8 @@ class CacheChecks {
   private static final class Search {
     String to = "York";
     int limit;
+    final List<Search> related = new ArrayList<>(List.of(this));
+    final int[] pages = {0};
 
     @Override
     public boolean equals(Object other) {
@@ -251,7 +256,43 @@ class CacheChecks {
       CompletableFuture<String> result = heap.snapshot(() -> cache.retrieve(key, () -> load));
       load.complete("loaded");
       assertThat(result.join()).isEqualTo("loaded");
-      assertThat(cache.get(key, String.class)).isEqualTo("loaded");
+    }
+  }
+
+  /** The eviction comes after the snapshot's moment, and before the misses. */
+  void missesInSnapshot(Cache cache) {
+    CompletableFuture<Boolean> moment = new CompletableFuture<>();
+    var eviction = new FutureTask<>(() -> moment.join() && cache.evictIfPresent("York"));
+    new Thread(eviction).start();
+    CompletableFuture<String> load = new CompletableFuture<>();
+    CompletableFuture<String> result =
+        heap.snapshot(
+            () -> {
+              moment.complete(true);
+              assertDoesNotThrow(() -> eviction.get());
+              assertThat(cache.get("York", () -> "old")).isEqualTo("old");
+              assertThat(cache.get("York")).isNull();
+              cache.put("York", "old");
+              return cache.retrieve("York", () -> load);
+            });
+    load.complete("old");
+    assertThat(result.join()).isEqualTo("old");
+    assertThat(cache.get("York")).isNull();
+  }
+
+  /** OneHeap 0.1 evicts by removing the key from the map, and knows no stand-ins. */
+  void evictionByEarlierRelease(Cache cache) {
+    Map<?, ?> map = (Map<?, ?>) cache.getNativeCache();
+    List<Supplier<Object>> keys =
+        List.of(
+            Search::new,
+            () -> new Date(1),
+            () -> List.of(new Search(), 1),
+            () -> heap.root("form", Form::new));
+    for (Supplier<Object> key : keys) {
+      cache.get(key.get(), () -> "before " + map.remove(key.get()));
+      assertThat(cache.get(key.get(), () -> "after")).isEqualTo("after");
+      assertThat(cache.get(key.get(), String.class)).isEqualTo("after");
     }
   }
 
@@ -268,7 +309,7 @@ class CacheChecks {
     cache.retrieve(new SimpleKey(1, search), () -> completedFuture(++search.limit)).join();
     assertThat(cache.get(new SimpleKey(1, new Search()), Integer.class)).isOne();
     Search synced = new Search();
-    cache.get(synced, () -> ++synced.limit);
+    cache.get(synced, () -> synced.related.add(synced) ? ++synced.limit * ++synced.pages[0] : 0);
     assertThat(cache.get(new Search(), Integer.class)).isOne();
   }
 

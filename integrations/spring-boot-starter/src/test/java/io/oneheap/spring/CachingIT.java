@@ -78,6 +78,8 @@ class CachingIT {
                   "evictionDuringBody",
                   "missesInTask",
                   "futureInSnapshot",
+                  "missesInSnapshot",
+                  "evictionByEarlierRelease",
                   "loaderWritesArgument",
                   "evictionByChangeableKey",
                   "evictionPassesLoad",

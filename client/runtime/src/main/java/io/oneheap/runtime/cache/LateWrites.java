@@ -152,8 +152,8 @@ final class LateWrites {
     return latest == null ? null : latest.write;
   }
 
-  /** Does {@link #holdPlace} outside the thread's body or snapshot. Null unless it is wanted. */
-  @Nullable Cached<Object> placeApart(Object key, Predicate<Cached<Object>> isWanted) {
+  /** Does {@link #holdPlace} outside the thread's body. Null unless it is wanted. */
+  private @Nullable Cached<Object> placeApart(Object key, Predicate<Cached<Object>> isWanted) {
     Place place = holdPlaceApart(key, isWanted);
     return place.matches ? place.entry : null;
   }

@@ -2,7 +2,6 @@ package io.oneheap.runtime.cache;
 
 import io.oneheap.ResultCache;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.collections.buckets.BucketMap;
 import io.oneheap.runtime.collections.buckets.CacheRules;
 import io.oneheap.runtime.collections.buckets.StandIns;
@@ -63,22 +62,22 @@ final class Results implements ResultCache {
     Object result = resultIn(late.entryOf(key.stored()), key);
     if (result != null) {
       return result;
-    } else if (Shared.node().strand().isAtomic()) {
-      return load(key, loader);
+    } else if (Shared.node().strand().isAtomic() || isInSnapshot()) {
+      return load(key, key.stored(), loader);
     }
     cache.brake();
-    Handle bucket = entries.bucketFor(key.stored());
-    Object standIn = StandIns.of(key.stored());
+    entries.lockOf(key.stored()); // Refuses a bad key, and shares one that has no hash yet.
+    Object standIn = StandIns.forLoad(key.stored());
     return rules.loading(
-        standIn == null ? bucket : entries.lockOf(standIn),
+        entries.lockOf(standIn),
         () -> {
           Object loadedMeanwhile = resultIn(entries.get(key.stored()), key);
-          return loadedMeanwhile != null ? loadedMeanwhile : load(key, loader);
+          return loadedMeanwhile != null ? loadedMeanwhile : load(key, standIn, loader);
         });
   }
 
-  private Object load(Key key, Supplier<Object> loader) {
-    Consumer<Object> store = expect(key);
+  private Object load(Key key, Object standIn, Supplier<Object> loader) {
+    Consumer<Object> store = expect(key, standIn);
     Object result = loader.get();
     store.accept(result);
     return result;
@@ -90,27 +89,39 @@ final class Results implements ResultCache {
 
   @Override
   public Consumer<Object> expect(Key key) {
+    boolean isAtomic = Shared.node().strand().isAtomic();
+    return expect(key, isAtomic ? key.stored() : StandIns.forLoad(key.stored()));
+  }
+
+  private Consumer<Object> expect(Key key, Object standIn) {
     MISSES.get().remove(missOf(key));
-    Object standIn = Shared.node().strand().isAtomic() ? null : StandIns.of(key.stored());
+    if (isInSnapshot()) {
+      return outdated -> {};
+    }
     Consumer<Object> store = mark(key, standIn);
     // Any later clear finds the mark.
-    return isBeingCleared(standIn == null ? key.stored() : standIn) ? outdated -> {} : store;
+    return isBeingCleared(standIn) ? outdated -> {} : store;
+  }
+
+  /** A miss there stores nothing, since the key may have been evicted after that moment. */
+  private static boolean isInSnapshot() {
+    return Shared.node().strand().isInSnapshot();
   }
 
   private boolean isBeingCleared(Object stored) {
     return rules.isBeingCleared(entries.lockOf(stored));
   }
 
-  private Consumer<Object> mark(Key key, @Nullable Object standIn) {
+  private Consumer<Object> mark(Key key, Object standIn) {
     if (late.mustWait(key.stored())) {
       Consumer<Cached<Object>> store = late.expect(key.stored(), old -> resultIn(old, key) == null);
       return result -> store.accept(cache.written(result, key.variant()));
     }
     cache.brake();
-    if (standIn != null) {
+    if (!standIn.equals(key.stored())) {
       return expectUnder(standIn, key);
     }
-    Cached<Object> place = holdIfMiss(key.stored(), key);
+    Cached<Object> place = holdIfMiss(standIn, key);
     return result -> fill(place, key, result);
   }
 
@@ -129,9 +140,6 @@ final class Results implements ResultCache {
   }
 
   private @Nullable Cached<Object> holdIfMiss(Object stored, Key key) {
-    if (Shared.node().strand().isInSnapshot()) {
-      return late.placeApart(stored, place -> resultIn(place, key) == null);
-    }
     Cached<Object> place = late.holdPlace(stored);
     return resultIn(place, key) == null ? place : null;
   }
@@ -157,7 +165,7 @@ final class Results implements ResultCache {
     boolean fillsMiss = MISSES.get().remove(missOf(key));
     if (!fillsMiss) {
       outdate(key);
-    } else if (isBeingCleared(key.stored())) {
+    } else if (isInSnapshot() || isBeingCleared(key.stored())) {
       return;
     }
     cache.brake();

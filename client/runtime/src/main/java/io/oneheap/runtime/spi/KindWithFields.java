@@ -2,6 +2,7 @@ package io.oneheap.runtime.spi;
 
 import java.lang.reflect.Field;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The kind of a woven class, whose entry in the type table lists its fields too. */
@@ -26,4 +27,7 @@ public interface KindWithFields extends Kind {
 
   /** Returns a new instance with the same values in its shared fields. No constructor runs. */
   Object copyOfUnshared(Object instance);
+
+  /** Replaces the value in each of those fields, even in a final one. */
+  void replaceInUnshared(Object instance, UnaryOperator<@Nullable Object> change);
 }

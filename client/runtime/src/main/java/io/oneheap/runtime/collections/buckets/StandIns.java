@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.runtime.sharing.DeepCopy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,24 @@ public final class StandIns {
     return List.of("oneheap/stand-in", hash);
   }
 
-  /** Returns null for an immutable key, which needs none. */
+  /**
+   * Returns what a load is marked under. If it can be, that is equal to the key, so that even an
+   * earlier release's eviction finds it. No copy is equal if it rests on an unshared identity.
+   */
+  public static Object forLoad(Object key) {
+    Object byHash = of(key);
+    if (byHash == null) {
+      return key;
+    }
+    try {
+      Object copy = DeepCopy.of(key);
+      return key.equals(copy) && byHash.equals(of(copy)) ? copy : byHash;
+    } catch (RuntimeException needsUncopiedPart) {
+      return byHash;
+    }
+  }
+
+  /** Returns one made of the key's hash, or null for an immutable key, which needs none. */
   public static @Nullable Object of(Object key) {
     return KeyHash.hasChangeablePart(key, any -> true) ? forHash(KeyHash.of(key)) : null;
   }
