@@ -7,6 +7,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.MonitorBlock;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.sharing.Additions;
@@ -32,6 +33,9 @@ public final class Monitors {
     private final Node node;
     private final Handle handle;
 
+    /** Holds a value's lock for a thread in a snapshot, whose own strand takes none. */
+    private @Nullable Strand proxy;
+
     StandIn(Node node, Strand strand, Handle handle) {
       super(strand);
       this.node = node;
@@ -42,12 +46,23 @@ public final class Monitors {
       return strand;
     }
 
+    /** A value never changes, so its monitor may well guard what no snapshot covers. */
+    StandIn openByProxy() {
+      Strand holder = node.newStrand();
+      node.acquire(holder, handle, Mode.WRITE);
+      proxy = holder;
+      open();
+      return this;
+    }
+
     void release() {
       if (!strand.additions.isEmpty() && outer() == null) {
         strand.additions.saveBeforeUnlock(); // The lock may stay held, by code that has no hooks.
       }
       if (!close()) {
         throw node.skippedReleases().found();
+      } else if (proxy != null) {
+        node.releaseUnchanged(proxy, handle);
       } else if (strand.holds(handle) || strand.isInSnapshot()) {
         node.release(strand, handle);
       } else {
@@ -73,8 +88,11 @@ public final class Monitors {
     Node node = Shared.node();
     StandIn standIn = new StandIn(node, node.strand(), handle);
     if (isOfValue(handle)) {
-      if (!standIn.strand().holds(handle)) {
+      if (!isInside(handle)) {
         InheritedMonitor.wakeAll(object); // Also waits for those that entered before it was stored.
+        if (standIn.strand().isInSnapshot()) {
+          return standIn.openByProxy();
+        }
       }
     } else if (node.hotLocks().isSought(handle) && standIn.strand().body() == null) {
       HotLockAdvice.give(node, object);

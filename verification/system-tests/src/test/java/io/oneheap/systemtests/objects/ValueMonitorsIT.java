@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,59 @@ class ValueMonitorsIT extends TwoNodes {
   void norAreTheyInAValueWithNoNumber() {
     for (String kind : List.of("string", "small box", "large box", "date", "constant")) {
       assertThat(meetingsUnder(kind)).as(kind).isZero();
+    }
+  }
+
+  @Test
+  void aSnapshotStillTakesTheMonitor() {
+    alice.run(
+        heap -> {
+          UUID id = heap.root("counted", () -> new AtomicReference<>(UUID.randomUUID())).get();
+          int[] count = {0};
+          List<FutureTask<Integer>> threads =
+              List.of(
+                  MonitorsIT.inThread(() -> heap.snapshot(() -> countUnder(id, count))),
+                  MonitorsIT.inThread(() -> heap.snapshot(() -> countUnder(id, count))),
+                  MonitorsIT.inThread(() -> countUnder(id, count)));
+          synchronized (id) {
+            heap.snapshot(() -> countUnder(id, count));
+          }
+          for (FutureTask<Integer> thread : threads) {
+            thread.get(LIMIT.toSeconds(), TimeUnit.SECONDS);
+          }
+          assertThat(count[0]).isEqualTo(4 * ENTRIES);
+        });
+  }
+
+  private static int countUnder(UUID id, int[] count) {
+    for (int entry = 0; entry < ENTRIES; entry++) {
+      synchronized (id) {
+        int before = count[0];
+        LockSupport.parkNanos(1_000_000);
+        synchronized (id) {
+          count[0] = before + 1;
+        }
+      }
+    }
+    return ENTRIES;
+  }
+
+  @Test
+  void aThreadSafeWriteUnderAStoredStringIsNotRefused() {
+    List<Pending<Void>> runs =
+        Stream.of(alice, bob).map(node -> node.start(ValueMonitorsIT::addUnderName)).toList();
+    runs.forEach(Pending::get);
+    alice.run(
+        heap -> assertThat(heap.root("hits", AtomicInteger::new).get()).isEqualTo(2 * ENTRIES));
+  }
+
+  private static void addUnderName(Heap heap) {
+    String name = heap.root("name", () -> new AtomicReference<>("" + UUID.randomUUID())).get();
+    AtomicInteger hits = heap.root("hits", AtomicInteger::new);
+    for (int entry = 0; entry < ENTRIES; entry++) {
+      synchronized (name) {
+        hits.incrementAndGet();
+      }
     }
   }
 
