@@ -98,6 +98,7 @@ sealed interface InitialValue {
               && (Shared.handleOf(sample) != null || StaticConstants.travelsByName(sample));
       return isOne ? new Constant(sample) : varying;
     } else if (Shared.isSlotValue(sample) || StaticConstants.canBeCommon(sample)) {
+      Shared.countAsStored(sample);
       return new Constant(sample);
     }
     return constructors.use(field)

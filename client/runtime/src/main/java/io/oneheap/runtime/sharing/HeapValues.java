@@ -62,7 +62,7 @@ final class HeapValues {
   }
 
   /** Marks a time, which then needs no entry in the table. */
-  private static boolean markIfTime(Object value) {
+  static boolean markIfTime(Object value) {
     boolean isTime = HeapBoxes.isTime(value) && !ConstantValues.contain(value);
     if (isTime) {
       HeapBoxes.meet(value);

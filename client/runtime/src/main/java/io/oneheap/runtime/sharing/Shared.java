@@ -138,6 +138,13 @@ public final class Shared {
     return true;
   }
 
+  /** Has a string, a box or a time count as one with the equal ones that come from the heap. */
+  public static void countAsStored(@Nullable Object value) {
+    if (value != null && !storesAsItIs(value)) {
+      HeapValues.markIfTime(value);
+    }
+  }
+
   /** Returns the slot value for a shared object. A tool can give its handle to another instance. */
   static Object referenceTo(@Nullable Object object, Handle handle) {
     Object instance = handle.instance();

@@ -62,6 +62,24 @@ class AddedFieldsIT extends MoreFields {
   }
 
   @Test
+  void aNewStringBoxOrTimeIsOneObjectOnAllNodes() throws Exception {
+    release(
+        "Titled",
+        """
+        {
+          final Object unset = new String("unset"), none = 70_000L;
+          final Object never = java.time.LocalDate.of(1, 1, 1);
+          Object title, size, due;
+          public synchronized void clear() { title = unset; size = none; due = never; }
+          public String toString() { return "" + List.of(title == unset, size == none, due == never); }
+        }
+        """);
+    Root<Box> old = madeBy(alice);
+    old.on(bob, box -> call(box, "clear"));
+    assertShows(old, carol, "[true, true, true]");
+  }
+
+  @Test
   void theNewVersionMayComeFirst() throws Exception {
     release(
         "Early",
