@@ -22,7 +22,7 @@ import javax.net.ssl.SSLException;
 
 /**
  * An operator's connection to one server. Calls block. Questions must all end within the time limit
- * that it was opened with.
+ * that it was opened with, counted from when it is open. Each wait before then has that limit too.
  */
 public final class OperatorLink implements Closeable {
   /** The time for each order's answer. */
@@ -45,6 +45,8 @@ public final class OperatorLink implements Closeable {
     OperatorLink link = new OperatorLink(server, security, timeout);
     try {
       link.send(Greeting.OPERATOR.frame());
+      // A JVM's first handshake can take it seconds, which are not the server's.
+      link.deadlineNanos = System.nanoTime() + timeout.toNanos();
       return link;
     } catch (IOException e) {
       link.close();

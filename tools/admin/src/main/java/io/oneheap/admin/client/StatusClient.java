@@ -15,7 +15,7 @@ public final class StatusClient {
    * Returns the server's status.
    *
    * @throws IOException if the server is down, is no OneHeap server, or takes longer than {@code
-   *     timeout} in all
+   *     timeout}
    */
   public static ServerStatus ask(Address server, Security security, Duration timeout)
       throws IOException {
