@@ -56,7 +56,9 @@ def main() -> int:
         print(f"\n==== {job.name}, from {log_of(job).relative_to(ROOT)}", *failure_of(job), sep="\n")
     print(f"\n{len(results) - len(failed)} of {len(results)} jobs passed in {time.monotonic() - began:.0f} s.")
     for job in failed:
-        print("FAILED", job.name)
+        lines = failure_of(job)
+        gist = lines[:4] if lines and lines[0].endswith(":: FAILED") else lines[-4:]
+        print(f"FAILED {job.name}", *(line.strip()[:200] for line in gist), sep="\n  ")
     return 1 if failed else 0
 
 

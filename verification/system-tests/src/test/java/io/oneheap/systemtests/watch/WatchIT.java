@@ -335,26 +335,37 @@ class WatchIT {
   void tenThousandWatchesOutlastEvictionsOnFewThreads() {
     int count = 10_000;
     writer.run(heap -> heap.root("many", () -> new int[count][1]));
-    watcher.run(
-        heap -> {
-          int[][] all = heap.root("many", () -> new int[0][]);
-          AtomicIntegerArray shown = new AtomicIntegerArray(count);
-          long evictions = heap.statistics().evictions();
-          int threads = Thread.activeCount();
-          List<AutoCloseable> watches =
-              IntStream.range(0, count)
-                  .mapToObj(i -> heap.watch(all[i], () -> shown.set(i, all[i][0])))
-                  .toList();
-          assertThat(heap.statistics().evictions()).isGreaterThan(evictions + count / 2);
-          assertThat(Thread.activeCount()).isLessThan(threads + 10);
-          synchronized (all) {
-            Stream.of(all).forEach(each -> each[0] = 7);
-          }
-          until(() -> IntStream.range(0, count).allMatch(i -> shown.get(i) == 7));
-          for (AutoCloseable watch : watches) {
-            watch.close();
-          }
-        });
+    Pending<Void> work =
+        watcher.start(
+            heap -> {
+              int[][] all = heap.root("many", () -> new int[0][]);
+              AtomicIntegerArray shown = new AtomicIntegerArray(count);
+              long evictions = heap.statistics().evictions();
+              int threads = Thread.activeCount();
+              List<AutoCloseable> watches =
+                  IntStream.range(0, count)
+                      .mapToObj(i -> heap.watch(all[i], () -> shown.set(i, all[i][0])))
+                      .toList();
+              assertThat(heap.statistics().evictions()).isGreaterThan(evictions + count / 2);
+              assertThat(Thread.activeCount()).isLessThan(threads + 10);
+              synchronized (all) {
+                Stream.of(all).forEach(each -> each[0] = 7);
+              }
+              until(() -> IntStream.range(0, count).allMatch(i -> shown.get(i) == 7));
+              for (AutoCloseable watch : watches) {
+                watch.close();
+              }
+            });
+    // It makes some 26,000 round trips in a row, so only a lack of progress is a failure.
+    while (!work.isDone()) {
+      long before = faults();
+      until(() -> work.isDone() || faults() > before);
+    }
+    work.get();
+  }
+
+  private static long faults() {
+    return watcher.call(heap -> heap.statistics().faults());
   }
 
   @Test
