@@ -144,7 +144,9 @@ public final class SynchronizingWeaver {
           call,
           takesObject ? 1 : 0,
           writes ? hookForWrite(call.name) : null,
-          reads && !(writes && (next == POP || next == POP2)) ? hook("read") : null);
+          reads && !(writes && (next == POP || next == POP2 || next == RETURN))
+              ? hook("read")
+              : null);
     } else if (PauseWeaver.polls(call, hierarchy)) {
       SignalWeaver.hookAround(method, call, 0, null, hook("read"));
     }
