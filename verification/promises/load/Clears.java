@@ -27,7 +27,12 @@ final class Clears {
         600,
         () -> {
           long start = now(), next = version.incrementAndGet();
-          cache.clear();
+          Section.around(
+              () -> {
+                Section.signals(); // A clear saves batch by batch, and those are not recorded.
+                cache.clear();
+                return null;
+              });
           log("cleared", next, start, now());
         });
   }

@@ -28,6 +28,10 @@ public final class Failures {
           + " dropped."
           + LOOK;
 
+  private static final String PART_OF_CALL =
+      " This call had already saved its changes to some entries. Those stay saved, and any later"
+          + " ones are dropped. Look at the collection before repeating the call.";
+
   private static final String TASK_GOES_ON =
       " A task that the thread handed over under its outermost lock has not finished, or it"
           + " has queued an item or signalled a thread there. That work may still save changes."
@@ -94,12 +98,22 @@ public final class Failures {
    * repeated it would do that part twice, so the exception's class must say so.
    */
   public static HeapException in(Section section, HeapException failure) {
-    if (failure instanceof LaterBatchRefusedException || !section.maySave()) {
+    return section.maySave()
+        ? partlySaved(failure, section.hasSaved ? PARTLY_SAVED : TASK_GOES_ON)
+        : failure;
+  }
+
+  /** Does {@link #in} for a call on many entries, which has saved some. */
+  public static HeapException afterPartOfCall(HeapException failure) {
+    return partlySaved(failure, PART_OF_CALL);
+  }
+
+  private static HeapException partlySaved(HeapException failure, String what) {
+    if (failure instanceof LaterBatchRefusedException) {
       return failure;
     }
     String message =
-        String.valueOf(failure.getMessage()).replace(DROPPED, "").replace(REPEAT, "")
-            + (section.hasSaved ? PARTLY_SAVED : TASK_GOES_ON);
+        String.valueOf(failure.getMessage()).replace(DROPPED, "").replace(REPEAT, "") + what;
     HeapException told;
     if (failure instanceof LeaseExpiredException || failure instanceof HeapUnavailableException) {
       told = new PartlySavedException(message);

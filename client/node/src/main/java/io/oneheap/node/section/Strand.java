@@ -38,6 +38,7 @@ public final class Strand {
   private final Writes writes = new Writes();
   private final ReadView readView;
   private final Memberships memberships;
+  private int saves;
 
   /** The unsaved batches that the strand is ordered after. */
   public Dependencies dependencies = Dependencies.NONE;
@@ -179,8 +180,14 @@ public final class Strand {
     }
   }
 
+  /** Returns a count that each of this strand's saves changes. */
+  public int saves() {
+    return saves;
+  }
+
   /** Notes a save. Repeating a section that has handed this work over would repeat it too. */
   public void noteSaved() {
+    saves++;
     section.hasSaved |= holds.count() > 0;
     warnParents();
   }

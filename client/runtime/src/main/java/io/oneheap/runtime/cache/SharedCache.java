@@ -10,6 +10,7 @@ import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.buckets.BucketMap;
 import io.oneheap.runtime.collections.buckets.CacheRules;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.sharing.BlindFunctions;
@@ -293,6 +294,11 @@ final class SharedCache<K, V> extends AbstractMap<K, V>
   @Override
   public void clear() {
     entries.clear();
+  }
+
+  @Override
+  public void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
+    ManySaves.run(() -> ConcurrentMap.super.replaceAll(function));
   }
 
   /** Looks at every entry, since some may have expired. */

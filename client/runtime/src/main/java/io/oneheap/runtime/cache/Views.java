@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
+import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.stored.Cached;
@@ -175,6 +176,21 @@ final class Views<K, V> {
     }
 
     @Override
+    public boolean removeIf(Predicate<? super E> filter) {
+      return ManySaves.call(() -> super.removeIf(filter));
+    }
+
+    @Override
+    public boolean removeAll(Collection<?> unwanted) {
+      return ManySaves.call(() -> super.removeAll(unwanted));
+    }
+
+    @Override
+    public boolean retainAll(Collection<?> wanted) {
+      return ManySaves.call(() -> super.retainAll(wanted));
+    }
+
+    @Override
     public Spliterator<E> spliterator() {
       int traits = this instanceof Set ? TRAITS | Spliterator.DISTINCT : TRAITS;
       return LateSpliterators.of(
@@ -189,14 +205,9 @@ final class Views<K, V> {
 
     @Override
     public boolean removeAll(Collection<?> unwanted) {
-      if (unwanted.size() >= size()) {
-        return super.removeAll(unwanted);
-      }
-      boolean changed = false;
-      for (Object each : unwanted) {
-        changed |= remove(each);
-      }
-      return changed;
+      return unwanted.size() >= size()
+          ? super.removeAll(unwanted)
+          : ManySaves.removeEach(this, unwanted);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.MapViews;
 import io.oneheap.runtime.collections.maps.SharedMap;
@@ -448,7 +449,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   @Override
   public boolean putPairs(@Nullable Object[] pairs) {
-    return bulk.putPairs(pairs);
+    return ManySaves.call(() -> bulk.putPairs(pairs));
   }
 
   @Override
@@ -459,12 +460,17 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public void clear() {
     clears.overtakeLoads(writer());
-    bulk.clear();
+    ManySaves.run(bulk::clear);
+  }
+
+  @Override
+  public void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
+    ManySaves.run(() -> ConcurrentMap.super.replaceAll(function));
   }
 
   @Override
   public boolean removeWhere(Predicate<Cursor<K, V>> unwanted, boolean byValue) {
-    return bulk.removeWhere(unwanted, byValue);
+    return ManySaves.call(() -> bulk.removeWhere(unwanted, byValue));
   }
 
   /** Removes whichever entries have this lock. */

@@ -4,20 +4,18 @@ import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.sharing.Places;
 import java.io.Serializable;
-import java.util.AbstractSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
-import java.util.Spliterator;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /** A concurrent sorted set, or such a map's keys, which cannot be added to. */
 @SuppressWarnings("serial") // No field is ever written.
-public final class LockingSortedKeys<E> extends AbstractSet<E>
+public final class LockingSortedKeys<E> extends SkipListView.Distinct<E>
     implements NavigableSet<E>, Backing, Serializable {
   private final LockingSortedMap<E, Boolean> map;
   private final boolean addable;
@@ -52,8 +50,8 @@ public final class LockingSortedKeys<E> extends AbstractSet<E>
   }
 
   @Override
-  public boolean contains(Object element) {
-    return map.containsKey(element);
+  public boolean contains(@Nullable Object element) {
+    return map.containsKey(Objects.requireNonNull(element));
   }
 
   @Override
@@ -64,31 +62,22 @@ public final class LockingSortedKeys<E> extends AbstractSet<E>
   /** As in the JDK, a set goes by its own order whatever the sizes, and a map's keys do not. */
   @Override
   public boolean removeAll(Collection<?> unwanted) {
-    if (!addable) {
-      return super.removeAll(unwanted);
-    }
-    boolean changed = false;
-    for (Object element : unwanted) {
-      changed |= remove(element);
-    }
-    return changed;
-  }
-
-  /** Either set may have an order that differs from {@code equals}, so each is asked. */
-  @Override
-  public boolean equals(@Nullable Object other) {
-    try {
-      return other == this
-          || isBackingOf(other)
-          || (other instanceof Set<?> set && containsAll(set) && set.containsAll(this));
-    } catch (ClassCastException | NullPointerException cannotBeHere) {
-      return false;
-    }
+    return addable ? removeEach(unwanted) : super.removeAll(unwanted);
   }
 
   @Override
-  public int hashCode() {
-    return stream().mapToInt(Object::hashCode).sum();
+  boolean removeEach(Collection<?> unwanted) {
+    return map.removeEach(this, unwanted);
+  }
+
+  @Override
+  public boolean addAll(Collection<? extends E> elements) {
+    return addable ? map.putPairs(SharedSet.pairs(elements)) : super.addAll(elements);
+  }
+
+  @Override
+  SkipListView<E> forOneCall() {
+    return new LockingSortedKeys<>(map.forOneCall(), addable);
   }
 
   @Override
@@ -99,11 +88,6 @@ public final class LockingSortedKeys<E> extends AbstractSet<E>
   @Override
   public Iterator<E> descendingIterator() {
     return descendingSet().iterator();
-  }
-
-  @Override
-  public Spliterator<E> spliterator() {
-    return LockingSortedMap.split(iterator(), Spliterator.DISTINCT);
   }
 
   @Override

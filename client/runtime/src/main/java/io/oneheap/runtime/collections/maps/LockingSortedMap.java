@@ -2,30 +2,33 @@ package io.oneheap.runtime.collections.maps;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.node.object.Slots;
+import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
-import io.oneheap.runtime.collections.contents.SharedSpliterator;
+import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.sharing.Places;
 import java.io.Serializable;
-import java.util.AbstractCollection;
 import java.util.AbstractMap;
-import java.util.AbstractSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +41,30 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     implements ConcurrentNavigableMap<K, V>, Backing, Serializable {
   private final SortedSlotMap<K, V> range;
 
+  private final Supplier<Slots> versions;
+
   public LockingSortedMap(Contents contents) {
     this(new SortedSlotMap<>(contents));
   }
 
   private LockingSortedMap(SortedSlotMap<K, V> range) {
+    this(range, range.contents()::readGuarded);
+  }
+
+  private LockingSortedMap(SortedSlotMap<K, V> range, Supplier<Slots> versions) {
     this.range = range;
+    this.versions = versions;
+  }
+
+  /** Returns this map for a call that reads it many times. See {@link CallVersion}. */
+  LockingSortedMap<K, V> forOneCall() {
+    return versions instanceof CallVersion
+        ? this
+        : new LockingSortedMap<>(range, new CallVersion(contents()));
+  }
+
+  Slots version() {
+    return versions.get();
   }
 
   @Override
@@ -52,7 +73,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   }
 
   private SortedSlotMap<K, V> now() {
-    return range.at(contents().readGuarded());
+    return range.at(version());
   }
 
   private <T extends @Nullable Object> T change(Supplier<T> call) {
@@ -86,11 +107,20 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public void putAll(Map<? extends K, ? extends V> added) {
-    @Nullable Object[] pairs = SharedMap.pairs(added);
+    putPairs(SharedMap.pairs(added));
+  }
+
+  boolean putPairs(@Nullable Object[] pairs) {
     for (Object each : pairs) {
       requireNonNull(each);
     }
-    change(() -> range.putPairs(pairs));
+    return change(() -> range.putPairs(pairs));
+  }
+
+  /** Removes elements of one of this map's views, in one batch. */
+  boolean removeEach(Set<?> view, Collection<?> unwanted) {
+    List<?> all = new ArrayList<>(unwanted);
+    return all.stream().anyMatch(view::contains) && change(() -> ManySaves.removeEach(view, all));
   }
 
   @Override
@@ -127,9 +157,9 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return BlindFunctions.<@Nullable V>call(
         contents().handle(),
         key,
-        function,
+        requireNonNull(function),
         BlindFunctions.SECOND,
-        () -> ConcurrentNavigableMap.super.compute(key, function));
+        () -> update(key, old -> function.apply(key, old)));
   }
 
   @Override
@@ -138,19 +168,86 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return BlindFunctions.<@Nullable V>call(
         contents().handle(),
         key,
-        function,
+        requireNonNull(function),
         BlindFunctions.SECOND,
-        () -> ConcurrentNavigableMap.super.computeIfPresent(key, function));
+        () -> update(key, old -> old == null ? null : function.apply(key, old)));
   }
 
   @Override
   public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
+    requireNonNull(value);
     return BlindFunctions.<@Nullable V>call(
         contents().handle(),
         key,
-        function,
+        requireNonNull(function),
         BlindFunctions.FIRST,
-        () -> ConcurrentNavigableMap.super.merge(key, value, function));
+        () -> update(key, old -> old == null ? value : function.apply(old, value)));
+  }
+
+  @Override
+  public void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
+    requireNonNull(function);
+    ManySaves.run(
+        () -> {
+          for (K key : keySet()) {
+            update(key, old -> old == null ? null : requireNonNull(function.apply(key, old)));
+          }
+        });
+  }
+
+  /** Repeats until the very value that the function was given is still there, not an equal one. */
+  private @Nullable V update(K key, UnaryOperator<@Nullable V> function) {
+    while (true) {
+      SortedSlotMap<K, V> seen = now();
+      V old = seen.get(requireNonNull(key));
+      Object stored = seen.storedValue(key);
+      V next = function.apply(old);
+      if ((old == null && next == null) || change(() -> swap(key, stored, next))) {
+        return next;
+      }
+    }
+  }
+
+  private boolean swap(K key, @Nullable Object expected, @Nullable V next) {
+    if (!Objects.equals(range.storedValue(key), expected)) {
+      return false;
+    } else if (next == null) {
+      range.removeKey(key);
+    } else {
+      range.put(key, next);
+    }
+    return true;
+  }
+
+  @Override
+  public void forEach(BiConsumer<? super K, ? super V> action) {
+    requireNonNull(action);
+    entrySet().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other == this
+        || isBackingOf(other)
+        || CallMoments.call(() -> forOneCall().hasEntriesOf(other));
+  }
+
+  private boolean hasEntriesOf(@Nullable Object other) {
+    return super.equals(other);
+  }
+
+  @Override
+  public int hashCode() {
+    return entrySet().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return CallMoments.call(() -> forOneCall().text());
+  }
+
+  private String text() {
+    return super.toString();
   }
 
   @Override
@@ -301,8 +398,8 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   }
 
   @Override
-  public Collection<V> values() {
-    return new AbstractCollection<>() {
+  public SkipListView<V> values() {
+    return new SkipListView<>() {
       @Override
       public int size() {
         return LockingSortedMap.this.size();
@@ -314,8 +411,8 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
       }
 
       @Override
-      public Spliterator<V> spliterator() {
-        return split(iterator(), 0);
+      SkipListView<V> forOneCall() {
+        return LockingSortedMap.this.forOneCall().values();
       }
 
       @Override
@@ -327,8 +424,8 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   }
 
   @Override
-  public Set<Entry<K, V>> entrySet() {
-    return new AbstractSet<>() {
+  public SkipListView.Distinct<Entry<K, V>> entrySet() {
+    return new SkipListView.Distinct<>() {
       @Override
       public int size() {
         return LockingSortedMap.this.size();
@@ -340,8 +437,13 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
       }
 
       @Override
-      public Spliterator<Entry<K, V>> spliterator() {
-        return split(iterator(), Spliterator.DISTINCT);
+      SkipListView<Entry<K, V>> forOneCall() {
+        return LockingSortedMap.this.forOneCall().entrySet();
+      }
+
+      @Override
+      boolean removeEach(Collection<?> unwanted) {
+        return LockingSortedMap.this.removeEach(this, unwanted);
       }
 
       @Override
@@ -361,18 +463,16 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
       @Override
       public boolean removeIf(Predicate<? super Entry<K, V>> filter) {
         requireNonNull(filter);
-        boolean removed = false;
-        for (Entry<K, V> entry : this) {
-          removed |= filter.test(entry) && remove(entry);
-        }
-        return removed;
+        return ManySaves.call(
+            () -> {
+              boolean removed = false;
+              for (Entry<K, V> entry : this) {
+                removed |= filter.test(entry) && remove(entry);
+              }
+              return removed;
+            });
       }
     };
-  }
-
-  static <T> Spliterator<T> split(Iterator<T> walk, int more) {
-    int always = Spliterator.ORDERED | Spliterator.NONNULL | Spliterator.CONCURRENT;
-    return new SharedSpliterator<>(Spliterators.spliteratorUnknownSize(walk, always | more));
   }
 
   <T> Iterator<T> walk(Function<Entry<K, V>, T> part) {

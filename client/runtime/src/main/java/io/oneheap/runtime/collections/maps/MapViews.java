@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections.maps;
 
 import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
 import io.oneheap.runtime.sharing.Places;
@@ -156,14 +157,9 @@ public final class MapViews {
 
     @Override
     public boolean removeAll(Collection<?> unwanted) {
-      if (unwanted.size() >= size()) {
-        return super.removeAll(unwanted);
-      }
-      boolean changed = false;
-      for (Object element : unwanted) {
-        changed |= remove(element);
-      }
-      return changed;
+      return unwanted.size() >= size()
+          ? super.removeAll(unwanted)
+          : ManySaves.removeEach(this, unwanted);
     }
 
     @Override

@@ -38,7 +38,7 @@ final class SkipListWalk<K, V, T> implements Iterator<T> {
     this.map = map;
     this.range = range;
     this.part = part;
-    first = range.contents.readGuarded();
+    first = map.version();
     ahead = range.first(first);
     next = take(first, ahead);
   }
@@ -60,7 +60,7 @@ final class SkipListWalk<K, V, T> implements Iterator<T> {
   }
 
   private Map.@Nullable Entry<K, V> after(K key) {
-    Slots latest = range.contents.readGuarded();
+    Slots latest = map.version();
     int known = ABSENT;
     while (ahead != ABSENT && (known = range.follow(first, ahead, latest)) == ABSENT) {
       ahead = range.after(first, ahead);

@@ -141,6 +141,13 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     return entry < 0 ? absent : contents.get(version, entry + VALUE);
   }
 
+  /** Returns what the slot of a key's value holds, or null. */
+  final @Nullable Object storedValue(Object key) {
+    Slots version = readAt(key);
+    int entry = look(version, key);
+    return entry < 0 ? null : contents.stored(version, entry + VALUE);
+  }
+
   private Slots readAt(@Nullable Object key) {
     return contents.read(
         version -> {
