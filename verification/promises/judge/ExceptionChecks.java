@@ -53,7 +53,10 @@ final class ExceptionChecks {
         threw);
     if (timedOut && !threw.toString().matches(".*(moment|snapshot had to).*")) {
       // A timed call throws after 3 s of silence, which begins a little before the fault.
-      long least = threw.toString().contains("this call's time limit") ? 2 * SECOND : TIMEOUT;
+      long least =
+          threw.toString().matches(".*this call's time limit.*\\(timed\\).*")
+              ? 2 * SECOND
+              : TIMEOUT;
       verdicts.that(
           "timeout",
           causes.stream().anyMatch(w -> end - w.from() >= least),

@@ -96,15 +96,22 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
   /** A rendering that has started again is judged from then, but only if a fault explains that. */
   private long lastStart(Line rendering) {
     long first = rendering.number(2), last = rendering.number(5);
-    boolean again = last > first && hasFault(first, last);
+    boolean again = last > first && hasFault(rendering.node(), first, last);
     verdicts.reach("renderings that started again in a fault", again);
     return again ? last : first;
   }
 
-  private boolean hasFault(long from, long to) {
+  /** A fault of another node alone counts only if the rendering has waited a lease for that one. */
+  private boolean hasFault(long node, long from, long to) {
     return Window.plain(record, "fault", 2).stream()
-            .anyMatch(fault -> !fault.line().word(1).equals("none") && fault.overlap(from, to) >= 0)
-        || Window.away(record).stream().anyMatch(away -> away.overlap(from, to) >= 0);
+            .filter(fault -> !fault.line().word(1).equals("none") && fault.overlap(from, to) >= 0)
+            .anyMatch(
+                fault ->
+                    !fault.line().word(1).matches(".*-node(?!s|-and).*")
+                        || fault.line().number(8) % 10 == node % 10
+                        || to - from >= LEASE)
+        || Window.away(record).stream()
+            .anyMatch(away -> away.concerns(node, Window.ALL) && away.overlap(from, to) >= 0);
   }
 
   /** Compares the writes that a cut lacks with those that it has. */

@@ -42,7 +42,7 @@ final class Containers {
           80,
           () -> {
             long id = begin("offer", name);
-            if (queue.offer(new Parcel(id, 2), 300, MILLISECONDS)) {
+            if (Journal.timed(() -> queue.offer(new Parcel(id, 2), 300, MILLISECONDS))) {
               ok(id, 0);
             } else {
               failed(id, "full");
@@ -133,7 +133,7 @@ final class Containers {
 
   private static void take(String name, BlockingQueue<Parcel> queue) throws InterruptedException {
     long id = begin("take", name);
-    Parcel parcel = queue.poll(300, MILLISECONDS);
+    Parcel parcel = Journal.timed(() -> queue.poll(300, MILLISECONDS));
     if (parcel == null) {
       failed(id, "empty");
       return;

@@ -40,7 +40,7 @@ final class FairTurns {
   /** A permit is never given back, since one that a dead node holds would be lost. */
   private static void acquire() throws InterruptedException {
     long id = begin("subtract", PERMITS);
-    if (World.<Semaphore>thing(PERMITS).tryAcquire(15, TimeUnit.SECONDS)) {
+    if (Journal.timed(() -> World.<Semaphore>thing(PERMITS).tryAcquire(15, TimeUnit.SECONDS))) {
       ok(id, 0);
     } else {
       failed(id, "none");

@@ -14,6 +14,8 @@ final class Journal {
   private static FileOutputStream out;
   private static final AtomicLong ids = new AtomicLong();
 
+  private static final ThreadLocal<Boolean> timedCallThrew = ThreadLocal.withInitial(() -> false);
+
   /** The thread's latest call, until it has an outcome. */
   private static final ThreadLocal<long[]> open = ThreadLocal.withInitial(() -> new long[1]);
 
@@ -90,8 +92,19 @@ final class Journal {
     caught(e, start, loop, id);
   }
 
+  /** Makes a call with a time limit of its own, which may fail sooner than others. */
+  static <T, E extends Exception> T timed(Section.Body<T, E> call) throws E {
+    timedCallThrew.set(true);
+    T result = call.run();
+    timedCallThrew.remove();
+    return result;
+  }
+
   static void caught(Throwable e, long start, String loop, long id) {
-    String message = String.valueOf(e.getMessage()).replaceAll("\\s+", " ");
+    String message =
+        String.valueOf(e.getMessage()).replaceAll("\\s+", " ")
+            + (timedCallThrew.get() ? " (timed)" : "");
+    timedCallThrew.remove();
     log("threw", Section.reason(e).getClass().getSimpleName(), start, now(), loop, id, message);
     Section.caught(e, id);
     if (!(e instanceof LeaseExpiredException || loop.startsWith("wrong"))) {

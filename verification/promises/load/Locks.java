@@ -111,7 +111,7 @@ final class Locks {
 
   private static void tryOnce(String name, Lock write) {
     long start = now();
-    boolean got = write.tryLock();
+    boolean got = Journal.timed(write::tryLock);
     if (got) {
       write.unlock();
     }

@@ -31,7 +31,7 @@ final class Polls {
             elsewhere.count++;
             sleep(700); // Most outages begin here.
             long id = begin("draw", name);
-            if (queue.poll(50, TimeUnit.MILLISECONDS) != null) {
+            if (Journal.timed(() -> queue.poll(50, TimeUnit.MILLISECONDS)) != null) {
               ok(id, 0);
             } else {
               failed(id, "empty");

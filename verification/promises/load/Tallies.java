@@ -44,7 +44,7 @@ final class Tallies {
       log("count", name, count, start, now());
     } else if (name.equals("permits") && random(5) < 3) {
       long id = begin("subtract", name);
-      if (counters.permits.tryAcquire(5, TimeUnit.MILLISECONDS)) {
+      if (Journal.timed(() -> counters.permits.tryAcquire(5, TimeUnit.MILLISECONDS))) {
         ok(id, 0);
       } else {
         failed(id, "none");

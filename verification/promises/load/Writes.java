@@ -92,7 +92,8 @@ final class Writes {
       }
     }
     try {
-      if (!(random(3) == 0 && (lock.tryLock() || lock.tryLock(1, TimeUnit.MILLISECONDS)))) {
+      if (!(random(3) == 0
+          && Journal.timed(() -> lock.tryLock() || lock.tryLock(1, TimeUnit.MILLISECONDS)))) {
         lock.lock();
       }
     } catch (InterruptedException e) {

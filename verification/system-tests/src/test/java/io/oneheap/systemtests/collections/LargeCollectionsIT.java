@@ -92,10 +92,16 @@ class LargeCollectionsIT {
           Runnable uses =
               () -> {
                 for (int at = 1_000; at < LINES; at += 1_000) {
+                  NodeStatistics before = heap.statistics();
                   synchronized (lines) {
                     lines.add(at, lines.remove(at));
                   }
                   assertThat(lines.get(at).pence).isEqualTo(at);
+                  // One fault is the line's. With no other, any further bytes are the collector's.
+                  if (heap.statistics().faults() > before.faults() + 1) {
+                    assertThat(heap.statistics().bytesReceived() - before.bytesReceived())
+                        .isLessThan(LINES);
+                  }
                 }
               };
           assertThat(growth(heap, NodeStatistics::faults, uses)).isLessThan(LINES / 1_000 + 5);

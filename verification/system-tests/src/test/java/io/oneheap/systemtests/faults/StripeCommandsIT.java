@@ -70,14 +70,20 @@ class StripeCommandsIT {
     old.stop();
     output("stripes", "readdress", from, to);
     serve(first.replace(from, to), 0, old.index(), "moved");
+    Program moved = started.get(started.size() - 1);
     assertThat(
             Await.within(PATIENCE, () -> begin("switchover", "--to", to).finish().exitCode() == 0))
         .isTrue();
+    assertThat(moved.printed()).contains(to + " is active in view");
 
     assertThat(output("stripes", "remove", "--stripe", "1")).contains("Stripe 1 is removed.");
     assertThat(output("stripes", "remove", "--stripe", "1")).contains("removed already");
     assertThat(refusal(add)).contains("is or was part of a heap");
-    assertThat(output("status")).containsPattern(to + " +active").doesNotContain(from, "Stripe 1");
+    String status = output("status");
+    // On starved cores a new JVM is much slower than the warm ones, and then it must hand over.
+    String role =
+        moved.printed().contains("gave up the role of active") ? "(active|mirror)" : "active";
+    assertThat(status).containsPattern(to + " +" + role).doesNotContain(from, "Stripe 1");
 
     node.run(heap -> Cue.give("stop"));
     work.get();

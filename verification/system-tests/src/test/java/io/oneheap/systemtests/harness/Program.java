@@ -86,6 +86,11 @@ public final class Program implements AutoCloseable {
     assertThat(read(out)).as("output, with errors:%n%s", read(err)).contains(text);
   }
 
+  /** Returns all that the program has printed so far. */
+  public String printed() {
+    return read(out) + read(err);
+  }
+
   /** Waits until the program ends. */
   public Outcome finish() {
     boolean ended = Await.within(LIMIT, () -> !process.isAlive());
