@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class GatheredStripes {
   private final RecoveryNote note;
   private final long heap;
-  private final Map<Path, Long> editions = new HashMap<>();
+  private final Map<Path, StripeList> lastLists = new HashMap<>();
   private @Nullable StripeList newest;
 
   /** {@code heap} is the id that any of the directories gives the heap. */
@@ -44,19 +44,33 @@ final class GatheredStripes {
                     + " stripe-N directory of each of the %d stripes in one data directory.")
                 .formatted(path, stripe, stripes));
       }
+      if (newest != null && hasMissedRemoval(path, newest)) {
+        throw new ClusterException(
+            "Nothing was changed: a stripe was removed while the server of %s was away, so it lacks what was moved from there. Use the directory of a server that saw the removal, or restore a backup."
+                .formatted(path));
+      }
       paths.add(path);
-    }
-    if (paths.stream().allMatch(path -> listMissedBy(path).isPresent())) {
-      throw new ClusterException(
-          "Nothing was changed: a stripe was removed while all of these servers were away, so none has what was moved from it. Use the directory of a server that saw the removal, or restore a backup.");
     }
     return paths;
   }
 
   /** Returns the newest list of stripes, if this survivor was away when that was made. */
   Optional<StripeList> listMissedBy(Path path) {
+    StripeList own = lastLists.get(path);
     return Optional.ofNullable(newest)
-        .filter(list -> list.edition() > editions.getOrDefault(path, 0L));
+        .filter(list -> own == null || list.edition() > own.edition());
+  }
+
+  /** Returns whether a survivor counts on a stripe that the list lacks. */
+  private boolean hasMissedRemoval(Path path, StripeList list) {
+    StripeList own = lastLists.get(path);
+    if (own == null) {
+      long founders = list.ids().stream().filter(id -> !StripeId.isAdded(id)).count();
+      return founders < StripeId.count(StripeDirectories.idIn(path));
+    }
+    return own.heap() == list.heap()
+        ? !list.ids().containsAll(own.ids())
+        : !list.recovered(heap).ids().containsAll(own.recovered(heap).ids());
   }
 
   private void readLists(Path path) throws IOException {
@@ -69,7 +83,7 @@ final class GatheredStripes {
     }
     long id = StripeDirectories.idIn(path);
     for (StripeList list : lists) {
-      editions.merge(path, list.edition(), Math::max);
+      lastLists.merge(path, list, (a, b) -> a.edition() > b.edition() ? a : b);
       // It may be from before an earlier recovery.
       boolean isOurs = isOurs(list.heap()) || isOurs(list.recovered(id).heap());
       if (isOurs && (newest == null || list.edition() > newest.edition())) {

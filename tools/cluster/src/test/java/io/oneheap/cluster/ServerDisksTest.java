@@ -4,17 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.StripeList;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.RecordReader;
 import io.oneheap.replication.disk.FileDirectory;
+import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.replication.storage.DirectoryContents;
+import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.replication.storage.Survivor;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.backup.LostTokens;
 import io.oneheap.stripe.commit.LostNumbers;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.locks.Tokens;
+import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,9 +29,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerDisksTest {
   @TempDir Path data;
@@ -59,6 +69,58 @@ class ServerDisksTest {
         .hasSize(1)
         .doesNotContain(before);
     assertThat(data.resolve("recovering")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSurvivorThatMissedARemovalIsRefused_thoughAnotherSawIt(boolean isReplaced)
+      throws IOException {
+    StripeList shorter = found(3).withoutLast();
+    save(1, isReplaced ? add(shorter) : shorter);
+    long before = StripeDirectories.idIn(data.resolve("stripe-0"));
+
+    assertThatThrownBy(() -> ServerDisks.restartFrom(data, LostTokens.UNKNOWN))
+        .hasMessageContainingAll("stripe-0", "removed", "restore a backup");
+    assertThat(StripeDirectories.idIn(data.resolve("stripe-0"))).isEqualTo(before);
+
+    save(0, shorter);
+    assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(isReplaced ? 3 : 2);
+  }
+
+  @Test
+  void aSurvivorThatMissedOnlyAnAdditionAndANewAddressIsRecovered_again() throws IOException {
+    StripeList longer = add(found(2));
+    save(0, longer);
+    ServerDisks.restartFrom(data, LostTokens.UNKNOWN);
+    StripeList renewed = longer.recovered(StripeDirectories.idIn(data.resolve("stripe-0")));
+    save(0, renewed.moving(serverOf(0), serverOf(9)));
+
+    assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(3);
+  }
+
+  private StripeList found(int stripes) {
+    var servers = IntStream.range(0, stripes).mapToObj(i -> List.of(serverOf(i))).toList();
+    return StripeList.founding(ServerDisks.init(data, stripes), new Topology(servers));
+  }
+
+  private StripeList add(StripeList list) {
+    Directories.delete(data.resolve("stripe-" + list.count()));
+    long id = StripeDirectories.idIn(ServerDisks.initAdded(data, list.count()));
+    return list.adding(id, List.of(serverOf(list.count())));
+  }
+
+  private static Address serverOf(int stripe) {
+    return new Address("127.0.0.1", 1 + stripe);
+  }
+
+  /** Puts a list in one stripe's log. */
+  private void save(int stripe, StripeList list) throws IOException {
+    Output record = new Output();
+    Records.stripes(record, list);
+    try (FileDirectory directory = FileDirectory.open(data.resolve("stripe-" + stripe))) {
+      DataDirectory.restartFromSurvivor(directory, 1); // Each restart must change the id.
+      DataDirectory.restartFromSurvivor(directory, list.id(stripe), record.toInput());
+    }
   }
 
   @Test
