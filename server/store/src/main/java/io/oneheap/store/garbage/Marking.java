@@ -13,6 +13,7 @@ import io.oneheap.store.memory.CellWalk;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.Region;
 import io.oneheap.store.memory.Slabs;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
@@ -30,6 +31,9 @@ public final class Marking {
 
   /** A body up to this size is read in one go, so no batch can change it meanwhile. */
   private static final int SHORT_BODY_BYTES = 2048;
+
+  /** One in this many is kept unseen. A long chain's longest piece is about ten times as long. */
+  private static final int CROSSINGS_PER_KEPT = 64;
 
   private static final long NO_MORE_ROOTS = Ids.of(Ids.WELL_KNOWN_SERIALS, 0);
 
@@ -144,8 +148,9 @@ public final class Marking {
   }
 
   /**
-   * Takes every object that refers to another stripe's as live, so that no chain need be followed
-   * to it. Buckets are left out, since most refer to a map elsewhere.
+   * Takes a sample of the objects that refer to another stripe's as live, so that a chain is
+   * followed from many places at once. Each marking has another sample, so garbage is seldom kept
+   * twice. Buckets are left out, since most refer to a map elsewhere.
    */
   public void keepCrossings(Elsewhere others) {
     crossings = new CellWalk(cells, cell -> keepIfCrossing(cell, others));
@@ -153,7 +158,12 @@ public final class Marking {
 
   private boolean keepIfCrossing(Cell cell, Elsewhere others) {
     long id = cell.id();
-    if (cell.mark() >= rootedMark || Ids.isBucket(id) || cell.isLeaf() || !cell.holdsValues()) {
+    boolean isInSample = HashCommon.murmurHash3(id + rootedMark) % CROSSINGS_PER_KEPT == 0;
+    if (!isInSample
+        || cell.mark() >= rootedMark
+        || Ids.isBucket(id)
+        || cell.isLeaf()
+        || !cell.holdsValues()) {
       return false;
     }
     scratch.clear();

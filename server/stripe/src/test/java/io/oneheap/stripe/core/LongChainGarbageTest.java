@@ -9,6 +9,8 @@ import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each object of a chain refers to the next, which lies on the other stripe. */
 class LongChainGarbageTest {
@@ -30,8 +32,10 @@ class LongChainGarbageTest {
     assertThat(objectsOn(0) + objectsOn(1)).isEqualTo(LINKS + 1);
   }
 
-  @Test
-  void garbageGoesThoughEachLinkTakesATick() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void garbageGoesThoughEachLinkTakesATick(boolean refersToOtherStripe) {
+    Object product = refersToOtherStripe ? new Ref(link(1)) : "none";
     TestNode node = heap.stripe(0).node();
     heap.holdLinks(true);
     saveChain(node);
@@ -39,7 +43,8 @@ class LongChainGarbageTest {
 
     for (int cart = 1; cart <= 4_000; cart++) {
       long id = link(2 * (LINKS + cart));
-      node.publish(edits().set(Edits.id(2), new Ref(id)).createWithId(id, "x".repeat(5_000)));
+      node.publish(
+          edits().set(Edits.id(2), new Ref(id)).createWithId(id, product, "x".repeat(5_000)));
       heap.letOneTripThrough();
       heap.tick(ServerCore.TICK_NANOS);
     }
