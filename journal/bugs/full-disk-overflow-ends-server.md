@@ -1,7 +1,8 @@
-# A server ends if its overflow file meets a full disk (open)
+# A server ended if its overflow file met a full disk (fixed)
 
 - **Found by:** an independent, model-run test of the core.
-- **Shows:** all objects of a nearly full store change during a snapshot, with 60 MB of disk left. One server ended, and then two, which stopped the stripe until they were restarted. Nothing was lost.
-- **Cause:** `DirectMemory` passes on its failure to map the file.
-- **Left to try:** give up the snapshot, which frees the old versions.
-- **Test:** none yet.
+- **Showed:** all objects of a nearly full store changed during a snapshot, with 60 MB of disk left. One server ended, and then two, which stopped the stripe until they were restarted. Nothing was lost.
+- **Cause:** `DirectMemory` passed on its failure to map the file, and would have repeated it for good.
+- **Fix:** a store that can get no slab gives up its snapshot, which frees the old versions. It does so whether an old version or a live object needs the slab. The file gives back what it could not use, and is tried afresh each time.
+- **Cost:** a backup fails then, as on any full disk. A server still ends if its live objects alone fit neither its memory nor its disk, which takes a `--capacity` far below its data.
+- **Test:** `SnapshotRoomTest`.

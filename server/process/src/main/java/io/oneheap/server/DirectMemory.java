@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +55,18 @@ public final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
       givenBytes += bytes;
       return ByteBuffer.allocateDirect(bytes);
     }
-    ByteBuffer slabs = (next == null ? prepare() : next).join();
+    ByteBuffer slabs = await(next == null || next.isCompletedExceptionally() ? prepare() : next);
     givenBytes += slabs.capacity();
     next = prepare();
     return slabs;
+  }
+
+  private static ByteBuffer await(CompletableFuture<ByteBuffer> buffer) {
+    try {
+      return buffer.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof UncheckedIOException noRoom ? noRoom : e;
+    }
   }
 
   private CompletableFuture<ByteBuffer> prepare() {
@@ -72,10 +81,15 @@ public final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
   private ByteBuffer map(int bytes) {
     try {
       long start = overflow.size();
-      while (overflow.size() < start + bytes) {
-        int left = (int) (start + bytes - overflow.size());
-        overflow.write(
-            ByteBuffer.allocate(Math.min(left, ObjectStore.SLAB_BYTES)), overflow.size());
+      try {
+        while (overflow.size() < start + bytes) {
+          int left = (int) (start + bytes - overflow.size());
+          overflow.write(
+              ByteBuffer.allocate(Math.min(left, ObjectStore.SLAB_BYTES)), overflow.size());
+        }
+      } catch (IOException e) {
+        overflow.truncate(start); // The log needs what is left of the disk.
+        throw e;
       }
       return overflow.map(FileChannel.MapMode.READ_WRITE, start, bytes);
     } catch (IOException e) {

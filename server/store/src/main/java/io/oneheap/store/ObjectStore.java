@@ -475,6 +475,11 @@ public final class ObjectStore {
     return snapshot.backlogBytes();
   }
 
+  /** Returns whether a snapshot has chunks left. The store gives one up if it needs the memory. */
+  public boolean hasSnapshot() {
+    return snapshot.isRunning();
+  }
+
   public void abandonSnapshot() {
     snapshot.abandon();
   }

@@ -49,6 +49,11 @@ public interface StateMachine {
       return 0;
     }
 
+    /** Returns whether there was no room for those, so that it can give no more chunks. */
+    default boolean isLost() {
+      return false;
+    }
+
     /** Called once, also when the snapshot is abandoned. */
     void close();
   }

@@ -47,8 +47,8 @@ public final class Checkpoint {
    * @param isAwaited whether anything but the cutting of the log waits for this
    */
   public boolean advance(long applied, boolean isAwaited) {
-    if (draft.isAbandoned()) {
-      closeSource();
+    if (draft.isAbandoned() || (source != null && source.isLost())) {
+      abandon();
       return false;
     }
     long keptBytes = source == null ? 0 : source.keptBytes();

@@ -1,5 +1,6 @@
 package io.oneheap.store.memory;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -15,20 +16,40 @@ public final class Slabs {
 
   private final IntFunction<ByteBuffer> allocator;
   private final List<Slab> spare = new ArrayList<>();
+  private Runnable makeRoom = () -> {};
 
-  /** Asked for one slab's bytes, {@code allocator} may give those of several. */
+  /**
+   * Asked for one slab's bytes, {@code allocator} may give those of several. It throws {@link
+   * UncheckedIOException} if it has no room.
+   */
   public Slabs(IntFunction<ByteBuffer> allocator) {
     this.allocator = allocator;
   }
 
+  /** Names what gives back slabs that it can do without, once the allocator has no room. */
+  public void whenShort(Runnable action) {
+    makeRoom = action;
+  }
+
   Slab take() {
     if (spare.isEmpty()) {
+      refill();
+    }
+    return spare.remove(spare.size() - 1);
+  }
+
+  private void refill() {
+    try {
       ByteBuffer buffer = allocate(BYTES).buffer();
       for (int start = buffer.capacity() - BYTES; start >= 0; start -= BYTES) {
         spare.add(new Slab(buffer, start));
       }
+    } catch (UncheckedIOException e) {
+      makeRoom.run();
+      if (spare.isEmpty()) {
+        throw e;
+      }
     }
-    return spare.remove(spare.size() - 1);
   }
 
   void giveBack(Slab slab) {

@@ -13,6 +13,7 @@ import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.store.memory.Region;
 import io.oneheap.store.memory.Slabs;
 import io.oneheap.store.memory.StoredVersion;
+import java.io.UncheckedIOException;
 
 /**
  * Writes out the objects of one moment, a chunk at a time, while batches go on changing them.
@@ -47,6 +48,7 @@ public final class ObjectSnapshot {
   private final Region backlog;
 
   private boolean running;
+  private boolean isBacklogGrowing;
   private Fate fateOfDoubted = Fate.DOUBTED;
   private int epoch;
   private int sizeClass;
@@ -60,6 +62,18 @@ public final class ObjectSnapshot {
   public ObjectSnapshot(Cells cells, Slabs slabs) {
     this.cells = cells;
     this.backlog = new Region(slabs);
+    slabs.whenShort(this::makeRoom);
+  }
+
+  private void makeRoom() {
+    if (!isBacklogGrowing) {
+      abandon();
+    }
+  }
+
+  /** Returns false once it has ended, or was abandoned, which a lack of memory also causes. */
+  public boolean isRunning() {
+    return running;
   }
 
   public int epoch() {
@@ -88,9 +102,15 @@ public final class ObjectSnapshot {
   public void preserve(Cell cell) {
     if (running && cell.epoch() != epoch) {
       int bytes = Cell.HEADER_BYTES + cell.size() + Long.BYTES;
-      long start = backlog.grow((bytes + ALIGNMENT - 1) & -ALIGNMENT);
-      cell.copyTo(new Cell(backlog, start), cell.size());
-      backlog.putLong(backlog.size() - Long.BYTES, start);
+      isBacklogGrowing = true;
+      try {
+        long start = backlog.grow((bytes + ALIGNMENT - 1) & -ALIGNMENT);
+        cell.copyTo(new Cell(backlog, start), cell.size());
+        backlog.putLong(backlog.size() - Long.BYTES, start);
+      } catch (UncheckedIOException noRoom) {
+        abandon();
+      }
+      isBacklogGrowing = false;
     }
   }
 

@@ -111,6 +111,11 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   }
 
   @Override
+  public boolean isLost() {
+    return objectsRemain && !store.hasSnapshot();
+  }
+
+  @Override
   public void close() {
     store.abandonSnapshot();
   }

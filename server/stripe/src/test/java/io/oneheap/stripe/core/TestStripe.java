@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** Real cores on a fake clock. Networks take no time, and nor do disks unless they are held. */
 final class TestStripe {
@@ -32,6 +33,9 @@ final class TestStripe {
 
   /** When each server's machine last booted. Its monotonic clock starts there. */
   private final long[] bootNanos = new long[3];
+
+  /** Where every server's store gets its memory. */
+  IntFunction<ByteBuffer> memory = ByteBuffer::allocate;
 
   private final TestHeap heap;
   private boolean disksHeld;
@@ -103,7 +107,7 @@ final class TestStripe {
         bootNanos[settings.self()],
         () -> Instant.ofEpochMilli(wallMillis[settings.self()]),
         heap.random,
-        ByteBuffer::allocate);
+        bytes -> memory.apply(bytes));
   }
 
   Pipe dial(MemoryServer server, Connection.Listener listener) {
