@@ -33,7 +33,7 @@ public final class Marking {
   private static final int SHORT_BODY_BYTES = 2048;
 
   /** One in this many is kept unseen. A long chain's longest piece is about ten times as long. */
-  private static final int CROSSINGS_PER_KEPT = 64;
+  private static final int CROSSINGS_PER_KEPT = 8;
 
   private static final long NO_MORE_ROOTS = Ids.of(Ids.WELL_KNOWN_SERIALS, 0);
 

@@ -124,16 +124,19 @@ final class CollectorPace {
 
   /**
    * Counts a link of a chain across stripes. Returns true, once in a cycle, if the store has no
-   * room to wait for the chain's end. If that has not helped lately, the cycle waits all the same.
+   * room to wait for the chain's end. If that has not helped lately, the cycle waits until a
+   * quarter of its room is gone, and in a full store to the end.
    */
   boolean cutsShortAfterLink(long usedBytes) {
-    boolean cuts =
-        ++links >= LONG_CHAIN_LINKS
-            && !isCutShort
-            && vainShortCuts < MAX_VAIN_SHORT_CUTS
-            && (isNearlyFull(usedBytes) || 2 * grownBytes >= allowedGrowthBytes());
+    boolean cuts = ++links >= LONG_CHAIN_LINKS && !isCutShort && isShortOfRoom(usedBytes);
     isCutShort |= cuts;
     return cuts;
+  }
+
+  private boolean isShortOfRoom(long usedBytes) {
+    return vainShortCuts < MAX_VAIN_SHORT_CUTS
+        ? isNearlyFull(usedBytes) || 2 * grownBytes >= allowedGrowthBytes()
+        : grownBytes >= Math.max(LEAST_GAIN_BYTES, (capacityBytes - bytesAtStart) / 4);
   }
 
   /** The cycle that has just begun goes on from one that ended the moments before this stamp. */
@@ -177,7 +180,7 @@ final class CollectorPace {
   void ended(long usedBytes, long freedBytes, long stillHeldBytes) {
     hasEndedOne = true;
     boolean isVain = isCutShort && freedBytes < Math.max(LEAST_GAIN_BYTES, grownBytes / 2);
-    vainShortCuts = isVain ? vainShortCuts + 1 : 0;
+    vainShortCuts = isVain && vainShortCuts < MAX_VAIN_SHORT_CUTS ? vainShortCuts + 1 : 0;
     restedNanos = 0;
     bytesAtEnd = usedBytes;
     heldBytes = stillHeldBytes;

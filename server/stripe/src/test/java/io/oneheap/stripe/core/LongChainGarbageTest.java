@@ -53,6 +53,29 @@ class LongChainGarbageTest {
     assertThat(objectsOn(1)).isEqualTo(LINKS / 2);
   }
 
+  @Test
+  void soItDoesAfterCyclesThatFoundOnlyLiveGrowth() {
+    TestNode node = heap.stripe(0).node();
+    heap.holdLinks(true);
+    saveChain(node);
+    node.save(edits().create(2, 0));
+    node.save(edits().create(3, 0));
+    Object kept = "none";
+    for (int cart = 1; cart <= 6_000; cart++) {
+      long id = link(2 * (LINKS + cart));
+      boolean isKept = heap.stripe(0).status().counters().garbageCycles() < 2;
+      node.publish(
+          edits()
+              .set(Edits.id(isKept ? 3 : 2), new Ref(id))
+              .createWithId(id, kept, "x".repeat(5_000)));
+      kept = isKept ? new Ref(id) : kept;
+      heap.letOneTripThrough();
+      heap.tick(ServerCore.TICK_NANOS);
+    }
+
+    assertThat(node.heard().stream().filter(line -> line.startsWith("refused")).count()).isZero();
+  }
+
   private void saveChain(TestNode onFirst) {
     List<Edits> shares = List.of(edits().create(1, new Ref(link(0))), edits());
     for (int n = 0; n < LINKS; n++) {
