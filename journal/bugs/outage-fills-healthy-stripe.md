@@ -18,3 +18,15 @@ So a node can link a new object from the absent stripe, drop it here, and die. T
   Every node that leaves or dies takes its list along, and so does a failover, after which all objects count as old. A node's list also grows for as long as the outage lasts.
 
 The second would pass the case, but not end the fault, and a mistake in it frees live objects. The fault itself loses nothing: the write is refused whole, with its cause and remedy.
+
+## Why no design ends it
+
+Take stripes A and B that cannot reach each other, and a node that has read an object X of A and then reaches only B.
+
+1. `spared` says that its batch on B alone is served. So it may store X there, and then die.
+2. Another node drops A's last reference to X.
+3. A has had the same messages whether or not step 1 stored X. If it did, freeing X loses confirmed data. So A keeps X in both histories.
+4. The node may have read all that A holds. A program that then replaces its data in a store over half full is refused, though it keeps no more than before.
+
+So a design must refuse either the batch on B or the writes on A, or lose data. The second design above would only narrow this to outages in which a node or an active ends.
+`CutOffGarbageTest` plays both histories, so that no later remedy frees X.
