@@ -44,4 +44,13 @@ Linux's monotonic clock runs on while a process restarts. So any server on a kno
 **Tests.** `ElapsedTimeTest`, `ExpiryTest`, `ClocksIT`. **Cost.** Three small records for each view, and about 20 bytes in the answer to a ping.
 
 **Still open after a reboot of all machines.** Throwing until an operator settles it was weighed. The doubt begins at 10 s, and a reboot is just when a drifted clock gets corrected,
-so a site would stay down over a few seconds of a session's life. A vote of the mirrors needs their dates in the log, and so a new level. `ExpiryTest.onceEveryMachineHasRebooted…` demands the true time, and is expected to fail.
+so a site would stay down over a few seconds of a session's life. `ExpiryTest.onceEveryMachineHasRebooted…` demands the true time, and is expected to fail.
+
+## The servers' dates vote
+
+- **Fix,** for stripes of three at level 2: the answer to a ping has the date too, and the log says how far the count is ahead of each server's. After all have rebooted, each date is compared with its own record, so a steady error cancels.
+  If two agree on a time that the actives' dates would not give, the count goes on from it. Nodes are unchanged, and waiting tasks gain too.
+- **Why so narrow:** machines can boot with the same wrong date. So a vote needs a date that the active shares now. Where it would change nothing, the node still checks the active's date against its own.
+- **Test:** `ElapsedTimeTest.afterThatTwoServersDatesOutvoteTheLastActives`, and the one after it.
+- **Cost:** four more small records for each view, of a kind that exists, and 14 bytes in the answer to a ping.
+- **Still open:** a stripe of one server, for which the proof above holds, and two wrong clocks.

@@ -6,6 +6,7 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.Timing;
+import io.oneheap.replication.base.Uptime;
 import io.oneheap.replication.block.Block;
 import io.oneheap.replication.link.Message.Busy;
 import io.oneheap.replication.link.Message.Hello;
@@ -239,7 +240,11 @@ public final class Link implements Connection.Listener {
     }
     if (message instanceof Ping ping) {
       pings.received(ping);
-      send(new Pong(ping.sentMillis(), context.uptime().get()));
+      // A peer that joins a serving stripe may be of a release that cannot read a date.
+      boolean readsDates =
+          report().good() || report().leading() || (told != null && told.leaderless());
+      Uptime now = context.uptime().get();
+      send(new Pong(ping.sentMillis(), readsDates ? now : now.withDate(null)));
     } else if (message instanceof Pong pong) {
       pings.answered(pong);
     } else {

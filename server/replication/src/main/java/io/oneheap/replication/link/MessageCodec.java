@@ -91,6 +91,10 @@ public final class MessageCodec {
     } else if (message instanceof Pong m) {
       out.writeByte(PONG).writeSigned(m.pingSentMillis());
       out.writeFixed(m.uptime().boot()).writeSigned(m.uptime().millis());
+      Uptime date = m.uptime().date();
+      if (date != null) {
+        out.writeFixed(date.boot()).writeSigned(date.millis());
+      }
     } else if (message instanceof AskDates m) {
       out.writeByte(ASK_DATES).writeVar(m.view());
     } else if (message instanceof Dates m) {
@@ -118,7 +122,8 @@ public final class MessageCodec {
           case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
           case INVITE -> new Invite(number(in), in.readBoolean());
           case PING -> new Ping(number(in), number(in), number(in), in.readSigned());
-          case PONG -> new Pong(in.readSigned(), new Uptime(in.readFixed(), in.readSigned()));
+          case PONG ->
+              new Pong(in.readSigned(), clock(in).withDate(in.hasRemaining() ? clock(in) : null));
           case ASK_DATES -> new AskDates(number(in));
           case DATES -> new Dates(number(in), samples(in));
           case BUSY -> new Busy();
@@ -128,6 +133,10 @@ public final class MessageCodec {
       throw new MalformedException("bytes follow a message");
     }
     return message;
+  }
+
+  private static Uptime clock(Input in) {
+    return new Uptime(in.readFixed(), in.readSigned());
   }
 
   private static Address address(Input in) {

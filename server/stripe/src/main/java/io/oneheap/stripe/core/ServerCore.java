@@ -2,6 +2,7 @@ package io.oneheap.stripe.core;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.ThisRelease;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Hello;
@@ -16,6 +17,7 @@ import io.oneheap.protocol.operator.Vitals;
 import io.oneheap.replication.Replica;
 import io.oneheap.replication.base.ReplicaStatus;
 import io.oneheap.replication.base.StateMachine;
+import io.oneheap.replication.base.Uptime;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.link.OtherStripes;
@@ -26,6 +28,7 @@ import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.metrics.Meters;
 import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.session.ActiveView;
+import io.oneheap.stripe.session.DateVote;
 import io.oneheap.stripe.session.NodeSession;
 import io.oneheap.stripe.session.OperatorSession;
 import io.oneheap.stripe.session.Timekeeper;
@@ -117,7 +120,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             PeerLink.counting(host.network(), counters),
             host.clockNanos(),
             host.calendar(),
-            () -> host.uptime(settings.self()),
+            this::uptime,
             host.random(),
             settings.replica(),
             new Machine());
@@ -485,6 +488,12 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     }
   }
 
+  private Uptime uptime() {
+    Uptime now = host.uptime(settings.self());
+    boolean votes = saved.level() >= Release.SECOND_LEVEL && settings.servers().size() > 1;
+    return votes ? now.withDate(DateVote.reading(settings.self(), host.calendar())) : now;
+  }
+
   /** Builds the saved state from the log, and lets the active watch. */
   private final class Machine implements StateMachine {
     @Override
@@ -518,11 +527,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
               view,
               host.calendar(),
               new Timekeeper(
-                  saved.timeline(),
-                  log,
-                  () -> host.uptime(settings.self()),
-                  replica::pongs,
-                  host.calendar()),
+                  saved.timeline(), log, ServerCore.this::uptime, replica::pongs, host.calendar()),
               saved,
               log,
               others,

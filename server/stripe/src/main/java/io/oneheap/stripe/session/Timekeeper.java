@@ -12,11 +12,13 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
  * Carries the saved {@link Timeline} on during one view. It takes the time from any server whose
- * boot is on record, and logs the clocks of the others. If none is, a new timeline starts.
+ * boot is on record, and logs the clocks of the others. If none is, and no {@link DateVote} tells
+ * the time, a new timeline starts.
  */
 public final class Timekeeper {
   /** A mirror read its clock at some time since the ping, so an older answer is of no use. */
@@ -56,7 +58,10 @@ public final class Timekeeper {
     tick();
     Uptime now = uptime.get();
     if (!knowsTime) {
-      follow(HashCommon.mix(now.boot()) + now.millis(), -now.millis());
+      DateVote.millis(saved, datesOf(clocksAt(now)))
+          .ifPresentOrElse(
+              millis -> follow(saved.name(), millis - now.millis()),
+              () -> follow(HashCommon.mix(now.boot()) + now.millis(), -now.millis()));
       tick();
     }
     return new ActiveClock(timeline, now.millis() + ownLeadMillis, calendar.millis());
@@ -73,8 +78,17 @@ public final class Timekeeper {
           .ifPresent(millis -> follow(saved.name(), millis - now.millis()));
     }
     if (knowsTime) {
-      clocks.forEach(clock -> note(clock, now.millis() + ownLeadMillis));
+      long elapsedMillis = now.millis() + ownLeadMillis;
+      clocks.forEach(clock -> note(clock, elapsedMillis));
+      datesOf(clocks).forEach(date -> note(date, elapsedMillis));
+      if (now.date() != null) {
+        note(DateVote.asActives(now.date()), elapsedMillis);
+      }
     }
+  }
+
+  private static List<Uptime> datesOf(List<Uptime> clocks) {
+    return clocks.stream().map(Uptime::date).filter(Objects::nonNull).toList();
   }
 
   private List<Uptime> clocksAt(Uptime now) {
@@ -82,7 +96,7 @@ public final class Timekeeper {
     for (Pong pong : pongs.get()) {
       long ageMillis = now.millis() - pong.pingSentMillis();
       if (ageMillis < FRESH_MILLIS) {
-        clocks.add(new Uptime(pong.uptime().boot(), pong.uptime().millis() + ageMillis));
+        clocks.add(pong.uptime().after(ageMillis));
       }
     }
     return clocks;

@@ -7,12 +7,13 @@ import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.memory.MemoryServer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The servers' dates stand still here, so only monotonic clocks can tell the time. */
+/** The servers' dates stand still here, unless a test sets them. */
 class ElapsedTimeTest {
   private static final Duration HOUR = Duration.ofHours(1);
 
@@ -71,6 +72,40 @@ class ElapsedTimeTest {
     List.copyOf(stripe.servers).forEach(stripe::reboot);
 
     assertThat(clockOf(stripe).timeline()).isNotEqualTo(before.timeline());
+  }
+
+  /** The date of the active was wrong by so many hours, until the reboot. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void afterThatTwoServersDatesOutvoteTheLastActives(long error) {
+    TestStripe stripe = new TestStripe(3);
+    int wrong = stripe.active().settings.self();
+    setDates(stripe, 100, wrong, error);
+    ActiveClock then = clockOf(stripe);
+
+    List.copyOf(stripe.servers).forEach(stripe::reboot);
+    setDates(stripe, 105, wrong, 0);
+
+    assertHoursSince(then, stripe, 5);
+  }
+
+  @Test
+  void twoMirrorsThatBootWithTheSameWrongDateDecideNothing() {
+    TestStripe stripe = new TestStripe(3);
+    setDates(stripe, 100, 0, 0);
+    ActiveClock then = clockOf(stripe);
+
+    List.copyOf(stripe.servers).forEach(stripe::reboot);
+    stripe.awaitServing();
+    setDates(stripe, 0, stripe.active().settings.self(), 105);
+    stripe.pass(100);
+
+    assertThat(clockOf(stripe).timeline()).isNotEqualTo(then.timeline());
+  }
+
+  private static void setDates(TestStripe stripe, long hours, int odd, long hoursAhead) {
+    Arrays.fill(stripe.wallMillis, hours * HOUR.toMillis());
+    stripe.wallMillis[odd] += hoursAhead * HOUR.toMillis();
   }
 
   private static void assertHoursSince(ActiveClock before, TestStripe stripe, long hours) {
