@@ -1,10 +1,12 @@
 package io.oneheap.stripe.session;
 
 import io.oneheap.replication.base.Uptime;
+import io.oneheap.stripe.commit.Eras;
 import io.oneheap.stripe.commit.Timeline;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the elapsed time after all of a stripe's machines have rebooted. Each server's wall clock
@@ -20,8 +22,10 @@ public final class DateVote {
 
   private DateVote() {}
 
-  public static Uptime reading(int place, InstantSource calendar) {
-    return new Uptime(ACTIVE - 1 - place, calendar.millis());
+  /** Returns null for a clock that was plainly never set. */
+  public static @Nullable Uptime reading(int place, InstantSource calendar) {
+    long millis = calendar.millis();
+    return millis / 1000 < Eras.EARLIEST ? null : new Uptime(ACTIVE - 1 - place, millis);
   }
 
   static Uptime asActives(Uptime date) {

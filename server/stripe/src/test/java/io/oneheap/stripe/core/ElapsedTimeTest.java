@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.stripe.commit.Eras;
 import io.oneheap.stripe.memory.MemoryServer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -104,7 +105,7 @@ class ElapsedTimeTest {
   }
 
   private static void setDates(TestStripe stripe, long hours, int odd, long hoursAhead) {
-    Arrays.fill(stripe.wallMillis, hours * HOUR.toMillis());
+    Arrays.fill(stripe.wallMillis, 1000 * Eras.EARLIEST + hours * HOUR.toMillis());
     stripe.wallMillis[odd] += hoursAhead * HOUR.toMillis();
   }
 

@@ -67,7 +67,7 @@ class LongChainGarbageTest {
       node.publish(
           edits()
               .set(Edits.id(isKept ? 3 : 2), new Ref(id))
-              .createWithId(id, kept, "x".repeat(5_000)));
+              .createWithId(id, kept, "x".repeat(4_000)));
       kept = isKept ? new Ref(id) : kept;
       heap.letOneTripThrough();
       heap.tick(ServerCore.TICK_NANOS);
