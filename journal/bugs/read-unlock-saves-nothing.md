@@ -6,5 +6,8 @@
 - **Test:** the case `verification/cases/fixed/read-unlock-saves-nothing`.
 - **Cost:** such a release waits for a save, and splits its outer block as an inner write lock does.
 - **Elsewhere:** `heap.atomically` and a shipped section left such a read lock before their batch was saved. Both now keep it, which `WritesUnderReadLocksIT` shows.
-- **Left:** an atomic body that goes on to ask for the write lock first lets the read lock go, or two such bodies would deadlock. A writer that gets in between misses the body's writes.
-  With two such bodies, Java has each see the other's write under the write lock, and atomicity forbids both. Only refusing one would be right, and that is not built.
+- **The last gap:** an atomic body that went on to ask for the write lock first let the read lock go, and a writer in between missed its writes. It now trades the read lock for the writers' gate, with no gap.
+  A waiting writer that has the gate looks every 20 ms whether a body wants it, and gives way. `WritesUnderReadLocksIT.aWriterThatWasWaitingThenSeesThePayment` shows that.
+- **Refused:** with two such bodies, Java has each see the other's write under the write lock, and atomicity forbids both. So one throws after 5 s, and saves nothing.
+  So does a body behind a call of `atomically` that lists the lock, or behind a writer of release 0.1, since neither gives way.
+- **Not chosen:** refusing whenever a writer waits, which would fail right programs under load.

@@ -86,14 +86,18 @@ public final class Blocks {
     }
   }
 
-  /** Precedes taking a write lock. A body that had kept its read lock would wait for itself. */
-  public void beforeWriteLock(Strand strand, Handle lock) {
-    if (strand.shipped == null
-        && strand.holds.kept.contains(lock)
-        && strand.holds.require(lock).mode == Mode.READ
-        && strand.depth(lock) == 0) {
-      runner.run(() -> core.sections.leaveKept(strand, lock));
-    }
+  /** Has a body keep the gate that it has just taken, in place of a read lock. */
+  public void keepInstead(Strand strand, Handle gate, Handle readLock) {
+    runner.run(
+        () -> {
+          strand.holds.kept.add(gate);
+          core.sections.leaveKept(strand, readLock);
+        });
+  }
+
+  /** Takes a write lock for a body, or returns false if its holder seems to wait for that body. */
+  public boolean acquireUnlessStuck(Strand strand, Handle lock) {
+    return BodyLocks.acquireUnlessStuck(runner, strand, lock);
   }
 
   public boolean hasDraftOf(Strand strand, Handle object) {

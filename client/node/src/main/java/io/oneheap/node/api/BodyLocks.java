@@ -3,21 +3,22 @@ package io.oneheap.node.api;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.engine.core.NodeCore;
-import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.host.CoreRunner;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a lock for a task of an atomic body. The body keeps each write lock that it leaves, so if
- * it then waits for the task, neither would ever go on.
+ * The waits for locks that involve an atomic body. The body keeps the locks that it leaves, so if
+ * it then waits for its task or for a writer, neither might ever go on.
  */
 final class BodyLocks {
   private static final int PATIENCE_SECONDS = 5;
   private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long GLANCE_NANOS = 20_000_000;
 
   private BodyLocks() {}
 
@@ -48,14 +49,58 @@ final class BodyLocks {
     return false;
   }
 
+  static boolean acquireUnlessStuck(CoreRunner runner, Strand strand, Handle lock) {
+    NodeCore core = runner.core();
+    Supplier<@Nullable Boolean> attempt =
+        () -> core.acquire(strand, lock, Mode.WRITE) ? true : null;
+    int seconds = 0;
+    while (runner.blockFor(attempt, strand, SECOND_NANOS) == null) {
+      seconds = runner.call(() -> areAllServing(core)) ? seconds + 1 : 0;
+      if (seconds == PATIENCE_SECONDS) {
+        runner.run(() -> core.cancel(strand, lock));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Waits for a lock until the time has passed, or the strand must give way to a body. */
+  static boolean acquireOrGiveWay(
+      CoreRunner runner, Strand strand, Handle lock, Mode mode, long limitNanos)
+      throws InterruptedException {
+    BooleanSupplier attempt = () -> runner.core().acquire(strand, lock, mode);
+    Runnable cancel = () -> runner.core().cancel(strand, lock);
+    BooleanSupplier givesWay = strand.stall.givesWay;
+    if (givesWay == null) {
+      return runner.blockUntil(attempt, limitNanos, cancel);
+    }
+    long start = System.nanoTime();
+    long left = limitNanos;
+    try {
+      do {
+        // It keeps its place in the queue between glances.
+        if (runner.blockUntil(attempt, Math.min(left, GLANCE_NANOS), () -> {})) {
+          return true;
+        }
+        left = limitNanos - (System.nanoTime() - start);
+      } while (left > 0 && !givesWay.getAsBoolean());
+    } catch (InterruptedException | HeapException e) {
+      runner.run(cancel);
+      throw e;
+    }
+    runner.run(cancel);
+    return false;
+  }
+
+  private static boolean areAllServing(NodeCore core) {
+    return core.memberships().areServing(core.memberships().everyStripe());
+  }
+
   /** Returns for how long the body has now slept with the lock, or throws if that is too long. */
   private static int countSecond(CoreRunner runner, Strand strand, Handle lock, int seconds) {
-    Memberships stripes = runner.core().memberships();
     // In an outage, the body may be waiting for the servers.
     if (!runner.call(
-        () ->
-            stripes.areServing(stripes.everyStripe())
-                && strand.parents.any(body -> sleepsWith(body, lock)))) {
+        () -> areAllServing(runner.core()) && strand.parents.any(body -> sleepsWith(body, lock)))) {
       return 0;
     } else if (seconds + 1 == PATIENCE_SECONDS) {
       throw runner.call(() -> giveUp(runner.core(), strand, lock));

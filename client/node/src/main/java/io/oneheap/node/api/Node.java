@@ -376,8 +376,7 @@ public final class Node implements AutoCloseable {
             && BodyLocks.acquireWhileKept(this, runner, strand, handle, mode))) {
       return true;
     }
-    return runner.blockUntil(
-        () -> core.acquire(strand, handle, mode), limitNanos, () -> core.cancel(strand, handle));
+    return BodyLocks.acquireOrGiveWay(runner, strand, handle, mode, limitNanos);
   }
 
   /** See {@link NodeCore#acquireUnlessUsed}. */

@@ -1,5 +1,6 @@
 package io.oneheap.node.section;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Whether one strand's call is waiting, and since when. */
@@ -17,6 +18,9 @@ public final class Stall {
 
   /** Set during a timed or interruptible call. */
   public @Nullable Patience patience;
+
+  /** Tells a writer that waits for readers whether to stop, and let an atomic body pass. */
+  public @Nullable BooleanSupplier givesWay;
 
   /** Whether the waiting call has an answer to give if a stripe stops serving or falls silent. */
   public boolean endsWithService;

@@ -155,6 +155,14 @@ public final class Strand {
     return hold == null ? 0 : hold.depth - (holds.kept.contains(handle) ? 1 : 0);
   }
 
+  /** Returns whether this is an atomic body that has left a read lock, and keeps it. */
+  public boolean onlyKeepsReadLock(Handle lock) {
+    return shipped == null
+        && holds.kept.contains(lock)
+        && holds.require(lock).mode == Mode.READ
+        && depth(lock) == 0;
+  }
+
   private @Nullable Hold holdOn(Handle handle) {
     Hold hold = holds.on(handle);
     if (hold == null && body != null) {

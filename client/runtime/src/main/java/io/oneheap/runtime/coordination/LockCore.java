@@ -254,9 +254,6 @@ final class LockCore implements Assembly, Holdable {
       Traps.trap("takes a fair lock");
     }
     HeapLock lock = requireNonNull(shared);
-    if (mode == Mode.WRITE && !lock.outermost().equals(lock.handle())) {
-      Shared.node().blocks.beforeWriteLock(Shared.node().strand(), lock.handle());
-    }
     // The plain lock's waiters come over one by one, so that a fair lock keeps their order.
     Runnable arrived = wasPlain ? () -> dropPlain(mode) : () -> {};
     boolean taken;

@@ -55,7 +55,7 @@ public final class LockOperations {
       } else {
         first.add(lock.outermost());
         if (!lock.outermost().equals(lock.handle())) {
-          node.blocks.beforeWriteLock(node.strand(), lock.handle());
+          lock.tradeKeptReadLock();
           gates.put(lock.handle(), lock.outermost());
         }
       }

@@ -122,7 +122,7 @@ public final class HeapLock {
     }
     Handle turn = UNLESS_USED.equals(attempt) ? awaitTurnToTry(strand) : null;
     try {
-      return takeBoth(strand, gate, attempt);
+      return new WritersGate(gate, handle).takeBoth(attempt);
     } finally {
       if (turn != null) {
         node.releaseUnchanged(strand, turn);
@@ -203,19 +203,10 @@ public final class HeapLock {
     }
   }
 
-  private <E extends Exception> boolean takeBoth(Strand strand, Handle first, Attempt<E> attempt)
-      throws E {
-    if (!attempt.take(node, strand, first, Mode.WRITE)) {
-      return false;
-    }
-    boolean taken = false;
-    try {
-      taken = attempt.take(node, strand, handle, Mode.WRITE);
-      return taken;
-    } finally {
-      if (!taken) {
-        node.releaseUnchanged(strand, first); // An atomic body must not keep it.
-      }
+  /** Precedes taking the write lock by its handles. A body must not wait for its own read lock. */
+  public void tradeKeptReadLock() {
+    if (gate != null) {
+      new WritersGate(gate, handle).tradeKeptReadLock(PATIENTLY);
     }
   }
 

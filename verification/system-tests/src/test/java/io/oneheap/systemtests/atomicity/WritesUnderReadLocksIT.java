@@ -3,6 +3,7 @@ package io.oneheap.systemtests.atomicity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
@@ -19,7 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Buyers pay under a till's read lock. A clerk who has its write lock sees every payment. */
 class WritesUnderReadLocksIT {
@@ -31,8 +33,16 @@ class WritesUnderReadLocksIT {
   private static TestNode other;
 
   static final class Till {
-    final ReadWriteLock gate = new ReentrantReadWriteLock();
+    final ReadWriteLock gate;
     int paid;
+
+    Till() {
+      this(false);
+    }
+
+    Till(boolean isFair) {
+      gate = new ReentrantReadWriteLock(isFair);
+    }
 
     synchronized void pay() {
       gate.readLock().lock();
@@ -105,43 +115,77 @@ class WritesUnderReadLocksIT {
     other.run(heap -> assertThat(heap.root("both", Till::new).count()).isEqualTo(5));
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "read-unlock-saves-nothing: a body that asks for the write lock lets the read lock go",
-      withExceptions = AssertionError.class)
-  void aWriterThatGetsInFirstThenSeesThePayment() {
-    int seen =
-        one.call(
-            heap -> {
-              Till till = heap.root("gap", Till::new);
-              FutureTask<Integer> count = new FutureTask<>(till::count);
-              var mayCount = new AtomicInteger();
-              Thread clerk =
-                  new Thread(
-                      () -> {
-                        Await.within(Duration.ofMinutes(1), () -> mayCount.get() > 0);
-                        count.run();
-                      });
-              clerk.start();
-              Runnable body =
-                  () -> {
-                    till.gate.readLock().lock();
-                    mayCount.incrementAndGet();
-                    Await.within(Duration.ofMinutes(1), () -> isQueued(clerk));
-                    till.paid++;
-                    till.gate.readLock().unlock();
-                    till.count();
-                  };
-              till.count(); // So that the clerk waits for no grant.
-              heap.atomically(List.of(till), body);
-              return count.get();
-            });
-    assertThat(seen).isOne();
+  /** The body found the till open, so a clerk who closes it must count the payment. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aWriterThatWasWaitingThenSeesThePayment(boolean isFair, boolean isElsewhere) {
+    String name = "gap" + isFair + isElsewhere;
+    one.run(heap -> heap.root(name, () -> new Till(isFair)).count());
+    var buyer = one.start(heap -> assertThat(payAndCount(heap, name, name)).isTrue());
+    one.run(heap -> PAID.acquire());
+    TestNode office = isElsewhere ? other : one;
+    var clerk = office.start(heap -> assertThat(heap.root(name, Till::new).count()).isOne());
+    office.run(heap -> awaitQueuedClerk());
+    one.run(heap -> MAY_END.release());
+
+    buyer.get();
+    clerk.get();
   }
 
-  private static boolean isQueued(Thread clerk) {
-    return Arrays.toString(clerk.getStackTrace()).contains(".sleepLong(");
+  @Test
+  void ofTwoSuchBodiesOneIsRefusedAndSavesNothing() {
+    one.run(
+        heap -> {
+          Till till = heap.root("two", Till::new);
+          var first = new FutureTask<>(() -> payAndCount(heap, "two", "first"));
+          var second = new FutureTask<>(() -> payAndCount(heap, "two", "second"));
+          List.of(first, second).forEach(task -> new Thread(task).start());
+          PAID.acquire(2);
+          MAY_END.release(2);
+
+          assertThat(first.get()).isNotEqualTo(second.get());
+          till.count();
+          assertThat(heap.root("first", Till::new).paid + heap.root("second", Till::new).paid)
+              .isOne();
+        });
+  }
+
+  /** Pays into one till under the read lock of another, or the same. Returns false if refused. */
+  private static boolean payAndCount(Heap heap, String guard, String payee) {
+    Till locked = heap.root(guard, Till::new);
+    Till till = heap.root(payee, Till::new);
+    Runnable body =
+        () -> {
+          locked.gate.readLock().lock();
+          PAID.release();
+          MAY_END.acquireUninterruptibly();
+          till.paid++;
+          locked.gate.readLock().unlock();
+          locked.count();
+        };
+    try {
+      heap.atomically(List.of(till), body);
+      return true;
+    } catch (UnshareableException e) {
+      assertThat(e).hasMessageContaining("List that lock");
+      return false;
+    }
+  }
+
+  /** A wait for a grant is short, so one that is seen again and again is for the lock. */
+  private static void awaitQueuedClerk() {
+    var sightings = new AtomicInteger();
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () ->
+                    Thread.getAllStackTraces().values().stream()
+                            .map(Arrays::toString)
+                            .anyMatch(
+                                stack ->
+                                    stack.contains("Till.count(") && stack.contains(".sleepLong("))
+                        && sightings.incrementAndGet() > 20))
+        .isTrue();
   }
 
   @Test
