@@ -175,6 +175,18 @@ class MoveScenariosTest extends StripesStory {
   }
 
   @Test
+  void soDoesAMomentThatReadsNothingForLong() {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(4096, 2 * SECOND, 20, SECOND, 5 * SECOND)));
+    SimulatedThread reader = a.thread();
+    reader.call(() -> reader.read(one.field()).sleep(20 * SECOND).read(one.detail()));
+    aWhile();
+    succeeds(b.thread().increment(one.field(), one.detail()));
+    move();
+
+    sees(reader, one.detail(), 0);
+  }
+
+  @Test
   void anEntryIsCountedOnceWhileTwoStripesHaveIt() {
     succeeds(a.thread().increment(sim.layout.buckets.get(0)));
     orderAndRunUntil("carry");

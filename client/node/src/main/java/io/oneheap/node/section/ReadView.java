@@ -86,6 +86,8 @@ public final class ReadView {
   /** Rises when the moments so far become of no use to forks that have yet to start. */
   int generation;
 
+  PausedMoments.@Nullable Entry entry;
+
   public final Forks forks = new Forks(this);
 
   ReadView(Memberships memberships, NotedUses uses, Reads reads, Holds holds, Section section) {
@@ -378,6 +380,9 @@ public final class ReadView {
 
   /** Opens a moment, or moves on one that has shown nothing. */
   public void open() {
+    if (entry != null) {
+      entry.opened();
+    }
     catchUp();
     long ceiling = stamp == NOT_OPEN ? Long.MAX_VALUE : seal.ceiling();
     if (stamp == NOT_OPEN) {

@@ -18,7 +18,10 @@ public final class MomentMessages {
 
     void closeMoment(long moment);
 
-    /** Asks for objects as they were at a stamp. The answers carry the moment's number. */
+    /**
+     * Asks for objects as they were at a stamp. The answers carry the moment's number. From level
+     * 2, asking for none says that a moment at this stamp is still open.
+     */
     void fetchAt(long moment, long stamp, long[] ids);
 
     /**

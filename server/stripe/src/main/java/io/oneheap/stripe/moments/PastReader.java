@@ -40,6 +40,7 @@ public final class PastReader {
 
   private final LongPredicate isAboutToGo;
   private long oldestAsked = Long.MAX_VALUE;
+  private long oldestPaused = Long.MAX_VALUE;
 
   public PastReader(
       SavedState saved,
@@ -84,6 +85,9 @@ public final class PastReader {
   public void fetchAt(NodeStream stream, long moment, long stamp, long[] ids) {
     NodeCopies node = copies.of(stream);
     clock.seen(stamp);
+    if (ids.length == 0) {
+      oldestPaused = Math.min(oldestPaused, stamp);
+    }
     for (long id : ids) {
       stream.submitAt(stamp, () -> answer(node, moment, stamp, id));
     }
@@ -184,6 +188,13 @@ public final class PastReader {
   public long takeOldestInUse() {
     long oldest = Math.min(oldestAsked, snapshots.oldestStamp());
     oldestAsked = Long.MAX_VALUE;
+    return oldest;
+  }
+
+  /** Returns the oldest stamp of a moment that a node has said is open, since the last call. */
+  public long takeOldestPaused() {
+    long oldest = oldestPaused;
+    oldestPaused = Long.MAX_VALUE;
     return oldest;
   }
 

@@ -5,9 +5,13 @@ package io.oneheap.stripe.moves;
  * target has no earlier past of what it takes.
  */
 final class OldMoments {
+  /** A call is shown no older past anyway, and one that never ends must not stop a move. */
+  private static final long MAX_PAUSE_NANOS = 30_000_000_000L;
+
   private final Features active;
   private final long stamp;
   private long quietNanos;
+  private long waitedNanos;
 
   OldMoments(Features active, long stamp) {
     this.active = active;
@@ -19,7 +23,10 @@ final class OldMoments {
   }
 
   void tick(long elapsedNanos) {
-    quietNanos = active.moments().takeOldestInUse() < stamp ? 0 : quietNanos + elapsedNanos;
+    waitedNanos += elapsedNanos;
+    boolean isPaused = active.moments().takeOldestPaused() < stamp && waitedNanos < MAX_PAUSE_NANOS;
+    quietNanos =
+        active.moments().takeOldestInUse() < stamp || isPaused ? 0 : quietNanos + elapsedNanos;
   }
 
   boolean haveEnded() {

@@ -30,6 +30,7 @@ public final class Census {
           "RunEntries.freeSpills",
           "Slots.references",
           "Guesses.scores",
+          "PausedMoments.entries", // A story may end inside a rendering.
           "Grants.all",
           "Holders.onlyRead",
           "LockLog.numbers",

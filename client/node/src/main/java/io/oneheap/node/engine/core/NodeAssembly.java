@@ -264,7 +264,9 @@ final class NodeAssembly {
   }
 
   Strand newStrand(Runnable wake) {
-    return new Strand(wake, memberships, cache.noted);
+    Strand strand = new Strand(wake, memberships, cache.noted);
+    moments.paused.watch(strand.readView());
+    return strand;
   }
 
   void tick() {

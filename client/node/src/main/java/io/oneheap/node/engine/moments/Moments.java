@@ -11,6 +11,7 @@ import io.oneheap.node.engine.link.Timeline;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Moment;
+import io.oneheap.node.section.PausedMoments;
 import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.SectionChecks;
 import io.oneheap.node.section.ShownStripes;
@@ -36,6 +37,8 @@ public final class Moments {
   /** How long a call may be shown old versions, so that one that awaits a change finds out. */
   private static final long MAX_CALL_SECONDS = 30;
 
+  public final PausedMoments paused;
+
   private final Memberships memberships;
   private final Cache cache;
   private final Copies copies;
@@ -54,12 +57,14 @@ public final class Moments {
     this.copies = copies;
     this.checks = checks;
     latestStampQueries = new LatestStampQueries(memberships, () -> ++lastNumber);
+    paused = new PausedMoments(memberships, TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS));
     tick();
   }
 
   public void tick() {
     tickedAtNanos = memberships.nowNanos();
     latestStampQueries.tick();
+    paused.tick(tickedAtNanos);
   }
 
   /** Returns whether the strand may read or lock. A rendering may need a round trip first. */
