@@ -38,6 +38,9 @@ public final class Train {
 
   private static final int BOOKINGS_A_SECOND = 150;
 
+  /** An invalidation has reached every node after this long, if nothing is wrong. */
+  private static final long NEWS_NANOS = 200 * World.MILLISECOND;
+
   /** One booking, however often its section runs. A cart of 0 is none. */
   public static final class Booking {
     final int number;
@@ -219,15 +222,6 @@ public final class Train {
         counted == sold, "%d seats are sold, and %d counted", sold, counted);
   }
 
-  /** A tip over several stripes returns before the train's stripe has applied it. */
-  private long stampAboveEveryTip() {
-    long stamp = cluster.stripeOf(LOCK).active().store().stamp(LOCK);
-    for (Traveller traveller : travellers) {
-      stamp = Math.max(stamp, traveller.floorAfterTip);
-    }
-    return stamp;
-  }
-
   /** With the faults healed, every traveller is served, and no sale is lost or doubled. */
   public void audit() {
     if (!open) {
@@ -236,9 +230,9 @@ public final class Train {
     open = false;
     travellers.removeIf(traveller -> !traveller.node.isAlive());
     travellers.forEach(traveller -> cluster.await("a traveller", traveller::isIdle));
-    long tipsEnd = takesTips ? stampAboveEveryTip() : 0;
+    long heardByNanos = cluster.world.nowNanos() + NEWS_NANOS;
     for (Traveller traveller : travellers) {
-      traveller.makeLastBookings(tipsEnd);
+      traveller.makeLastBookings(takesTips && cluster.world.nowNanos() < heardByNanos);
       cluster.await("a last booking", traveller::isIdle);
     }
   }

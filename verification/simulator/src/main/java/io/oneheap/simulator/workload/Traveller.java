@@ -51,10 +51,6 @@ public final class Traveller extends Worker {
   /** A script sets this to have the section read one more object. */
   public long alsoReads;
 
-  /** At or above the stamp of its last tip that has returned. */
-  long floorAfterTip;
-
-  private boolean isTipping;
   private final Train train;
   private @Nullable Booking open;
   private int incarnation;
@@ -66,6 +62,7 @@ public final class Traveller extends Worker {
   /** No lock orders a booking after a tip, so a node that has yet to hear of one may be refused. */
   private boolean mayHaveMissedTip;
 
+  private @Nullable Object knownTips;
   private boolean owesLastBookings;
 
   Traveller(SimulatedCluster cluster, SimulatedNode node, Train train) {
@@ -109,10 +106,12 @@ public final class Traveller extends Worker {
     }
   }
 
-  /** No tip has a stamp above {@code tipsEnd}. */
-  void makeLastBookings(long tipsEnd) {
-    Handle lock = node.handle(LOCK);
-    mayHaveMissedTip = lock.hasGoodCopy() && lock.stamp < tipsEnd;
+  void makeLastBookings(boolean mayTipBeNews) {
+    Slots copy = mayTipBeNews ? node.handle(LOCK).goodCopy() : null;
+    mayHaveMissedTip = copy != null;
+    if (copy != null) {
+      knownTips = copy.get(TIPS);
+    }
     mustSucceed = true;
     CARTS.forEach(cart -> book(train.newBooking(cart, 0)));
     count(Mode.WRITE);
@@ -209,7 +208,6 @@ public final class Traveller extends Worker {
   }
 
   private void addTip(@Nullable Object sales, @Nullable Object tips, int added) {
-    isTipping = true;
     set(LOCK, SALES, (Long) requireNonNull(sales) + added, false);
     set(LOCK, TIPS, (Integer) requireNonNull(tips) + 1, false);
   }
@@ -381,15 +379,7 @@ public final class Traveller extends Worker {
   }
 
   private void release(long id) {
-    steps.add(
-        () -> {
-          boolean hasLeft = calls.release(strand, node.handle(id));
-          if (hasLeft && isTipping) {
-            isTipping = false;
-            floorAfterTip = strand.readView().floor();
-          }
-          return hasLeft;
-        });
+    steps.add(() -> calls.release(strand, node.handle(id)));
   }
 
   @Override
@@ -403,7 +393,15 @@ public final class Traveller extends Worker {
       locks.stream().filter(id -> strand.holds(node.handle(id))).forEach(this::release);
     }
     if (owesLastBookings) {
-      run(() -> makeLastBookings(0));
+      run(() -> makeLastBookings(false));
+      read(
+          strand,
+          LOCK,
+          version ->
+              Promise.PROGRESS.check(
+                  !Objects.equals(version.get(TIPS), knownTips),
+                  "a last booking on %s was refused, and had missed no tip",
+                  node));
     }
   }
 
