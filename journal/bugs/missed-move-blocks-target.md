@@ -1,6 +1,6 @@
-# A node that missed a move cannot use its target while its source is down
+# A node that missed a move could not use its target while its source was down
 
-Partly fixed. It is a stall of one node, which now ends with its time limit, where it lasted until the source was back. Nothing is lost.
+It was a stall of one node. Nothing was lost.
 
 **How it showed.** At 91740197, in the simulator's seed 4883800000538 on three stripes, a thread that needs only the healthy stripe 0 gets `HeapUnavailableException`.
 
@@ -8,12 +8,12 @@ Partly fixed. It is a stall of one node, which now ends with its time limit, whe
 2. Stripe 2 gave 162 partitions to stripe 0, and then lost two servers.
 3. The node came back, and stripe 0 welcomed it. It got no lease there in the next 5 s, with which the run ended.
 
-**The cause.** The wait is deliberate, and [moves.md](../../docs/internals/moves.md#faults) lists it. The moved objects may already contain the node's unanswered batch, which the node would then show on top of them a second time.
+**The cause.** The wait was deliberate. The moved objects may already contain the node's unanswered batch, which the node would then show on top of them a second time.
 Only the source knows. So `Handovers.withhold` ends the node's lease on the target until the source has answered. That bars the whole target, though only the objects that those batches wrote are in doubt.
 
 The exception misleads, too. It says that the target's active "has no mirror or cannot save", which is what `StripeLink` says of an active that has given no lease.
 
-These options were reasoned, not tried.
+The last of these options was built in the end.
 
 | Fix | Result |
 |---|---|
@@ -21,9 +21,11 @@ These options were reasoned, not tried.
 | Send the results of expired nodes along with the partitions | It changes the move's messages and records |
 | Keep the lease, and make only reads, scans and locks of the objects that those batches wrote wait | It needs no new message. But the objects that those batches created are read from their unsaved images, and a map's size counts their entries, so holding back copies is not enough |
 
-**Done.** The source has expired the node, or it could not have moved anything, so the batches' fates are final. Once their threads have waited out the time limit, and have been told that the outcome is unknown,
+**First done.** The source has expired the node, or it could not have moved anything, so the batches' fates are final. Once their threads have waited out the time limit, and have been told that the outcome is unknown,
 the node gives up those results, as it does a removed stripe's. It then uses the target.
 
 **Tried.** Giving them up after 3 s serves the bystander of the open test. But the writer gets `OutcomeUnknownException` long before its time limit, which the simulator rightly calls a failure without cause.
 
-**Tests.** `MoveScenariosTest.soItDoesIfItLeftABatchOnTheSource` is expected to fail, and the test after it shows the bound. `aNodeThatExpiredAndMissedTheMoveUsesTheTargetWhileTheSourceIsDown` tells the same story without the batch, and passes.
+**The fix.** The node keeps its lease on the target. Only reads and locks of the moved objects that those batches wrote or created wait, and batches that would create them again. Scans need the source anyway. Each slow read and lock now looks into a set, which is nearly always empty.
+
+**Tests.** `MoveScenariosTest.soItDoesIfItLeftABatchOnTheSource`. The test after it shows that the batch's own objects are served after the time limit, and have the batch once.

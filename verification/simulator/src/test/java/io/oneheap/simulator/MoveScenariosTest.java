@@ -18,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partition 0, which has group {@code one} and a bucket, moves from stripe 0 to stripe 1. */
 class MoveScenariosTest extends StripesStory {
@@ -115,27 +114,20 @@ class MoveScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "missed-move-blocks-target: only the source knows what became of the batch",
-      withExceptions = AssertionError.class)
   void soItDoesIfItLeftABatchOnTheSource() {
-    try {
-      SimulatedThread writer = ran(a.thread().lock(one.lock()).write(one.field()));
-      sim.faults.cutOff(a);
-      waits(writer.unlock(one.lock()));
-      returnAfterTheMoveToFindTheSourceDown();
-      SimulatedThread bystander = a.thread().increment(two.field());
-      sim.world.runFor(10 * SECOND);
+    SimulatedThread writer = ran(a.thread().lock(one.lock()).write(one.field()));
+    sim.faults.cutOff(a);
+    waits(writer.unlock(one.lock()));
+    returnAfterTheMoveToFindTheSourceDown();
+    SimulatedThread bystander = a.thread().increment(two.field());
+    sim.world.runFor(10 * SECOND);
 
-      assertThat(bystander.isIdle()).as("it is served").isTrue();
-      succeeds(bystander);
-    } finally {
-      beginPlainly(); // A story that stops halfway cannot be audited.
-    }
+    assertThat(bystander.isIdle()).as("it is served").isTrue();
+    succeeds(bystander);
   }
 
   @Test
-  void itDoesOnceThatBatchsThreadHasWaitedOutTheTimeLimit_andSeesTheBatchOnce() {
+  void itUsesThatBatchsObjectsAfterTheTimeLimit_andSeesTheBatchOnce() {
     begin(plainSetup().withTimeLimit(15 * SECOND));
     SimulatedThread writer = ran(a.thread().lock(one.lock()).splice(one.list(), 0, 0, 2));
     holdMessagesTo(a, 0);
@@ -181,7 +173,9 @@ class MoveScenariosTest extends StripesStory {
     reader.call(() -> reader.read(one.field()).sleep(20 * SECOND).read(one.detail()));
     aWhile();
     succeeds(b.thread().increment(one.field(), one.detail()));
-    move();
+    orderAndRunUntil("propose");
+    sim.world.runFor(25 * SECOND);
+    awaitMove();
 
     sees(reader, one.detail(), 0);
   }

@@ -54,6 +54,14 @@ public final class Overlays {
     return batchOf(requireNonNull(newest));
   }
 
+  public boolean anyBatch(Predicate<Batch> test) {
+    Edit edit = oldest;
+    while (edit != null && !test.test(batchOf(edit))) {
+      edit = edit.newer;
+    }
+    return edit != null;
+  }
+
   public int size() {
     return size;
   }

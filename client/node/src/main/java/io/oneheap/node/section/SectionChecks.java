@@ -31,7 +31,8 @@ public final class SectionChecks {
 
   /** Also checks that it may rely on this object's copy or grant. */
   public boolean mayGoOn(Strand strand, Handle next) {
-    return mayGoOn(strand, memberships.of(next.id()).bit());
+    return mayGoOn(strand, memberships.of(next.id()).bit())
+        && !memberships.inDoubt.contains(next.id());
   }
 
   /**

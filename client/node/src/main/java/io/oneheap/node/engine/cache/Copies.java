@@ -341,7 +341,10 @@ public final class Copies {
 
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   public void refresh(Handle handle) {
-    boolean same = handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
+    boolean same =
+        handle.shape() != Slots.COLLECTED
+            && !handle.hasOverlays
+            && !memberships.inDoubt.contains(handle.id());
     Membership owner = memberships.of(handle.id());
     boolean open =
         same && !owner.lease.isSuspended() && owner.keepsCopiesCurrent() && handle.hasGoodCopy();

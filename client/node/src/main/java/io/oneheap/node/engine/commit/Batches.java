@@ -163,6 +163,7 @@ public final class Batches {
     boolean ready =
         (encoded.stripes() == lockStripes || mayLeave(strand, encoded.stripes()))
             && !(memberships.unchecked != 0 && encoded.storesAny(this::isUnchecked))
+            && !createsAnyInDoubt(encoded)
             && spanning.areClearOf(encoded);
     return ready ? encoded : null;
   }
@@ -176,6 +177,13 @@ public final class Batches {
   private boolean isUnchecked(Handle handle) {
     return Ids.isMortal(handle.id())
         && (memberships.unchecked & memberships.of(handle.id()).bit()) != 0;
+  }
+
+  private boolean createsAnyInDoubt(EncodedBatch encoded) {
+    return !memberships.inDoubt.isEmpty()
+        && encoded.shares.stream()
+            .flatMap(share -> share.created.stream())
+            .anyMatch(handle -> memberships.inDoubt.contains(handle.id()));
   }
 
   private long lockStripesOf(Strand strand, @Nullable Callers callers) {

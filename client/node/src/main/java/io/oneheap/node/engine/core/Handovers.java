@@ -3,6 +3,7 @@ package io.oneheap.node.engine.core;
 import io.oneheap.node.engine.link.Lease;
 import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
+import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Ticks;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Partitions;
@@ -102,7 +103,7 @@ final class Handovers {
   /** Returns whether the node may rely on a stripe for longer than it already does. */
   boolean acceptsRenewalFrom(Membership stripe) {
     Lull lull = lulls.get(stripe);
-    return (withheld & stripe.bit()) == 0 && (lull == null || !lull.isBinding());
+    return lull == null || !lull.isBinding();
   }
 
   /** Call this after each frame and each tick. */
@@ -115,7 +116,7 @@ final class Handovers {
       missed.forEach(this::giveUpIfDown);
     }
     if (owing != 0 && memberships.in(owing).stream().allMatch(node.batches::areOverOn)) {
-      memberships.in(withheld).forEach(Membership::renew);
+      memberships.inDoubt.clear();
       owing = 0;
       missed.clear();
       withheld = 0;
@@ -125,7 +126,8 @@ final class Handovers {
 
   /**
    * A source moves nothing while a member has batches open, so it has expired the node. Once their
-   * threads have waited out the time limit, the results are not worth keeping it from the targets.
+   * threads have waited out the time limit, the results are not worth keeping it from their
+   * objects.
    */
   private void giveUpIfDown(Membership source, Missed move) {
     if (source.id() == move.incarnation
@@ -205,12 +207,24 @@ final class Handovers {
         && target.hasJoined();
   }
 
+  /** Holds back the moved objects that those batches have written or created. */
   private void withhold(long targets) {
     withheld |= targets;
     for (Membership target : memberships.in(targets)) {
-      target.lease.end();
-      node.hideCopiesIfLapsed(target);
+      node.copies.forEachOf(
+          target,
+          handle -> {
+            if (isOwed(handle.carrier)
+                || (handle.hasOverlays && node.copies.overlays(handle).anyBatch(this::isOwed))) {
+              memberships.inDoubt.add(handle.id());
+              handle.close();
+            }
+          });
     }
+  }
+
+  private boolean isOwed(@Nullable Batch batch) {
+    return batch != null && (batch.stripes & owing) != 0;
   }
 
   private void update() {

@@ -14,6 +14,8 @@ import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.StripeList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +48,11 @@ public final class Memberships {
 
   /** The set of stripes that may take part in no new batch, because of a move. */
   public long resting;
+
+  /**
+   * The objects that moved while the node was away, and may have batches that it has as unsaved.
+   */
+  public final LongSet inDoubt = new LongOpenHashSet();
 
   /** Whether a move bars new calls. */
   public boolean holdsCalls;
