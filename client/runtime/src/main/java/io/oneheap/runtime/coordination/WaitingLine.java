@@ -14,6 +14,7 @@ import io.oneheap.runtime.shipping.Traps;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * does so once it has stalled.
  */
 final class WaitingLine {
+  /** A thread that has been held up for longer may be passing others that were held up too. */
+  private static final long UNLISTED_NANOS = 250_000_000;
+
+  /** With less time left, a thread that joined the line might give up on what is free. */
+  private static final long LISTING_NANOS = 3_000_000_000L;
+
   private final Gauge gauge;
   private final ReentrantLock front;
   private final AtomicInteger waitingApart = new AtomicInteger();
@@ -134,7 +141,10 @@ final class WaitingLine {
       throws InterruptedException {
     FairLine line = place.line();
     boolean mayTry = !line.mustQueue() || (line.isEmptyFor(Mode.WRITE) && !hasStalled());
-    Object result = mayTry ? gauge.attempt(attempt, limit) : null;
+    boolean mayWait = line.mustQueue() && !Shared.node().strand().isAtomic();
+    BooleanSupplier isLate =
+        () -> place.ageNanos() > UNLISTED_NANOS && limit.leftNanos() > LISTING_NANOS && mayWait;
+    Object result = mayTry ? gauge.attempt(() -> Gauge.unlessLate(isLate, attempt), limit) : null;
     if (result != null || isOver(limit)) {
       return result;
     }
@@ -233,7 +243,7 @@ final class WaitingLine {
     throwIfInterrupted();
     boolean isShared = gauge.oneheapHandle() != null;
     T result =
-        isShared && length() == 0
+        isShared && length() == 0 && (limitNanos <= 0 || isGaugeHere())
             ? gauge.attempt(() -> ifFirst(attempt, lines.get()), limit)
             : null;
     if (result == null && (limitNanos > 0 || !isShared)) {
@@ -245,6 +255,11 @@ final class WaitingLine {
       throwIfInterrupted();
     }
     return result;
+  }
+
+  /** Otherwise a slow node may hold a thread up, so it must take its number first. */
+  private boolean isGaugeHere() {
+    return Shared.node().lookUps.hasUncontestedGrant(gauge.settle(), Mode.WRITE);
   }
 
   private static <T> @Nullable T ifFirst(Supplier<@Nullable T> attempt, FairLine line) {

@@ -85,6 +85,11 @@ public final class FairLine {
         && List.of().equals(read());
   }
 
+  /** Has the line be quiet on no other node, so that readers there take numbers too. */
+  void announceWriter() {
+    node.request(bucket, Mode.WRITE);
+  }
+
   /** Takes a number, or returns null if the call gives up. */
   public <E extends Exception> @Nullable Place arrive(Mode mode, HeapLock.Attempt<E> attempt)
       throws E {
@@ -107,6 +112,7 @@ public final class FairLine {
 
   /** One thread's place. Close it once the thread is served, or has given up. */
   public final class Place implements AutoCloseable {
+    private final long sinceNanos = System.nanoTime();
     private final Mode mode;
     private final Strand holder = node.newStrand();
     private final Lobby lobby = new Lobby(lobbyLock);
@@ -118,6 +124,10 @@ public final class FairLine {
       this.mode = mode;
       long random = ThreadLocalRandom.current().nextLong();
       lock = node.handle(Ids.named(Ids.of(random, Ids.partition(owner.id()))));
+    }
+
+    public long ageNanos() {
+      return System.nanoTime() - sinceNanos;
     }
 
     public FairLine line() {

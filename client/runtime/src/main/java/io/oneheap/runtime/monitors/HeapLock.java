@@ -138,6 +138,8 @@ public final class HeapLock {
       return (!isTimed || waiting.isEmptyFor(mode)) && acquire(strand, mode, attempt);
     } else if (waiting.isQuietFor(mode) && acquire(strand, mode, UNLESS_USED)) {
       return true;
+    } else if (gate != null && mode == Mode.WRITE) {
+      waiting.announceWriter();
     }
     Boolean taken;
     try (FairLine.Place place = waiting.arrive(mode, attempt)) {

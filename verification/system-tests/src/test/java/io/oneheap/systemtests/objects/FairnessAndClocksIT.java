@@ -75,6 +75,8 @@ class FairnessAndClocksIT extends TwoNodes {
   static final class Counter {
     final Lock lock = new ReentrantLock(true);
     final Semaphore permits = new Semaphore(1, true);
+    final BlockingQueue<Integer> tokens = new ArrayBlockingQueue<>(1, true, List.of(0));
+    final ReentrantReadWriteLock book = new ReentrantReadWriteLock(true);
     final List<Integer> served = new ArrayList<>();
   }
 
@@ -129,6 +131,64 @@ class FairnessAndClocksIT extends TwoNodes {
               serve(counter.lock, counter.served, place);
               counter.permits.release();
             });
+  }
+
+  @Test
+  void evenIfThePermitIsFree() {
+    askBehindPausedNode(
+        share(Counter::new),
+        counter -> {
+          counter.permits.acquire();
+          counter.permits.release();
+        },
+        place ->
+            counter -> {
+              counter.permits.acquire();
+              serve(counter.lock, counter.served, place);
+              counter.permits.release();
+            });
+  }
+
+  @Test
+  void soDoTheTakersOfAFairQueue() {
+    askBehindPausedNode(
+        share(Counter::new),
+        counter -> counter.tokens.add(counter.tokens.take()),
+        place ->
+            counter -> {
+              counter.tokens.take();
+              serve(counter.lock, counter.served, place);
+              counter.tokens.add(0);
+            });
+  }
+
+  /** The paused node was the last to write, and the reader's node has read since. */
+  @Test
+  void aReaderWithAGrantPassesNoWriterThatAPausedNodeHoldsUp() {
+    Root<Counter> root = share(Counter::new);
+    TestNode carol = CLUSTER.node();
+    for (TestNode node : List.of(alice, bob, carol)) {
+      root.on(node, counter -> serve(counter.book.readLock(), new ArrayList<>(), 0));
+    }
+    root.on(carol, counter -> serve(counter.book.writeLock(), new ArrayList<>(), 0));
+    root.on(bob, counter -> serve(counter.book.readLock(), new ArrayList<>(), 0));
+    carol.process().freeze();
+    root.on(
+        alice, counter -> askInBackground(counter, it -> serveUnder(it.book.writeLock(), it, 0)));
+    root.on(bob, counter -> askInBackground(counter, it -> serveUnder(it.book.readLock(), it, 1)));
+    carol.process().thaw();
+    joinQueued();
+    root.on(alice, counter -> serve(counter.lock, counter.served, 2));
+    root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2));
+  }
+
+  private static void serveUnder(Lock outer, Counter counter, int place) {
+    outer.lock();
+    try {
+      serve(counter.lock, counter.served, place);
+    } finally {
+      outer.unlock();
+    }
   }
 
   private static void askBehindPausedNode(
