@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Gauge implements Assembly {
   private static final AtomicLong SERIALS = new AtomicLong();
-  private static final ThreadLocal<@Nullable BooleanSupplier> IS_LATE = new ThreadLocal<>();
 
   private final long serial = SERIALS.getAndIncrement();
   private final ReentrantLock local = new ReentrantLock();
@@ -152,31 +151,12 @@ final class Gauge implements Assembly {
         onlyAdds,
         () -> {
           awaitStalledBatches();
-          if (!isLate() && possible.getAsBoolean()) {
+          if (possible.getAsBoolean()) {
             return change.get();
           }
           value(); // Makes the copy clean again, so that the next attempt only reads.
           return null;
         });
-  }
-
-  /** Makes an attempt that changes nothing if it {@code isLate} once it has the lock. */
-  static <T> @Nullable T unlessLate(BooleanSupplier isLate, Supplier<@Nullable T> attempt) {
-    IS_LATE.set(isLate);
-    try {
-      return attempt.get();
-    } finally {
-      IS_LATE.remove();
-    }
-  }
-
-  private static boolean isLate() {
-    BooleanSupplier isLate = IS_LATE.get();
-    if (isLate == null) {
-      return false;
-    }
-    IS_LATE.remove(); // A change that has begun must be finished.
-    return isLate.getAsBoolean();
   }
 
   /** A timed call waits for those before its change, since afterwards it could not give up. */

@@ -14,7 +14,6 @@ import io.oneheap.runtime.shipping.Traps;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -27,12 +26,6 @@ import org.jspecify.annotations.Nullable;
  * does so once it has stalled.
  */
 final class WaitingLine {
-  /** A thread that has been held up for longer may be passing others that were held up too. */
-  private static final long UNLISTED_NANOS = 250_000_000;
-
-  /** With less time left, a thread that joined the line might give up on what is free. */
-  private static final long LISTING_NANOS = 3_000_000_000L;
-
   private final Gauge gauge;
   private final ReentrantLock front;
   private final AtomicInteger waitingApart = new AtomicInteger();
@@ -141,10 +134,13 @@ final class WaitingLine {
       throws InterruptedException {
     FairLine line = place.line();
     boolean mayTry = !line.mustQueue() || (line.isEmptyFor(Mode.WRITE) && !hasStalled());
-    boolean mayWait = line.mustQueue() && !Shared.node().strand().isAtomic();
-    BooleanSupplier isLate =
-        () -> place.ageNanos() > UNLISTED_NANOS && limit.leftNanos() > LISTING_NANOS && mayWait;
-    Object result = mayTry ? gauge.attempt(() -> Gauge.unlessLate(isLate, attempt), limit) : null;
+    Object result = null;
+    if (mayTry) {
+      Supplier<@Nullable Object> once = () -> gauge.attempt(attempt, limit);
+      boolean mayWait =
+          line.mustQueue() && !Shared.node().strand().isAtomic() && limit.leftNanos() > 0;
+      result = mayWait && !Boolean.getBoolean("old") ? place.ifFirst(once) : once.get();
+    }
     if (result != null || isOver(limit)) {
       return result;
     }

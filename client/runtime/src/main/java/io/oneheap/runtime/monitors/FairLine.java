@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +113,6 @@ public final class FairLine {
 
   /** One thread's place. Close it once the thread is served, or has given up. */
   public final class Place implements AutoCloseable {
-    private final long sinceNanos = System.nanoTime();
     private final Mode mode;
     private final Strand holder = node.newStrand();
     private final Lobby lobby = new Lobby(lobbyLock);
@@ -126,8 +126,24 @@ public final class FairLine {
       lock = node.handle(Ids.named(Ids.of(random, Ids.partition(owner.id()))));
     }
 
-    public long ageNanos() {
-      return System.nanoTime() - sinceNanos;
+    /** Makes an attempt unless another thread has asked first. Those that overlap it get listed. */
+    public @Nullable Object ifFirst(Supplier<@Nullable Object> attempt) {
+      Handle turn = node.handle(Ids.named(Ids.of(~owner.id(), Ids.partition(owner.id()))));
+      Strand first = node.newStrand();
+      try {
+        if (!Boolean.TRUE.equals(
+            Apart.<Boolean, RuntimeException>run(
+                first, strand -> node.acquireUnlessUsed(strand, turn, Mode.WRITE)))) {
+          return null;
+        }
+        Object result = confirmTurn() ? attempt.get() : null;
+        if (result == null) {
+          list();
+        }
+        return result;
+      } finally {
+        Apart.leave(first, turn);
+      }
     }
 
     public FairLine line() {

@@ -182,6 +182,37 @@ class FairnessAndClocksIT extends TwoNodes {
     root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2));
   }
 
+  @Test
+  void zzMeasure() {
+    for (boolean old : new boolean[] {true, false, true, false, true, false}) {
+      String name = UUID.randomUUID().toString();
+      var all =
+          IntStream.range(0, 8)
+              .mapToObj(i -> (i % 2 == 0 ? alice : bob))
+              .map(
+                  n ->
+                      CompletableFuture.supplyAsync(
+                          () ->
+                              n.call(
+                                  heap -> {
+                                    System.setProperty("old", "" + old);
+                                    Semaphore s = heap.root(name, () -> new Semaphore(100, true));
+                                    int c = 0;
+                                    for (long end = System.nanoTime() + 4_000_000_000L;
+                                        System.nanoTime() < end;
+                                        c++) {
+                                      s.acquire();
+                                      s.release();
+                                    }
+                                    return c;
+                                  }),
+                          r -> new Thread(r).start()))
+              .toList();
+      System.out.println(
+          "MEASURE old=" + old + " " + all.stream().mapToInt(CompletableFuture::join).sum() / 4);
+    }
+  }
+
   private static void serveUnder(Lock outer, Counter counter, int place) {
     outer.lock();
     try {
