@@ -134,13 +134,7 @@ final class WaitingLine {
       throws InterruptedException {
     FairLine line = place.line();
     boolean mayTry = !line.mustQueue() || (line.isEmptyFor(Mode.WRITE) && !hasStalled());
-    Object result = null;
-    if (mayTry) {
-      Supplier<@Nullable Object> once = () -> gauge.attempt(attempt, limit);
-      boolean mayWait =
-          line.mustQueue() && !Shared.node().strand().isAtomic() && limit.leftNanos() > 0;
-      result = mayWait && !Boolean.getBoolean("old") ? place.ifFirst(once) : once.get();
-    }
+    Object result = mayTry ? gauge.attempt(attempt, limit) : null;
     if (result != null || isOver(limit)) {
       return result;
     }
@@ -239,7 +233,7 @@ final class WaitingLine {
     throwIfInterrupted();
     boolean isShared = gauge.oneheapHandle() != null;
     T result =
-        isShared && length() == 0 && (limitNanos <= 0 || isGaugeHere())
+        isShared && length() == 0
             ? gauge.attempt(() -> ifFirst(attempt, lines.get()), limit)
             : null;
     if (result == null && (limitNanos > 0 || !isShared)) {
@@ -251,11 +245,6 @@ final class WaitingLine {
       throwIfInterrupted();
     }
     return result;
-  }
-
-  /** Otherwise a slow node may hold a thread up, so it must take its number first. */
-  private boolean isGaugeHere() {
-    return Shared.node().lookUps.hasUncontestedGrant(gauge.settle(), Mode.WRITE);
   }
 
   private static <T> @Nullable T ifFirst(Supplier<@Nullable T> attempt, FairLine line) {

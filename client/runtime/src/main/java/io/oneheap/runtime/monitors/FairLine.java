@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,26 +123,6 @@ public final class FairLine {
       this.mode = mode;
       long random = ThreadLocalRandom.current().nextLong();
       lock = node.handle(Ids.named(Ids.of(random, Ids.partition(owner.id()))));
-    }
-
-    /** Makes an attempt unless another thread has asked first. Those that overlap it get listed. */
-    public @Nullable Object ifFirst(Supplier<@Nullable Object> attempt) {
-      Handle turn = node.handle(Ids.named(Ids.of(~owner.id(), Ids.partition(owner.id()))));
-      Strand first = node.newStrand();
-      try {
-        if (!Boolean.TRUE.equals(
-            Apart.<Boolean, RuntimeException>run(
-                first, strand -> node.acquireUnlessUsed(strand, turn, Mode.WRITE)))) {
-          return null;
-        }
-        Object result = confirmTurn() ? attempt.get() : null;
-        if (result == null) {
-          list();
-        }
-        return result;
-      } finally {
-        Apart.leave(first, turn);
-      }
     }
 
     public FairLine line() {

@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks and queues keep the order that they promise. */
 class FairnessAndClocksIT extends TwoNodes {
@@ -75,7 +76,7 @@ class FairnessAndClocksIT extends TwoNodes {
   static final class Counter {
     final Lock lock = new ReentrantLock(true);
     final Semaphore permits = new Semaphore(1, true);
-    final BlockingQueue<Integer> tokens = new ArrayBlockingQueue<>(1, true, List.of(0));
+    final BlockingQueue<Integer> tokens = new ArrayBlockingQueue<>(18, true);
     final ReentrantReadWriteLock book = new ReentrantReadWriteLock(true);
     final List<Integer> served = new ArrayList<>();
   }
@@ -134,32 +135,24 @@ class FairnessAndClocksIT extends TwoNodes {
   }
 
   @Test
-  void evenIfThePermitIsFree() {
-    askBehindPausedNode(
-        share(Counter::new),
-        counter -> {
-          counter.permits.acquire();
-          counter.permits.release();
-        },
-        place ->
-            counter -> {
-              counter.permits.acquire();
-              serve(counter.lock, counter.served, place);
-              counter.permits.release();
-            });
-  }
-
-  @Test
-  void soDoTheTakersOfAFairQueue() {
-    askBehindPausedNode(
-        share(Counter::new),
-        counter -> counter.tokens.add(counter.tokens.take()),
-        place ->
-            counter -> {
-              counter.tokens.take();
-              serve(counter.lock, counter.served, place);
-              counter.tokens.add(0);
-            });
+  @ExpectedToFail(
+      value = "fair-order-has-gaps: a thread that finds what it wants free joins no line",
+      withExceptions = AssertionError.class)
+  void soDoTakersThatFindElementsFree() {
+    Root<Counter> root = share(Counter::new);
+    List<Integer> places = IntStream.range(0, 18).boxed().toList();
+    TestNode carol = CLUSTER.node();
+    root.on(carol, counter -> counter.tokens.addAll(places));
+    carol.process().freeze();
+    for (int place : places) {
+      Use<Counter> take =
+          counter -> serve(counter.lock, counter.served, counter.tokens.take() - place);
+      root.on(place % 3 == 2 ? bob : alice, counter -> askInBackground(counter, take));
+    }
+    carol.process().thaw();
+    joinQueued();
+    root.on(alice, counter -> serve(counter.lock, counter.served, 0));
+    root.on(alice, counter -> assertThat(counter.served).containsOnly(0));
   }
 
   /** The paused node was the last to write, and the reader's node has read since. */
@@ -180,37 +173,6 @@ class FairnessAndClocksIT extends TwoNodes {
     joinQueued();
     root.on(alice, counter -> serve(counter.lock, counter.served, 2));
     root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2));
-  }
-
-  @Test
-  void zzMeasure() {
-    for (boolean old : new boolean[] {true, false, true, false, true, false}) {
-      String name = UUID.randomUUID().toString();
-      var all =
-          IntStream.range(0, 8)
-              .mapToObj(i -> (i % 2 == 0 ? alice : bob))
-              .map(
-                  n ->
-                      CompletableFuture.supplyAsync(
-                          () ->
-                              n.call(
-                                  heap -> {
-                                    System.setProperty("old", "" + old);
-                                    Semaphore s = heap.root(name, () -> new Semaphore(100, true));
-                                    int c = 0;
-                                    for (long end = System.nanoTime() + 4_000_000_000L;
-                                        System.nanoTime() < end;
-                                        c++) {
-                                      s.acquire();
-                                      s.release();
-                                    }
-                                    return c;
-                                  }),
-                          r -> new Thread(r).start()))
-              .toList();
-      System.out.println(
-          "MEASURE old=" + old + " " + all.stream().mapToInt(CompletableFuture::join).sum() / 4);
-    }
   }
 
   private static void serveUnder(Lock outer, Counter counter, int place) {
