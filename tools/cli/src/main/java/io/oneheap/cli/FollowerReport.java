@@ -24,6 +24,7 @@ final class FollowerReport implements Follower.Listener {
 
   // Copies, so that the lag can be read while the archive's disk hangs.
   private volatile @Nullable Moment latest;
+  private volatile long addedNanos = System.nanoTime();
   private volatile long bytes;
   private volatile Budget budget;
 
@@ -42,6 +43,7 @@ final class FollowerReport implements Follower.Listener {
   @Override
   public void added(Moment moment) {
     latest = moment;
+    addedNanos = System.nanoTime();
     bytes = archive.bytes();
     budget = archive.budget();
     if (trouble != null) {
@@ -82,9 +84,12 @@ final class FollowerReport implements Follower.Listener {
 
   private Line line() {
     Moment moment = latest;
-    Duration lag = Duration.between(moment == null ? started : moment.begun(), Instant.now());
+    Duration byDates = Duration.between(moment == null ? started : moment.begun(), Instant.now());
+    // If the calendar has gone back, the lag is unknown, and must not look small.
+    long lagMillis =
+        Math.max(byDates.abs().toMillis(), (System.nanoTime() - addedNanos) / 1_000_000);
     String time = moment == null ? null : moment.time().toString();
-    return new Line(time, lag.toMillis() / 1e3, bytes, budget.limitBytes());
+    return new Line(time, lagMillis / 1e3, bytes, budget.limitBytes());
   }
 
   FollowerVitals vitals() {

@@ -247,7 +247,7 @@ public final class ArchiveWriter implements Closeable {
         return;
       }
       commit(head.withoutFirstChapter());
-      chapters.dropFirst();
+      chapters.dropBefore(head.firstChapter());
       sweep();
     }
   }
@@ -271,7 +271,8 @@ public final class ArchiveWriter implements Closeable {
     Map<Long, Long> starts = chapters.starts(chapter);
     runs.forEach((stripe, run) -> starts.putIfAbsent(stripe, run.start));
     return file -> {
-      long start = starts.getOrDefault(file.stripe(), Long.MAX_VALUE);
+      long start =
+          chapters.areKnownFrom(chapter) ? starts.getOrDefault(file.stripe(), Long.MAX_VALUE) : 0;
       return switch (file.kind()) {
         case CHAPTER -> file.number() >= chapter;
         case SNAPSHOT -> file.number() >= start;

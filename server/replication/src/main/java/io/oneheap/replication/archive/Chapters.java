@@ -12,11 +12,19 @@ import java.util.stream.Stream;
 /** The last moment of each of an archive's chapters, which tell what files are still needed. */
 final class Chapters {
   private final NavigableMap<Long, Moment> lastMoments = new TreeMap<>();
+  private long lastDamaged = -1;
 
   Chapters(Path directory, Head head) throws IOException {
     try (Archive archive = Archive.open(directory)) {
       for (long chapter = head.firstChapter(); chapter <= head.lastChapter(); chapter++) {
-        lastMoments.put(chapter, archive.readChapter(chapter, moment -> {}));
+        try {
+          lastMoments.put(chapter, archive.readChapter(chapter, moment -> {}));
+        } catch (ArchiveException damaged) {
+          if (chapter == head.lastChapter()) {
+            throw damaged;
+          }
+          lastDamaged = chapter;
+        }
       }
     }
   }
@@ -42,8 +50,13 @@ final class Chapters {
     lastMoments.put(placeFor(next), next);
   }
 
-  void dropFirst() {
-    lastMoments.pollFirstEntry();
+  void dropBefore(long chapter) {
+    lastMoments.headMap(chapter).clear();
+  }
+
+  /** Returns whether it is known what a chapter and the later ones need. */
+  boolean areKnownFrom(long chapter) {
+    return chapter > lastDamaged;
   }
 
   /** Returns, by id, each stripe's share of the last moment that has it. */
