@@ -108,6 +108,14 @@ public final class Failures {
     return partlySaved(failure, PART_OF_CALL);
   }
 
+  /** Does {@link #in} for a drain whose target cannot give the elements back. */
+  public static HeapException afterHandingOut(HeapException failure) {
+    return partlySaved(
+        failure,
+        " The target of drainTo already has elements that are still in the queue. Look at both"
+            + " before repeating the call.");
+  }
+
   private static HeapException partlySaved(HeapException failure, String what) {
     if (failure instanceof LaterBatchRefusedException) {
       return failure;

@@ -19,6 +19,7 @@ import io.oneheap.runtime.sharing.ValueInstances;
 import io.oneheap.runtime.shipping.Locals;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Operations;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -269,13 +270,21 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
     if (ours == null || theirs == null || !held.equals(expected)) {
       return false;
     } else if (held instanceof Map<?, ?> map) {
-      return map.keySet().stream()
-          .allMatch(key -> isSame(map.get(key), ((Map<?, ?>) expected).get(key)));
+      Map<?, ?> other = (Map<?, ?>) expected;
+      return haveSameElements(map.keySet(), other.keySet())
+          && map.keySet().stream().allMatch(key -> isSame(map.get(key), other.get(key)));
+    } else if (held instanceof Set<?> set) {
+      return haveSameElements(set, (Set<?>) expected);
     }
-    // Equal sets need not list their elements in one order.
-    return held instanceof Set
-        || (ours.length == theirs.length
-            && IntStream.range(0, ours.length).allMatch(i -> isSame(ours[i], theirs[i])));
+    return ours.length == theirs.length
+        && IntStream.range(0, ours.length).allMatch(i -> isSame(ours[i], theirs[i]));
+  }
+
+  /** The sets are equal, but need not list their elements in one order. */
+  private static boolean haveSameElements(Set<?> held, Set<?> expected) {
+    Map<Object, Object> twins = new HashMap<>();
+    expected.forEach(element -> twins.put(element, element));
+    return held.stream().allMatch(element -> isSame(element, twins.get(element)));
   }
 
   private static Object plus(Object number, long delta) {

@@ -3,7 +3,10 @@ package io.oneheap.runtime.coordination;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Failures;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.ConcurrentKeySet;
@@ -54,6 +57,11 @@ final class Drain<E> {
     } catch (HeapException e) {
       if (queue != null && targetIsShared && source.oneheapHandle() == null) {
         source.change(() -> !moved.isEmpty(), this::putAllBack); // The target's batch has failed.
+      } else if (!targetIsShared && !moved.isEmpty() && isDropped(e)) {
+        if (!hasPlainTarget()) {
+          throw Failures.afterHandingOut(e);
+        }
+        moved.forEach(element -> removeLastOfTarget());
       }
       throw e;
     }
@@ -64,16 +72,30 @@ final class Drain<E> {
     return moved.size();
   }
 
+  private static boolean isDropped(HeapException failure) {
+    return failure instanceof PartlySavedException || !(failure instanceof OutcomeUnknownException);
+  }
+
+  private void removeLastOfTarget() {
+    if (target instanceof List<?> list) {
+      list.remove(list.size() - 1);
+    } else {
+      ((Deque<?>) target).removeLast();
+    }
+  }
+
+  private boolean hasPlainTarget() {
+    return (target instanceof ArrayList
+            || target instanceof LinkedList
+            || target instanceof ArrayDeque)
+        && (target instanceof Shell || target.getClass().getClassLoader() == null);
+  }
+
   /** A plain list never waits, and an atomic body would keep both locks anyway. */
   private boolean mustLetPutsPass() {
-    boolean isPlain =
-        (target instanceof ArrayList
-                || target instanceof LinkedList
-                || target instanceof ArrayDeque)
-            && (target instanceof Shell || target.getClass().getClassLoader() == null);
     return source.hasTwoLocks()
         && source.oneheapHandle() != null
-        && !isPlain
+        && !hasPlainTarget()
         && !Shared.node().strand().isAtomic();
   }
 

@@ -81,7 +81,7 @@ final class GuardedQueue<E> extends QueueEnds<E> {
     return !(substitute instanceof BlockingQueue) && elements instanceof ChunkedDeque;
   }
 
-  /** Tells whether the program can add at either end. */
+  @Override
   boolean isDeque() {
     return substitute instanceof Deque;
   }

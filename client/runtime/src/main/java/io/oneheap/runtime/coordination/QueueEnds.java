@@ -161,6 +161,19 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     }
   }
 
+  private E takeBy(Supplier<@Nullable E> poll) throws InterruptedException {
+    E ready = ignoresInterrupt() ? poll.get() : null;
+    return ready != null ? ready : requireNonNull(awaitElement(poll, Waiters.FOREVER));
+  }
+
+  /** The JDK's deque notices an interrupt in a put or a take only if that has to wait. */
+  private boolean ignoresInterrupt() {
+    return isDeque() && Thread.currentThread().isInterrupted();
+  }
+
+  /** Tells whether the program can add at either end. */
+  abstract boolean isDeque();
+
   private @Nullable E taken(@Nullable E element) {
     TaskHooks.take(element, this);
     return element;
@@ -209,7 +222,9 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public void putFirst(E element) throws InterruptedException {
-    offerFirst(element, Waiters.FOREVER, TimeUnit.NANOSECONDS);
+    if (!ignoresInterrupt() || !offerFirst(element)) {
+      offerFirst(element, Waiters.FOREVER, TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override
@@ -231,7 +246,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public E takeFirst() throws InterruptedException {
-    return requireNonNull(awaitElement(this::pollFirst, Waiters.FOREVER));
+    return takeBy(this::pollFirst);
   }
 
   @Override
@@ -276,7 +291,9 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public void putLast(E element) throws InterruptedException {
-    offerLast(element, Waiters.FOREVER, TimeUnit.NANOSECONDS);
+    if (!ignoresInterrupt() || !offerLast(element)) {
+      offerLast(element, Waiters.FOREVER, TimeUnit.NANOSECONDS);
+    }
   }
 
   @Override
@@ -298,7 +315,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public E takeLast() throws InterruptedException {
-    return requireNonNull(awaitElement(this::pollLast, Waiters.FOREVER));
+    return takeBy(this::pollLast);
   }
 
   @Override

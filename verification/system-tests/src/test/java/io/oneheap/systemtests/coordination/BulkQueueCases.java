@@ -284,6 +284,21 @@ abstract class BulkQueueCases {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesADequesPutOrTakeThatNeedNotWait(boolean shared) {
+    alice.run(
+        heap -> {
+          LinkedBlockingDeque<Integer> deque = new LinkedBlockingDeque<>(2);
+          shareIf(shared, deque);
+          Thread.currentThread().interrupt();
+          deque.put(2);
+          deque.putFirst(1);
+          assertThat(List.of(deque.takeLast(), deque.take())).containsExactly(2, 1);
+          assertThatThrownBy(deque::take).isInstanceOf(InterruptedException.class);
+        });
+  }
+
   @Test
   void aQueueTakesMoreLargeValuesThanFitInOneObject() {
     Scene.on(alice, () -> new LinkedBlockingQueue<Object>())

@@ -13,6 +13,7 @@ import io.oneheap.runtime.collections.maps.UnreadEntry;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,17 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   private final Trail[] trails;
 
   private BucketPage page;
+  private int current;
   private int next;
+
+  /** Whether {@link #hasNext} has said that the next entry is there. */
+  private boolean isPromised;
+
   private @Nullable BucketPage following;
+
+  /** How many of that page's first entries this thread has removed. */
+  private int skippedAhead;
+
   private long afterBucket;
   private boolean morePages;
   private @Nullable LongConsumer atEnd;
@@ -52,7 +62,21 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
 
   @Override
   public boolean hasNext() {
-    if (next < page.size() || findFollowing() != null) {
+    while (!isPromised && (next < page.size() || findFollowing() != null)) {
+      if (next < page.size()) {
+        isPromised = page.catchUp(next);
+        next += isPromised ? 0 : 1;
+      } else {
+        BucketPage ahead = Objects.requireNonNull(following);
+        isPromised = ahead.catchUp(skippedAhead);
+        if (!isPromised && ++skippedAhead == ahead.size()) {
+          ahead.pass();
+          following = null;
+          skippedAhead = 0;
+        }
+      }
+    }
+    if (isPromised) {
       return true;
     }
     page.pass();
@@ -88,12 +112,15 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
       page.pass();
       page = following;
       following = null;
-      next = 0;
+      next = skippedAhead;
+      skippedAhead = 0;
       if (looksAhead) {
         findFollowing();
       }
     }
-    next++;
+    page.catchUp(next);
+    current = next++;
+    isPromised = false;
     met++;
   }
 
@@ -104,6 +131,8 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
       return null;
     }
     following = null;
+    skippedAhead = 0;
+    isPromised &= next < page.size();
     met += taken.size();
     return new BucketCursor<>(this, taken);
   }
@@ -114,30 +143,30 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   }
 
   Handle bucket() {
-    return page.bucket(next - 1);
+    return page.bucket(current);
   }
 
   @Override
   public K key() {
-    return page.read(next - 1, KEY, following);
+    return page.read(current, KEY, following);
   }
 
   @Override
   public V value() {
-    page.seeValue(next - 1);
-    return page.read(next - 1, VALUE, following);
+    page.seeValue(current);
+    return page.read(current, VALUE, following);
   }
 
   /** A value that this node has yet to meet is fetched only if the entry is asked for it. */
   @Override
   public Map.Entry<K, V> entry(SharedMap<K, V> written) {
-    if (!(page.seeValue(next - 1) instanceof Handle value)
+    if (!(page.seeValue(current) instanceof Handle value)
         || value.isCached()
         || value.instance() != null) {
       return SharedMap.Cursor.super.entry(written);
     }
     BucketPage home = page;
-    int index = next - 1;
+    int index = current;
     Thread walker = Thread.currentThread();
     return new UnreadEntry<>(
         written,

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections.buckets;
 
 import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
+import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 
 import io.oneheap.node.api.Node;
@@ -8,17 +9,19 @@ import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Some entries of a concurrent map, as a walk found them. Each part is fetched once it is read. */
 final class BucketPage {
-  private record Place(Handle bucket, Slots version, int entry) {}
+  private record Place(Handle bucket, Slots version, int entry, boolean isReadAgain) {}
 
   /** The keys, or the values. */
   private record Column(Slots slots, ReadAhead reader) {}
@@ -27,11 +30,15 @@ final class BucketPage {
   private final List<Place> places = new ArrayList<>();
   private final @Nullable Column[] columns = new Column[ENTRY_SLOTS];
   private final Trail[] trails;
+  private final Strand walker;
+  private final int saves;
 
   /** {@code trails} has one for each part of an entry. */
   BucketPage(BucketMap<?, ?> map, Trail[] trails) {
     this.map = map;
     this.trails = trails;
+    walker = map.contents.node().strand();
+    saves = walker.saves();
   }
 
   void fill(Page scanned) {
@@ -43,12 +50,32 @@ final class BucketPage {
       Slots version = Shared.read(bucket);
       for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS) {
         if (map.table.isOurs(version, entry)) {
-          places.add(new Place(bucket, version, entry));
+          places.add(new Place(bucket, version, entry, false));
         }
       }
     }
     node.lookUps.requireUncollected(node.strand(), map.contents.handle());
     node.walks.pass(scanned.lot());
+  }
+
+  /** Takes in what the walk's own thread has done to an entry. Returns false if that is gone. */
+  boolean catchUp(int index) {
+    Place place = places.get(index);
+    // A bucket that is not cached has not just been written here, and would cost a round trip.
+    boolean mayBeWritten =
+        walker.equals(map.contents.node().strand())
+            && (walker.drafts.get(place.bucket) != null
+                || (walker.saves() != saves && place.bucket.isCached()));
+    Slots latest = mayBeWritten ? Shared.read(place.bucket) : place.version;
+    if (latest == place.version) {
+      return true;
+    }
+    Object key = stored(index, KEY);
+    int entry = map.table.find(latest, at -> Objects.equals(key, latest.get(at + KEY)));
+    if (entry != BucketTable.ABSENT) {
+      places.set(index, new Place(place.bucket, latest, entry, true));
+    }
+    return entry != BucketTable.ABSENT;
   }
 
   boolean hasFetched() {
@@ -78,6 +105,10 @@ final class BucketPage {
   /** Near this page's end, it also asks for the same part of the one that follows. */
   @SuppressWarnings("TypeParameterUnusedInFormals")
   <T> T read(int index, int part, @Nullable BucketPage following) {
+    Place place = places.get(index);
+    if (place.isReadAgain) {
+      return map.contents.get(place.version, place.entry + part);
+    }
     Column column = column(part);
     T found = column.reader.get(column.slots, index);
     if (following != null && column.reader.isInLastLot(column.slots)) {
