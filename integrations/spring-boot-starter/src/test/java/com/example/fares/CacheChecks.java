@@ -188,15 +188,16 @@ class CacheChecks {
     assertThat(cache.get("Hull", String.class)).isEqualTo("loaded");
   }
 
-  void evictionDuringBody(Cache cache) throws IOException {
+  private static URLConnection request(String path) throws IOException {
     URL address =
-        ServletUriComponentsBuilder.fromCurrentContextPath()
-            .path("/evict/" + cache.getName())
-            .build()
-            .toUri()
-            .toURL();
-    URLConnection eviction = address.openConnection();
-    eviction.setReadTimeout(30_000);
+        ServletUriComponentsBuilder.fromCurrentContextPath().path(path).build().toUri().toURL();
+    URLConnection request = address.openConnection();
+    request.setReadTimeout(30_000);
+    return request;
+  }
+
+  void evictionDuringBody(Cache cache) throws IOException {
+    URLConnection eviction = request("/evict/" + cache.getName());
     atomically(
         () -> {
           cache.get("York", () -> "old");
@@ -363,24 +364,11 @@ class CacheChecks {
             cache.put("Hull", "old");
           }
         };
-    CountDownLatch cleared = new CountDownLatch(1);
-    CompletableFuture<Boolean> loaded = new CompletableFuture<>();
-    new Thread(
-            () -> {
-              try {
-                cleared.await();
-                loads.run();
-                loaded.complete(true);
-              } catch (InterruptedException | RuntimeException e) {
-                loaded.completeExceptionally(e);
-              }
-            })
-        .start();
+    Runnable loadElsewhere = onOtherThread(loads);
     atomically(
         () -> {
           cache.clear();
-          cleared.countDown();
-          loaded.join();
+          loadElsewhere.run();
           cache.get("Bath", () -> "new");
         });
     assertThat(List.of("York", new Search(), "Leeds", "Hull"))
@@ -388,6 +376,66 @@ class CacheChecks {
     assertThat(cache.get("Bath", String.class)).isEqualTo("new");
     cache.get("York", () -> "new");
     assertThat(cache.get("York", String.class)).isEqualTo("new");
+  }
+
+  /** Returns what has a thread do the work, and waits. That thread is no task of the caller. */
+  private static Runnable onOtherThread(Runnable work) {
+    CountDownLatch start = new CountDownLatch(1);
+    var task =
+        new FutureTask<>(
+            () -> {
+              start.await();
+              work.run();
+              return true;
+            });
+    new Thread(task).start();
+    return () -> {
+      start.countDown();
+      assertDoesNotThrow(() -> task.get(30, SECONDS));
+    };
+  }
+
+  void missOutlastsBodyThatEvicted(Cache cache) {
+    for (Runnable eviction : List.<Runnable>of(() -> cache.evict("York"), cache::clear)) {
+      duringBody(eviction, () -> assertThat(cache.get("York")).isNull());
+      cache.put("York", "old");
+      assertThat(cache.get("York")).isNull();
+    }
+    cache.put("York", "new");
+    assertThat(cache.get("York", String.class)).isEqualTo("new");
+  }
+
+  /** The thread's earlier miss stored nothing, as when its method threw. */
+  void putBesideBodyThatCleared(Cache cache) {
+    assertThat(cache.get("York")).isNull();
+    duringBody(cache::clear, () -> cache.put("York", "new"));
+    assertThat(cache.get("York", String.class)).isEqualTo("new");
+  }
+
+  /** Does some work after another thread's body has run, and before it is saved. */
+  private void duringBody(Runnable body, Runnable work) {
+    CyclicBarrier inStep = new CyclicBarrier(2);
+    Runnable meet = () -> assertDoesNotThrow(() -> inStep.await(30, SECONDS));
+    Runnable paused = () -> List.of(body, meet, meet).forEach(Runnable::run);
+    var task = new FutureTask<>(() -> atomically(paused), true);
+    new Thread(task).start();
+    List.of(meet, work, meet).forEach(Runnable::run);
+    assertDoesNotThrow(() -> task.get(30, SECONDS));
+  }
+
+  @GetMapping("/limit/{name}")
+  String limit(@PathVariable("name") String name) {
+    return caches.getCache(name).get("limit", () -> "" + heap.root(name, Form::new).limit);
+  }
+
+  void absentKeyEvictedInBlock(Cache cache) throws IOException {
+    URLConnection miss = request("/limit/" + cache.getName());
+    Form form = heap.root(cache.getName(), Form::new);
+    synchronized (form) {
+      form.limit = 2;
+      cache.evict("limit");
+      assertThat(miss.getInputStream()).hasContent("2");
+    }
   }
 
   /** Entries live for 1 s here, so sweeps pass during the load. */

@@ -2,6 +2,7 @@ package io.oneheap.runtime.cache;
 
 import io.oneheap.ResultCache;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.buckets.BucketMap;
 import io.oneheap.runtime.collections.buckets.CacheRules;
 import io.oneheap.runtime.collections.buckets.StandIns;
@@ -19,9 +20,11 @@ final class Results implements ResultCache {
   /** Cached calls nest, and one that throws leaves its miss behind. */
   private static final int MOST_MISSES = 16;
 
-  /** Hashes of the keys that the thread has lately missed, and not put since. */
-  private static final ThreadLocal<Deque<Integer>> MISSES =
-      ThreadLocal.withInitial(ArrayDeque::new);
+  /** The keys that the thread has lately missed, and not put since. */
+  private static final ThreadLocal<Deque<Miss>> MISSES = ThreadLocal.withInitial(ArrayDeque::new);
+
+  /** A miss {@code isOutdated} if its method cannot see the change behind an earlier eviction. */
+  private record Miss(int hash, boolean isOutdated) {}
 
   private final SharedCache<Object, Object> cache;
   private final BucketMap<Object, Cached<Object>> entries;
@@ -47,9 +50,9 @@ final class Results implements ResultCache {
   public @Nullable Object get(Key key) {
     Object result = resultIn(late.entryOf(key.stored()), key);
     if (result == null) {
-      Deque<Integer> misses = MISSES.get();
-      misses.remove(missOf(key));
-      misses.add(missOf(key));
+      Deque<Miss> misses = MISSES.get();
+      takeMiss(key);
+      misses.add(new Miss(hashOf(key), isInSnapshot() || rules.isBeingRemoved(key.stored())));
       if (misses.size() > MOST_MISSES) {
         misses.remove();
       }
@@ -83,7 +86,14 @@ final class Results implements ResultCache {
     return result;
   }
 
-  private int missOf(Key key) {
+  private @Nullable Miss takeMiss(Key key) {
+    int hash = hashOf(key);
+    Miss last = MISSES.get().stream().filter(miss -> miss.hash == hash).findAny().orElse(null);
+    MISSES.get().remove(last);
+    return last;
+  }
+
+  private int hashOf(Key key) {
     return hashCode() + key.hashCode();
   }
 
@@ -94,7 +104,7 @@ final class Results implements ResultCache {
   }
 
   private Consumer<Object> expect(Key key, Object standIn) {
-    MISSES.get().remove(missOf(key));
+    takeMiss(key);
     if (isInSnapshot()) {
       return outdated -> {};
     }
@@ -150,8 +160,9 @@ final class Results implements ResultCache {
     }
   }
 
-  /** Removes what stands for the key elsewhere in the map. */
+  /** Warns later misses, and removes what stands for the key elsewhere in the map. */
   private void outdate(Key key) {
+    rules.beginEviction(key.stored());
     rules.removeStraysLike(key.stored());
     StandIns.allOf(key.stored()).forEach(this::remove);
   }
@@ -160,18 +171,29 @@ final class Results implements ResultCache {
     return late.mustWait(stored) ? late.remove(stored) : entries.remove(stored);
   }
 
+  /** A miss after an eviction must see the change behind it, though nothing may be removed. */
+  private static void saveEarlierWrites() {
+    Strand strand = Shared.node().strand();
+    if (strand.holdsWriteLock() && !strand.isAtomic() && strand.body() == null && !isInSnapshot()) {
+      Shared.node().commitListeners.save(strand);
+    }
+  }
+
   @Override
   public void put(Key key, Object result) {
-    boolean fillsMiss = MISSES.get().remove(missOf(key));
-    if (!fillsMiss) {
+    Miss miss = takeMiss(key);
+    if (miss == null) {
       outdate(key);
-    } else if (isInSnapshot() || isBeingCleared(key.stored())) {
+    } else if (miss.isOutdated) {
+      if (!isInSnapshot()) {
+        remove(key.stored()); // That miss may have thrown, and this result be newer than the entry.
+      }
       return;
     }
     cache.brake();
     Cached<Object> entry = cache.written(result, key.variant());
     if (late.mustWait(key.stored())) {
-      late.put(key.stored(), entry, fillsMiss);
+      late.put(key.stored(), entry, miss != null);
     } else {
       // A map's put under an unshared lock is refused if another node has just loaded too.
       entries.computeHere(key.stored(), old -> entry, false);
@@ -197,6 +219,7 @@ final class Results implements ResultCache {
 
   @Override
   public boolean evict(Key key) {
+    saveEarlierWrites();
     outdate(key);
     Cached<Object> old = remove(key.stored());
     return old != null && !old.hasExpired(HeapClock.nanos());
@@ -204,6 +227,7 @@ final class Results implements ResultCache {
 
   @Override
   public void clear() {
+    saveEarlierWrites();
     rules.beginClear();
     late.removeAll();
     entries.clear();
