@@ -3,6 +3,9 @@ package io.oneheap.runtime.jvm;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,14 +17,17 @@ import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Finds the code that may run on an object while it is made: its own methods, those of other
  * classes that take it, and what these call on its <i>holders</i>. A holder is a lambda that they
- * make, or an instance that they give the object or another holder to. For one thread.
+ * make, or an instance that they give the object or another holder to. Once the object has been
+ * handed on, any of the program's code may have it, so all its calls count. For one thread.
  */
 final class Callees {
   private static final String OBJECT = "java/lang/Object";
@@ -36,6 +42,8 @@ final class Callees {
   /** The calls that are given {@code this} last, whatever their parameter's type. */
   private final Set<Call> givenThis = new HashSet<>();
 
+  private final boolean isHandedOn;
+
   Callees(Class<?> type) {
     this.type = type;
     own = new OwnCode(outsideJdk(Type.getInternalName(type)).toList());
@@ -46,6 +54,9 @@ final class Callees {
         .flatMap(load -> Call.in(load.getNext()))
         .filter(call -> call.descriptor().contains(";)"))
         .forEach(givenThis::add);
+    isHandedOn =
+        own.reachedFrom(method -> method.name.equals("<init>")).stream()
+            .anyMatch(it -> (it.access & ACC_STATIC) == 0 && EarlyEscapes.handsOn(type, it));
     // A call may come before the step that shows its receiver to be a holder.
     for (int known = -1; known < holders.size() + lambdas.size(); ) {
       known = holders.size() + lambdas.size();
@@ -69,13 +80,42 @@ final class Callees {
 
     List<AbstractInsnNode> finish() {
       for (int at = 0; at < steps.size(); at++) {
-        if (!(steps.get(at) instanceof InvokeDynamicInsnNode lambda)) {
-          followCallIn(steps.get(at));
-        } else if (Call.in(lambda).findAny().isPresent()) {
-          lambdas.add(lambda);
+        AbstractInsnNode step = steps.get(at);
+        if (step instanceof InvokeDynamicInsnNode) {
+          addHolder(step);
+        } else if (isHandedOn && step.getOpcode() == GETSTATIC) {
+          addHoldersIn((FieldInsnNode) step);
+        } else {
+          followCallIn(step);
         }
       }
       return steps;
+    }
+
+    private void addHolder(AbstractInsnNode step) {
+      if (step instanceof InvokeDynamicInsnNode lambda && Call.in(lambda).findAny().isPresent()) {
+        lambdas.add(lambda);
+      } else if (step.getOpcode() == NEW && !isLibrary(((TypeInsnNode) step).desc)) {
+        holders.add(((TypeInsnNode) step).desc);
+      }
+    }
+
+    /** Adds what a static's initializer makes. */
+    private void addHoldersIn(FieldInsnNode read) {
+      if (isLibrary(read.owner)) {
+        return;
+      }
+      List<AbstractInsnNode> statement = new ArrayList<>();
+      Stream<MethodNode> all = methodsOf(read.owner).filter(it -> it.name.equals("<clinit>"));
+      for (AbstractInsnNode step : all.flatMap(OwnCode::stepsOf).toList()) {
+        statement.add(step);
+        if (step.getOpcode() == PUTSTATIC) {
+          if (((FieldInsnNode) step).name.equals(read.name)) {
+            statement.forEach(this::addHolder);
+          }
+          statement.clear();
+        }
+      }
     }
 
     private void followCallIn(AbstractInsnNode step) {
@@ -93,6 +133,8 @@ final class Callees {
         if (call.isVirtual()) {
           enterOverrides(call);
         }
+      } else if (isHandedOn) {
+        enterHolder(call.owner(), call);
       }
       if (call.isVirtual()) {
         holdersOf(call.owner()).forEach(holder -> enterHolder(holder, call));
@@ -173,7 +215,8 @@ final class Callees {
   }
 
   private boolean takesObject(Call call) {
-    return givenThis.contains(call) || call.parameters().anyMatch(own::has);
+    return givenThis.contains(call)
+        || call.parameters().anyMatch(it -> own.has(it) || (isHandedOn && it.equals(OBJECT)));
   }
 
   private boolean serves(InvokeDynamicInsnNode lambda, Call call) {

@@ -2,6 +2,7 @@ package io.oneheap.runtime.jvm;
 
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import java.lang.reflect.Field;
@@ -31,7 +32,7 @@ public final class EarlyEscapes {
       }
       for (MethodNode method : code.methods().filter(it -> it.name.equals("<init>")).toList()) {
         int end = type == declarer ? lastStore(method, field) : method.instructions.size();
-        if (letsThisOut(type, method, end)) {
+        if (letsThisOut(type, method, end, false)) {
           return true;
         }
       }
@@ -49,15 +50,21 @@ public final class EarlyEscapes {
         .orElse(0);
   }
 
+  /** Tells whether an instance's method uses {@code this} for more than its fields and methods. */
+  static boolean handsOn(Class<?> type, MethodNode method) {
+    return letsThisOut(type, method, method.instructions.size(), true);
+  }
+
   /**
    * Tells whether {@code this} is loaded before a place, for more than a field or a constructor.
    */
-  private static boolean letsThisOut(Class<?> type, MethodNode constructor, int end) {
-    List<AbstractInsnNode> steps = OwnCode.stepsOf(constructor).toList();
-    Frame<SourceValue>[] frames = Statement.framesOf(Type.getInternalName(type), constructor);
+  private static boolean letsThisOut(
+      Class<?> type, MethodNode method, int end, boolean allowsCalls) {
+    List<AbstractInsnNode> steps = OwnCode.stepsOf(method).toList();
+    Frame<SourceValue>[] frames = Statement.framesOf(Type.getInternalName(type), method);
     Set<AbstractInsnNode> harmless = new HashSet<>();
     for (int at = 0; at < steps.size(); at++) {
-      int operands = harmlessOperands(steps.get(at));
+      int operands = harmlessOperands(steps.get(at), allowsCalls);
       if (operands > 0 && frames[at] != null) {
         harmless.addAll(frames[at].getStack(frames[at].getStackSize() - operands).insns);
       }
@@ -68,8 +75,9 @@ public final class EarlyEscapes {
   }
 
   /** Counts the operands of a step that hands the first of them to nobody. Any other gives 0. */
-  private static int harmlessOperands(AbstractInsnNode step) {
-    if (step instanceof MethodInsnNode call && call.name.equals("<init>")) {
+  private static int harmlessOperands(AbstractInsnNode step, boolean allowsCalls) {
+    if (step instanceof MethodInsnNode call
+        && (call.name.equals("<init>") || (allowsCalls && call.getOpcode() != INVOKESTATIC))) {
       return 1 + Type.getArgumentCount(call.desc);
     }
     return switch (step.getOpcode()) {

@@ -266,6 +266,51 @@ class FirstValuesIT extends MoreFields {
   }
 
   @Test
+  void soIsOneThatGetsTheObjectInAnyOtherWay() throws Exception {
+    release(
+        "Trip",
+        """
+        {
+          public int byBuilder, byHolder, byGeneric, byClass, inList, byStatic, byRule, later = 5;
+          public List<String> tags = new ArrayList<>();
+          public Trip() {
+            Setup.of(this).rate(1);
+            Held held = new Held(); held.trip = this; held.go();
+            Setup.LEG.apply(this, 3);
+            java.util.function.Consumer<Trip> usual = new Defaults(); usual.accept(this);
+            Setup.all(List.of(this));
+            Setup.FIRST.accept(this);
+            for (var rule : Setup.RULES) rule.accept(this);
+            Setup.ALL.add(this);
+          }
+        }
+        class Setup {
+          static final List<Trip> ALL = new ArrayList<>();
+          static final Leg<Trip> LEG = Outward.make();
+          static final java.util.function.Consumer<Trip> FIRST = it -> it.byStatic = 6,
+              RESET = it -> it.later = 0;
+          static final List<java.util.function.Consumer<Trip>> RULES = List.of(it -> it.byRule = 7);
+          Trip trip;
+          static Setup of(Trip trip) { Setup made = new Setup(); made.trip = trip; return made; }
+          void rate(int rate) { trip.byBuilder = rate; }
+          static void all(List<Trip> trips) { for (Trip it : trips) it.inList = 5; }
+          static void reset() { ALL.forEach(RESET); ALL.get(0).tags.clear(); }
+        }
+        class Held { Trip trip; void go() { trip.byHolder = 2; } void undo() { trip.later = 0; } }
+        interface Leg<T> { void apply(T made, int number); }
+        class Outward implements Leg<Trip> {
+          static Leg<Trip> make() { return new Outward(); }
+          public void apply(Trip trip, int number) { trip.byGeneric = number; }
+        }
+        class Defaults implements java.util.function.Consumer<Trip> {
+          public void accept(Trip trip) { trip.byClass = 4; }
+        }
+        """);
+    assertRefusesOnly(
+        "byBuilder", "byHolder", "byGeneric", "byClass", "inList", "byStatic", "byRule");
+  }
+
+  @Test
   void convertedArgumentsAndUsualStaticsRefuseNothing() throws Exception {
     release(
         "Converted",
