@@ -539,12 +539,21 @@ public final class Slots extends SlotSource {
   /** A reference counts for its handle, and a value for its place in the runtime's table too. */
   static long weigh(@Nullable Object value) {
     if (value instanceof String text) {
-      return 44L + text.length();
+      return 44L + (isLatin1(text) ? 1L : 2L) * text.length();
     } else if (value instanceof Ref) {
       return Handle.WEIGHT_BYTES;
     } else if (value instanceof Composite composite) {
       return 192 + composite.parts().stream().mapToLong(Slots::weigh).sum();
     }
     return value == null ? 0 : BOX_BYTES;
+  }
+
+  /** The JVM keeps any other string in two bytes for each character. */
+  private static boolean isLatin1(String text) {
+    int all = 0;
+    for (int i = 0; i < text.length(); i++) {
+      all |= text.charAt(i);
+    }
+    return all <= 0xFF;
   }
 }
