@@ -2,10 +2,10 @@
 
 - **Found** by an independent, model-run check of a record of calls. Of 2,199 renderings of four busy locks, 29 showed no one moment, and 9 showed part of a batch.
 - **Cause:** a lock must show a block that may have set the rendering off. See [slow-rendering-splits.md](slow-rendering-splits.md).
-- **Fixed** for [JSON in a stream](fault-splits-streamed-rendering.md), up to Jackson's buffer.
-- **Left:** longer or other streamed output, an unshared top object that can change, a stripe that goes away, and several locks whose exposed blocks never pause.
+- **Fixed** for [JSON in a stream](fault-splits-streamed-rendering.md), up to 1 MiB, and for [an unshared page](rendering-throws-in-failover.md) that the rendering leaves unchanged.
+- **Left:** longer or other streamed output, a rendering that changes an unshared object, a stripe that goes away, and several locks whose exposed blocks never pause.
   The last also makes a rendering run up to nine times, which is `repeated-rendering-is-slow`. One JVM can print each of these outputs.
-- **Tests,** expected to fail: `ExposedBlocksIT.soDoesALongOne` and `itRunsNoMoreOftenBesideTwoBusyLocksThanBesideOne`.
+- **Tests,** expected to fail: `LongRenderingsIT.soDoesOneOfMegabytes` and `ExposedBlocksIT.itRunsNoMoreOftenBesideTwoBusyLocksThanBesideOne`.
 
 ## A second run as a snapshot failed
 

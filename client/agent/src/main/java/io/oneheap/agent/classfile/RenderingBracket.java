@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
@@ -33,6 +35,7 @@ import org.objectweb.asm.tree.VarInsnNode;
 /** A {@link Bracket} that keeps its method's arguments, so that the runtime can call it again. */
 public final class RenderingBracket {
   private static final Type CALL = Type.getType(Object[].class);
+  private static final Type THROWABLE = Type.getType(Throwable.class);
 
   private RenderingBracket() {}
 
@@ -57,7 +60,8 @@ public final class RenderingBracket {
                 call.load(),
                 cell.load(),
                 Code.hook(CallMoments.class, "leaveRendering", OBJECT, OBJECT, CALL, CELL),
-                castResult(method)));
+                castResult(method)),
+        call -> new InsnList());
   }
 
   private static void weaveStreamed(String owner, MethodNode method, InsnList enter) {
@@ -71,7 +75,12 @@ public final class RenderingBracket {
             Code.listOf(
                 call.load(),
                 cell.load(),
-                Code.hook(CallMoments.class, "leaveStreamed", Type.VOID_TYPE, CALL, CELL)));
+                Code.hook(CallMoments.class, "leaveStreamed", Type.VOID_TYPE, CALL, CELL)),
+        call ->
+            Code.listOf(
+                new InsnNode(DUP),
+                call.load(),
+                Code.hook(CallMoments.class, "unwindStreamed", Type.VOID_TYPE, THROWABLE, CALL)));
   }
 
   /** Takes code that does {@link CallMoments#inOneMoment}, given the variable with the call. */
@@ -88,14 +97,16 @@ public final class RenderingBracket {
           code.add(Code.listOf(castResult(method), done));
           code.add(Bracket.clear(cell));
           return code;
-        });
+        },
+        call -> new InsnList());
   }
 
   private static void weaveRepeatable(
       InsnList entry,
       MethodNode method,
       InsnList enter,
-      BiFunction<Temporary, Temporary, InsnList> leave) {
+      BiFunction<Temporary, Temporary, InsnList> leave,
+      Function<Temporary, InsnList> afterThrow) {
     Temporary call = Temporary.inEveryFrame(method, CALL);
     entry.add(call.store());
     entry.add(enter);
@@ -111,8 +122,16 @@ public final class RenderingBracket {
           return code;
         };
     Bracket.weave(method, CELL, entry, markedLeave, Bracket::clear);
-    // What the second run throws has passed the method's own handlers already.
+    // The cell is clear by then, in case this call overflows the stack.
+    AbstractInsnNode rethrow = method.instructions.getLast();
     LabelNode outermost = method.tryCatchBlocks.get(method.tryCatchBlocks.size() - 1).handler;
+    for (AbstractInsnNode each = outermost; each != rethrow; each = each.getNext()) {
+      if (each instanceof FrameNode frame) {
+        frame.local.set(call.index(), Code.inFrame(CALL));
+      }
+    }
+    method.instructions.insertBefore(rethrow, afterThrow.apply(call));
+    // What the second run throws has passed the method's own handlers already.
     exits.forEach(exit -> exit.handler = outermost);
     method.tryCatchBlocks.addAll(0, exits);
   }

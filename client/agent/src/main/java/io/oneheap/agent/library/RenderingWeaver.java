@@ -2,6 +2,7 @@ package io.oneheap.agent.library;
 
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
@@ -9,6 +10,7 @@ import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.RenderingBracket;
 import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.calls.HeldOutput;
 import io.oneheap.runtime.sharing.Seals;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -57,6 +59,9 @@ public final class RenderingWeaver {
       Set.of(
           "java/io/OutputStream", "java/io/Writer", "java/io/DataOutput", "java/lang/Appendable");
 
+  private static final Set<String> HELD_WRITES =
+      Set.of("java/io/OutputStream.write([BII)V", "java/io/Writer.write([CII)V");
+
   /** How the names of the renderers' classes that use those end. */
   private static final List<String> WRITERS = List.of("Generator", "Writer", "AsStream");
 
@@ -75,7 +80,8 @@ public final class RenderingWeaver {
     }
     if (Seals.isRenderer(name)) {
       return WRITERS.stream().anyMatch(name::endsWith)
-          ? rewrite(classFile, any -> true, RenderingWeaver::weaveOutput)
+          ? rewrite(
+              classFile, any -> true, method -> weaveOutput(method, name.endsWith("JsonGenerator")))
           : classFile;
     }
     boolean isPlugIn = extendsRenderer(original);
@@ -132,13 +138,20 @@ public final class RenderingWeaver {
     return new VarInsnNode(ALOAD, 0);
   }
 
-  private static void weaveOutput(MethodNode method) {
+  private static void weaveOutput(MethodNode method, boolean mayBeHeld) {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction instanceof MethodInsnNode call
           && OUTPUTS.contains(call.owner)
           && (call.getOpcode() == INVOKEVIRTUAL || call.getOpcode() == INVOKEINTERFACE)) {
-        Code.withReceiver(
-            method, call, Code.listOf(Code.hook(Seals.class, "writingTo", VOID_TYPE, Code.OBJECT)));
+        if (mayBeHeld && HELD_WRITES.contains(call.owner + "." + call.name + call.desc)) {
+          call.setOpcode(INVOKESTATIC);
+          call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
+          call.owner = Type.getInternalName(HeldOutput.class);
+        } else {
+          Class<?> hooks = mayBeHeld ? HeldOutput.class : Seals.class;
+          Code.withReceiver(
+              method, call, Code.listOf(Code.hook(hooks, "writingTo", VOID_TYPE, Code.OBJECT)));
+        }
       }
     }
   }

@@ -13,18 +13,34 @@ import org.jspecify.annotations.Nullable;
  * <p>Its moment does not move on as a call's does. A later one might have part of a block that is
  * still inside its lock, or something that such a block has caused.
  *
- * <p>This refers to nothing in the heap, and so may outlive its strand.
+ * <p>This does not refer to its strand, and so may outlive it.
  */
 public final class Seal {
   /** A rendering that makes more reads of locked state than this may be waiting for a change. */
   private static final int MAX_USES = 10_000_000;
 
-  /** Spares the renderings that begin with one type of object their round trip, if none locks. */
+  /** Spares the renderings of one type of object what only a lock needs, if none locks. */
   public static final class Habit {
     private static final int TRIALS = 1000;
 
     private int renderings;
     private volatile boolean hasLocked;
+
+    private void noteRendering() {
+      if (renderings < TRIALS) {
+        renderings++;
+      }
+    }
+
+    private void noteLock() {
+      if (!hasLocked) {
+        hasLocked = true;
+      }
+    }
+
+    private boolean mayLock() {
+      return hasLocked || renderings < TRIALS;
+    }
   }
 
   private enum State {
@@ -60,11 +76,15 @@ public final class Seal {
   /** Whether any output has left the renderer's own buffer. */
   public boolean hasWrittenOut;
 
+  /** The runtime's note of what the rendering's unshared objects held as it began. */
+  public @Nullable Object unsharedState;
+
   private final boolean[] inRendering;
   private State state = State.BROKEN;
   private int uses;
   private boolean isSplitByFault;
   private @Nullable Habit habit;
+  private @Nullable Habit habitOfUnsharedTop;
 
   /** A test that most renderings never need, since they take no lock. */
   private @Nullable BooleanSupplier condition;
@@ -83,7 +103,20 @@ public final class Seal {
     hasWrittenOut = false;
     isSplitByFault = false;
     habit = null;
+    habitOfUnsharedTop = null;
+    unsharedState = null;
     condition = null;
+  }
+
+  /** Notes that the top object is unshared, and of a type with this habit. */
+  public void beginsUnshared(Habit ofTop) {
+    habitOfUnsharedTop = ofTop;
+    ofTop.noteRendering();
+  }
+
+  /** Returns whether it is worth preparing to run again. */
+  public boolean isLikelyToLock() {
+    return state != State.BROKEN && (habitOfUnsharedTop == null || habitOfUnsharedTop.mayLock());
   }
 
   /** Has the seal count only if a test passes, which {@link #check} runs once. */
@@ -110,9 +143,8 @@ public final class Seal {
   public boolean isWorthAsking(Habit ofFirstObject) {
     if (state == State.BEGUN) {
       habit = ofFirstObject;
-      habit.renderings = Math.min(Habit.TRIALS, habit.renderings + 1);
-      boolean mayLock = habit.hasLocked || habit.renderings < Habit.TRIALS;
-      state = mayLock ? State.ASKING_STRIPES : State.BROKEN;
+      habit.noteRendering();
+      state = habit.mayLock() ? State.ASKING_STRIPES : State.BROKEN;
     }
     return state == State.ASKING_STRIPES;
   }
@@ -208,8 +240,11 @@ public final class Seal {
   /** Notes that the thread takes a lock, or reads volatile state. */
   public void noteLock() {
     if (inRendering[0]) {
-      if (habit != null && !habit.hasLocked) {
-        habit.hasLocked = true;
+      if (habit != null) {
+        habit.noteLock();
+      }
+      if (habitOfUnsharedTop != null) {
+        habitOfUnsharedTop.noteLock();
       }
       if (++uses > MAX_USES) {
         breakOpen();

@@ -13,6 +13,7 @@ import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.runtime.spi.Shareable;
+import java.io.IOException;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -116,12 +117,14 @@ public final class CallMoments {
   /** Returns an outermost rendering's result, or that of a further run if it has two moments. */
   public static @Nullable Object inOneMoment(@Nullable Object result, @Nullable Object[] call)
       throws Throwable {
-    return isSplit() ? RepeatedRenderings.ofResult(call).repeat(result) : result;
+    Object output = isSplit() ? RepeatedRenderings.ofResult(call).repeat(result) : result;
+    ThreadReads.view().seal.unsharedState = null;
+    return output;
   }
 
   /** Precedes a rendering that returns nothing. Its result is for {@link #leaveStreamed}. */
   public static @Nullable Object[] markOutput(@Nullable Object[] call) {
-    boolean mayRunAgain = node != null && Seals.unbroken() == null && call.length > 3;
+    boolean mayRunAgain = node != null && !ThreadReads.view().keepsItsMoment() && call.length > 3;
     return new @Nullable Object[] {
       call, mayRunAgain ? OutputMark.before(requireNonNull(call[1]), call[2]) : null
     };
@@ -135,6 +138,23 @@ public final class CallMoments {
           .repeat(null);
     }
     leave(cell);
+    if (cell != null) {
+      ThreadReads.view().seal.unsharedState = null;
+    }
+    if (marked[1] instanceof OutputMark start) {
+      start.end();
+    }
+  }
+
+  /** Follows such a rendering that throws. Its stream still gets what it had written. */
+  public static void unwindStreamed(Throwable thrown, @Nullable Object[] marked) {
+    if (marked[1] instanceof OutputMark start) {
+      try {
+        start.end();
+      } catch (IOException e) {
+        thrown.addSuppressed(e);
+      }
+    }
   }
 
   private static boolean isSplit() {

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.calls;
 
 import io.oneheap.runtime.jvm.JdkInternals;
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,8 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place in Jackson's JSON output, between two values. Its generators hold output back in a
- * buffer, so they can return to such a place until they first write that out.
+ * A place in Jackson's JSON output, between two values. A generator can return there while all that
+ * follows is in its buffer, or is {@link HeldOutput}.
  */
 final class OutputMark {
   private static final Set<String> GENERATORS =
@@ -37,11 +38,17 @@ final class OutputMark {
   private final Object generator;
   private final List<Saved> saved = new ArrayList<>();
   private boolean hasEveryField = true;
+  private boolean hasBuffer;
+  private @Nullable HeldOutput held;
+  private List<Object> heldPieces = List.of();
 
   private OutputMark(Object provider, Object generator) {
     this.provider = provider;
     this.generator = generator;
     save(generator, "_outputTail");
+    if (writesChars()) {
+      save(generator, "_outputHead");
+    }
     boolean isJackson2 = FIELDS.get(generator.getClass()).containsKey("_writeContext");
     Object context = save(generator, isJackson2 ? "_writeContext" : "_streamWriteContext");
     if (context != null) { // It decides what separates this value from the last.
@@ -60,17 +67,48 @@ final class OutputMark {
     boolean hasNoIds =
         mark.save(provider, "_seenObjectIds") == null
             && mark.save(provider, "_objectIdGenerators") == null;
-    return hasNoIds && mark.hasEveryField ? mark : null;
+    Field target =
+        FIELDS.get(generator.getClass()).get(mark.writesChars() ? "_writer" : "_outputStream");
+    if (!hasNoIds || !mark.hasEveryField || target == null) {
+      return null;
+    }
+    Object stream = JdkInternals.get(generator, target);
+    mark.held = stream == null ? null : HeldOutput.begin(stream, mark);
+    return mark;
+  }
+
+  private boolean writesChars() {
+    return FIELDS.get(generator.getClass()).containsKey("_writer");
+  }
+
+  /** Precedes the generator's use of its buffer for more output. */
+  void saveBuffer() {
+    if (!hasBuffer) {
+      hasBuffer = true;
+      save(generator, "_outputBuffer");
+    }
+  }
+
+  /** Writes out what has been held back, as the rendering ends. */
+  void end() throws IOException {
+    if (held != null) {
+      held.end();
+    }
   }
 
   /** Marks where the same generator is now, with a copy of what it has written. */
   OutputMark withOutputSince() {
     OutputMark end = new OutputMark(provider, generator);
-    end.save(generator, "_outputBuffer");
+    end.saveBuffer();
+    end.held = held;
+    end.heldPieces = held == null ? List.of() : held.pieces();
     return end;
   }
 
   void restore() {
+    if (held != null) {
+      held.replaceWith(heldPieces);
+    }
     for (Saved each : saved) {
       // A buffer is lent to the generator, which must give that very array back.
       Object present = JdkInternals.get(each.owner, each.field);

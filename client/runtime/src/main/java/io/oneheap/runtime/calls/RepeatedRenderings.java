@@ -6,7 +6,7 @@ import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Seal;
 import io.oneheap.runtime.jvm.PrivateFields;
-import io.oneheap.runtime.sharing.PlainData;
+import io.oneheap.runtime.sharing.Seals;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
 import java.lang.System.Logger.Level;
@@ -58,7 +58,7 @@ final class RepeatedRenderings {
 
   /** Returns a later result, or the first if a repetition could be noticed. */
   @Nullable Object repeat(@Nullable Object first) throws Throwable {
-    if (top == null || !view.hasLocksOfRenderingsCaller() || !PlainData.mayBeRenderedTwice(top)) {
+    if (top == null || !view.hasLocksOfRenderingsCaller()) {
       return unlessSplitByFault(first);
     }
     MethodHandle method;
@@ -68,10 +68,16 @@ final class RepeatedRenderings {
       return unlessSplitByFault(first);
     }
     OutputMark endOfFirst = start == null ? null : start.withOutputSince();
-    for (int splits = 0; seal.isSplitByFault() || splits < MAX_FURTHER_SPLITS; ) {
-      if (!takeOutputBack()) {
-        return unlessSplitByFault(null);
-      } else if (seal.isSplitByFault()) {
+    Object result = first;
+    for (int splits = 0; ; ) {
+      if (hasLeftTrace(top)) {
+        return unlessSplitByFault(result);
+      } else if (splits >= MAX_FURTHER_SPLITS && !seal.isSplitByFault()) {
+        break;
+      } else if (start != null) {
+        start.restore();
+      }
+      if (seal.isSplitByFault()) {
         view.dropRendering();
         LOG.log(Level.DEBUG, "A rendering starts again, since a fault ended its moment");
         return method.invokeWithArguments(arguments);
@@ -79,33 +85,26 @@ final class RepeatedRenderings {
       // The last moment was taken under the lock that needed it, so that lock splits no more.
       seal.runAgain(view.isOpen());
       try {
-        Object result = method.invokeWithArguments(arguments);
+        result = method.invokeWithArguments(arguments);
         if (!seal.isUnbroken() || seal.avoidableSplits() == 0) {
           return result;
         }
       } catch (HeapUnavailableException e) {
-        if (!seal.isUnbroken() || view.isUnderLock() || hasLeftBuffer()) {
+        if (!seal.isUnbroken() || view.isUnderLock() || hasLeftTrace(top)) {
           throw e;
         }
         break; // The failed run has left no trace, and has failed no section.
       }
       splits += seal.avoidableSplits();
     }
-    if (endOfFirst != null && !hasLeftBuffer()) {
+    if (endOfFirst != null) {
       endOfFirst.restore();
     }
     return first;
   }
 
-  private boolean hasLeftBuffer() {
-    return start != null && seal.hasWrittenOut;
-  }
-
-  private boolean takeOutputBack() {
-    if (start != null && !hasLeftBuffer()) {
-      start.restore();
-    }
-    return !hasLeftBuffer();
+  private boolean hasLeftTrace(Object rendered) {
+    return (start != null && seal.hasWrittenOut) || !Seals.hasChangedNothing(seal, rendered);
   }
 
   /** With no fault, one JVM could print the same, and an ordinary page must not fail. */

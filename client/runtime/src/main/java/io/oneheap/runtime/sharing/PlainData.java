@@ -4,7 +4,12 @@ import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.Kinds;
+import java.util.AbstractCollection;
+import java.util.Iterator;
+import java.util.stream.Stream;
 import io.oneheap.runtime.types.UnguardedCode;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -13,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.ConcurrentModificationException;
 import java.util.Date;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -29,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +74,7 @@ public final class PlainData {
    * Tells whether a sealed rendering of this can have changed nothing unshared. Shared objects lead
    * to no unshared ones, so only the code of an unshared object could.
    */
-  public static boolean mayBeRenderedTwice(Object top) {
+  static boolean cannotBeChangedByRendering(Object top) {
     return isAllPlainAnd(top, PlainData::changesNothingUnshared)
         || isAllPlainAnd(top, PlainData::hasNoUnsharedState);
   }
@@ -78,28 +83,33 @@ public final class PlainData {
     return isInHeap(object) || !(isNamed(object.getClass()) || isView(object));
   }
 
-  private static boolean hasNoUnsharedState(Object object) {
-    return isInHeap(object) || object instanceof Record || Shared.partsOfValue(object) != null;
+  static boolean hasNoUnsharedState(Object object) {
+    return isInHeap(object) || object instanceof Record || Kinds.of(object.getClass()) instanceof ValueKind;
   }
 
   /** A view that is no container, such as an iterator, has a position of its own. */
-  private static boolean isInHeap(Object object) {
+  static boolean isInHeap(Object object) {
     return Shared.handleOf(object) != null
         || object instanceof Enum
         || (isView(object) && (object instanceof Collection || object instanceof Map));
   }
 
-  private static boolean isView(Object object) {
+  static boolean isView(Object object) {
     return VIEWS.contains(object.getClass().getPackageName());
   }
 
   private static boolean isAllPlainAnd(Object top, Predicate<Object> test) {
+    return walk(top, (object, parts) -> test.test(object));
+  }
+
+  /** Tests each object with its parts, and stops at one that fails or is not plain. */
+  static boolean walk(Object top, BiPredicate<Object, Collection<?>> test) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Deque<Object> due = new ArrayDeque<>(List.of(top)); !due.isEmpty(); ) {
       try {
         Object object = due.pop();
         Collection<?> parts = partsOf(object);
-        if (parts == null || !test.test(object)) {
+        if (parts == null || !test.test(object, parts)) {
           return false;
         }
         for (Object part : parts) {
@@ -107,8 +117,8 @@ public final class PlainData {
             due.add(part);
           }
         }
-      } catch (ConcurrentModificationException changing) {
-        return false;
+      } catch (RuntimeException | LinkageError unreadable) {
+        return false; // Another thread is changing a collection, or a field's class is missing.
       }
     }
     return true;
@@ -130,8 +140,7 @@ public final class PlainData {
     } else if (CONTAINERS.contains(object instanceof Shareable ? type.getSuperclass() : type)) {
       return object instanceof Map<?, ?> map ? entriesOf(map) : (Collection<?>) object;
     }
-    @Nullable Object[] parts = Shared.partsOfValue(object);
-    return parts == null ? null : Arrays.asList(parts);
+    return Kinds.of(type) instanceof ValueKind kind ? Arrays.asList(kind.referents(object)) : null;
   }
 
   private static boolean hasNoParts(Object object) {
@@ -144,14 +153,19 @@ public final class PlainData {
         || isView(object);
   }
 
-  private static List<?> entriesOf(Map<?, ?> map) {
-    List<@Nullable Object> parts = new ArrayList<>();
-    map.forEach(
-        (key, value) -> {
-          parts.add(key);
-          parts.add(value);
-        });
-    return parts;
+  /** Returns no copy, since a walk may stop at the size. */
+  private static Collection<?> entriesOf(Map<?, ?> map) {
+    return new AbstractCollection<Object>() {
+      @Override
+      public int size() {
+        return 2 * map.size();
+      }
+
+      @Override
+      public Iterator<Object> iterator() {
+        return Stream.<Object>concat(map.keySet().stream(), map.values().stream()).iterator();
+      }
+    };
   }
 
   private static @Nullable List<?> fieldsOf(Object object) {

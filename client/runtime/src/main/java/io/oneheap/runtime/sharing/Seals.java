@@ -44,6 +44,14 @@ public final class Seals {
         }
       };
 
+  private static final ClassValue<Seal.Habit> HABITS =
+      new ClassValue<>() {
+        @Override
+        protected Seal.Habit computeValue(Class<?> type) {
+          return new Seal.Habit();
+        }
+      };
+
   /** For a thread that {@link ThreadReads} does not know. A guard must not make it a strand. */
   private static final ThreadLocal<@Nullable Seal> LATEST = new ThreadLocal<>();
 
@@ -79,7 +87,22 @@ public final class Seals {
       }
     } else if (top != null) {
       seal.require(new IsPlainData(top));
+      seal.beginsUnshared(HABITS.get(top.getClass()));
+      if (seal.isLikelyToLock()) {
+        seal.unsharedState = UnsharedState.of(top);
+      }
     }
+  }
+
+  /** Tells whether a sealed rendering of this object has left all that is unshared as it was. */
+  public static boolean hasChangedNothing(Seal seal, Object top) {
+    return PlainData.cannotBeChangedByRendering(top)
+        || (seal.unsharedState instanceof UnsharedState before && before.isStillThatOf(top));
+  }
+
+  /** Tells whether output to this target can neither be seen nor wait. */
+  public static boolean staysInside(Object target) {
+    return STAYS_INSIDE.get(target.getClass());
   }
 
   /** Returns the current thread's seal, if it is in a rendering that has not broken it. */
@@ -111,7 +134,7 @@ public final class Seals {
     Seal seal = unbroken();
     if (seal != null && target != null) {
       seal.hasWrittenOut = true;
-      if (!STAYS_INSIDE.get(target.getClass())) {
+      if (!staysInside(target)) {
         seal.breakOpen();
       }
     }

@@ -10,6 +10,11 @@ public interface ValueKind {
   /** Returns the value's parts, as Java values. Equal values give equal parts. */
   @Nullable Object[] parts(Object value);
 
+  /** Returns the objects that a value leads to, even if it could not be stored. */
+  default @Nullable Object[] referents(Object value) {
+    return parts(value);
+  }
+
   /** Returns the kind to store a value as, where instances of one class behave differently. */
   default ValueKind forInstance(Object value) {
     return this;

@@ -68,6 +68,11 @@ public final class Loggers implements Catalog {
     }
 
     @Override
+    public @Nullable Object[] referents(Object logger) {
+      return new Object[0];
+    }
+
+    @Override
     public @Nullable Object[] parts(Object logger) {
       Object[] parts = {nameOf(logger)};
       Object found = parts[0] == null ? null : make(parts);

@@ -21,6 +21,11 @@ public record RegisteredValue<T>(
   }
 
   @Override
+  public @Nullable Object[] referents(Object value) {
+    return new Object[0];
+  }
+
+  @Override
   public @Nullable Object[] parts(Object value) {
     Object[] parts = {textOf(value)};
     Object copy;

@@ -50,8 +50,8 @@ import tools.jackson.databind.json.JsonMapper;
 class ExposedBlocksIT {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
 
-  private static final String BEFORE_THE_SALE = "100 0";
-  private static final String AFTER_THE_SALE = "99 1";
+  static final String BEFORE_THE_SALE = "100 0";
+  static final String AFTER_THE_SALE = "99 1";
 
   private static TestNode node;
   private static TestNode other;
@@ -460,26 +460,7 @@ class ExposedBlocksIT {
         });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "sealed-rendering-splits: what has left Jackson's buffer cannot be taken back",
-      withExceptions = AssertionError.class)
-  void soDoesALongOne() {
-    assertThat(node.call(ExposedBlocksIT::renderAfterALongText))
-        .containsAnyOf(BEFORE_THE_SALE, AFTER_THE_SALE);
-  }
-
-  @Test
-  void aLongOneIsWrittenOnce() {
-    assertThat(node.call(ExposedBlocksIT::renderAfterALongText)).matches("\\[\"x{20000}\",[^x]*]");
-  }
-
-  private static String renderAfterALongText(Heap heap) throws Exception {
-    Show show = fresh(heap, Plain::new);
-    return besideAnExposedSale(show, () -> streamed(List.of("x".repeat(20_000), show)));
-  }
-
-  private static String besideAnExposedSale(Show show, Callable<String> render) throws Exception {
+  static String besideAnExposedSale(Show show, Callable<String> render) throws Exception {
     Announcer sale = exposedIn(show, show::sell);
     Job<String> rendering = Job.start(render).awaitIn(".readSold");
     sale.mayGoOn = true;
@@ -545,7 +526,7 @@ class ExposedBlocksIT {
     return out.toString();
   }
 
-  private static <T extends Show> T fresh(Heap heap, Supplier<T> maker) {
+  static <T extends Show> T fresh(Heap heap, Supplier<T> maker) {
     return heap.root(UUID.randomUUID().toString(), maker);
   }
 

@@ -10,6 +10,8 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.calls.RenderingLocksIT.Plain;
 import io.oneheap.systemtests.calls.RenderingLocksIT.Show;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -45,6 +48,15 @@ class RenderingsInFaultsIT {
   }
 
   record Response(String title, Show show) {}
+
+  public static final class Page {
+    public int[] prices = {5, 7};
+    public List<Show> shows = new ArrayList<>();
+
+    Page(Show show) {
+      shows.add(show);
+    }
+  }
 
   static final class Counting {
     final Show show;
@@ -71,8 +83,25 @@ class RenderingsInFaultsIT {
     JACKSON_2_TREE((heap, show) -> new ObjectMapper().valueToTree(show).toString()),
     JACKSON_3((heap, show) -> new JsonMapper().writeValueAsString(Map.of("show", show))),
     JACKSON_3_TREE((heap, show) -> new JsonMapper().valueToTree(show).toString()),
+    PAGE((heap, show) -> new ObjectMapper().writeValueAsString(new Page(show))),
+    LONG_STREAM(
+        (heap, show) -> {
+          var bytes = new ByteArrayOutputStream();
+          new JsonMapper()
+              .writeValue(
+                  new BufferedOutputStream(bytes), List.of("x".repeat(20_000), new Page(show)));
+          return bytes.toString(UTF_8);
+        }),
     ONCE_ITERATOR((heap, show) -> new ObjectMapper().writeValueAsString(show.asList.iterator())),
-    ONCE_UNSHARED_COUNTER((heap, show) -> Arrays.toString(new Object[] {new Counting(show)})),
+    ONCE_UNSHARED_COUNTER(
+        (heap, show) -> {
+          Counting counting = new Counting(show);
+          try {
+            return Arrays.toString(new Object[] {counting});
+          } catch (HeapUnavailableException e) {
+            return "time " + counting.times + ": " + e.getMessage();
+          }
+        }),
     ONCE_SHARED_COUNTER(
         (heap, show) -> {
           Counting counting = heap.root("count " + show.hashCode(), () -> new Counting(show));
@@ -115,7 +144,15 @@ class RenderingsInFaultsIT {
   @Test
   void oneThatCannotThrows_unlessItHasKeptItsMoment() {
     assertPrints(Way.ONCE_ITERATOR, "cannot start again|100 0");
-    assertPrints(Way.ONCE_UNSHARED_COUNTER, "cannot start again|time 1: 100 0");
+    assertPrints(Way.ONCE_UNSHARED_COUNTER, "time 1: (.*cannot start again|100 0)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rendering-throws-in-failover: a second run would count twice",
+      withExceptions = AssertionError.class)
+  void noneThrows() {
+    assertPrints(Way.ONCE_UNSHARED_COUNTER, "time 1: (" + ONE_MOMENT + ")");
   }
 
   @Test

@@ -58,7 +58,7 @@ record ReadOnlyView(Class<?> type, Function<Object, Object> wrap) implements Col
 
   @Override
   public @Nullable Object[] parts(Object view) {
-    Object wrapped = (view instanceof Map ? Wrapped.MAP : Wrapped.COLLECTION).get(view);
+    Object wrapped = wrappedBy(view);
     if (!(wrapped instanceof Shareable
         || wrapped instanceof EnumSet
         || ArrayAsList.KIND.covers(wrapped.getClass()))) {
@@ -67,6 +67,15 @@ record ReadOnlyView(Class<?> type, Function<Object, Object> wrap) implements Col
               + " created with `new`. Store a copy, as List.copyOf makes.");
     }
     return new Object[] {wrapped};
+  }
+
+  @Override
+  public @Nullable Object[] referents(Object view) {
+    return new Object[] {wrappedBy(view)};
+  }
+
+  private static Object wrappedBy(Object view) {
+    return (view instanceof Map ? Wrapped.MAP : Wrapped.COLLECTION).get(view);
   }
 
   @Override
