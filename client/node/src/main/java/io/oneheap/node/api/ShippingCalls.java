@@ -41,7 +41,9 @@ public final class ShippingCalls {
 
   /** Waits until the lock's earlier sections have printed their lines on this node. */
   public void awaitTurnToPrint(Strand strand) {
-    runner.leave(strand, Objects.requireNonNull(strand.waiter.outputTurn)::isDue);
+    OutputTurn turn = Objects.requireNonNull(strand.waiter.outputTurn);
+    runner.leave(strand, turn::isDue);
+    turn.begin();
   }
 
   public void endOutput(Strand strand) {

@@ -340,10 +340,24 @@ public final class Lock extends LockQueue {
     }
   }
 
+  /** Returns whether a strand is queued here, where printers may be in its way. */
+  public boolean isBarredTo(Waiter waiter) {
+    return waiter.queuedFor != Mode.NONE && hasQueue && tables.firstPrinterOf(handle) != null;
+  }
+
+  /** Lets a queued strand pass the printers, and the threads that wait for them. */
+  public void putAheadOfPrinters(Waiter waiter) {
+    if (queue().remove(waiter)) {
+      queue().addFirst(waiter);
+      waiter.blocksPrinters = true;
+    }
+  }
+
   public void dequeue(Waiter waiter) {
     if (hasQueue && waiter.queuedFor != Mode.NONE) {
       turnEntries -= isAmongFirst(turnEntries, waiter) ? 1 : 0;
       waiter.roused = false;
+      waiter.blocksPrinters = false;
       waiter.standsBy = false;
       waiter.queuedFor = Mode.NONE;
       queue().remove(waiter);
@@ -390,7 +404,7 @@ public final class Lock extends LockQueue {
   private boolean leadsPrinters(Waiter waiter) {
     Waiter first = tables.firstPrinterOf(handle);
     OutputTurn turn = waiter.outputTurn;
-    return first == waiter || (first != null && turn != null && turn.isDue());
+    return first == waiter || waiter.blocksPrinters || (first != null && turn != null && turn.isDue());
   }
 
   /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */

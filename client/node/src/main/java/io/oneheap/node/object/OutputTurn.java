@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's log lines in the order of the lock that they were written under.
@@ -18,6 +19,9 @@ public final class OutputTurn {
   private final LockTables tables;
   private final Consumer<Lock> afterLast;
   private final List<Handle> locks = new ArrayList<>(1);
+
+  /** The caller's thread, once its turn has come. */
+  private volatile @Nullable Thread printer;
 
   /** Joins the line of the section's own lock. */
   public OutputTurn(Waiter caller, Handle handle, LockTables tables, Consumer<Lock> afterLast) {
@@ -43,6 +47,16 @@ public final class OutputTurn {
   /** Returns whether the caller may print. If not, it is woken when it may. */
   public boolean isDue() {
     return locks.stream().allMatch(handle -> tables.firstPrinterOf(handle) == caller);
+  }
+
+  public void begin() {
+    printer = Thread.currentThread();
+  }
+
+  /** Returns whether the caller has begun to print, and waits for another thread. */
+  public boolean isBlocked() {
+    Thread thread = printer;
+    return thread != null && thread.getState() != Thread.State.RUNNABLE;
   }
 
   public void end() {

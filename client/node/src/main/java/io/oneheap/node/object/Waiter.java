@@ -20,6 +20,9 @@ public final class Waiter {
   /** Set once that section's answer has come. */
   public @Nullable OutputTurn outputTurn;
 
+  /** Whether the printers at the lock that it is queued for may be waiting for its thread. */
+  boolean blocksPrinters;
+
   /** Whether it has been woken ahead of its place in a turn. */
   public boolean roused;
 

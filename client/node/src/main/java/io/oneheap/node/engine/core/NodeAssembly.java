@@ -290,7 +290,7 @@ final class NodeAssembly {
       calls.tick();
       offers.tick();
       executors.tick();
-      grants.tick();
+      grants.tick(occupants);
       occupants.tick();
       slowWaits.tick();
       recent.tick();

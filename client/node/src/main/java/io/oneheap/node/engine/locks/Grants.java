@@ -39,6 +39,7 @@ public final class Grants {
   private final List<Lock> all = new ArrayList<>();
 
   private final LockTables tables = new LockTables();
+  private final BlockedPrinters blockedPrinters = new BlockedPrinters(tables, this::advance);
   public final LastCalls lastCalls = new LastCalls();
   public final KeptGrants kept = new KeptGrants(this);
   public final Guesses guesses;
@@ -78,7 +79,8 @@ public final class Grants {
     }
   }
 
-  public void tick() {
+  public void tick(Occupants occupants) {
+    blockedPrinters.tick(occupants);
     guesses.tick();
     kept.tick();
   }

@@ -153,10 +153,15 @@ public final class Occupants {
     return oldest;
   }
 
+  /** Returns the strands that hold or await a lock, and some others. */
+  List<Strand> all() {
+    return Stream.concat(strands.stream(), queued.stream()).toList();
+  }
+
   public List<Sighting> sightings() {
     long nowNanos = clock.getAsLong();
     List<Sighting> sightings = new ArrayList<>();
-    for (Strand strand : Stream.concat(strands.stream(), queued.stream()).toList()) {
+    for (Strand strand : all()) {
       List<Use> uses = new ArrayList<>();
       for (Hold hold : strand.holds.snapshot()) {
         uses.add(use(hold.lock.handle, hold.mode, true, nowNanos - hold.sinceNanos));
