@@ -35,10 +35,10 @@ public final class Packages {
           API + "transport/");
 
   /** The Spring starter's shared classes. Their fields are private, so no mention matters. */
-  private static final String WEB_SESSIONS = API + "spring/stored/";
+  public static final String WEB_SESSIONS = API + "spring/stored/";
 
   /** The runtime's own shared classes, which are woven as a program's are. The same goes. */
-  private static final String STORED = API + "runtime/stored/";
+  public static final String STORED = API + "runtime/stored/";
 
   private final List<String> prefixes;
 

@@ -158,7 +158,7 @@ public final class Offers {
     message.add(parcel.plain(site.name));
     List<@Nullable Object> packed = new ArrayList<>(inputs.values.size());
     parcel.packInto(packed, inputs.values); // The surroundings describe the inputs' outlets.
-    Surroundings.packInto(message, parcel, site);
+    Surroundings.packInto(message, parcel, site, inputs);
     message.addAll(packed);
     return message.toArray();
   }

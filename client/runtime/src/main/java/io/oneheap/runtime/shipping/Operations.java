@@ -48,6 +48,11 @@ public final class Operations {
     LOCAL_MAPS.put(type, target -> map.apply(type.cast(target)));
   }
 
+  /** Tells whether an operation's target only stands for a map. */
+  static boolean isOnLocalMap(Locals inputs) {
+    return LOCAL_MAPS.containsKey(requireNonNull(inputs.values.get(0)).getClass());
+  }
+
   /**
    * Offers a call on a lock that {@link Offers#isWorthOffering}. Returns its result as the only
    * output, or null if it is to run in place.

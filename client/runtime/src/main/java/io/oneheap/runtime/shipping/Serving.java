@@ -40,7 +40,7 @@ public final class Serving {
   private static void serveShipped(Run run, Site site, @Nullable Object[] message) {
     Surroundings caller = Surroundings.unpackFrom(1, message);
     int loaded = LoadedClasses.count();
-    if (caller.digest() != CodeDigest.current()) {
+    if (!CodeDigest.matches(caller.digest(), site)) {
       run.sendBack(OTHER_CODE);
       return;
     }
@@ -57,7 +57,7 @@ public final class Serving {
       run.sendBack(requireNonNull(body.cause()));
     } else if (body.recorded.prints() && run.isOwnCall()) {
       run.sendBack(PRINTS_HERE);
-    } else if (LoadedClasses.count() != loaded && caller.digest() != CodeDigest.current()) {
+    } else if (LoadedClasses.count() != loaded && !CodeDigest.matches(caller.digest(), site)) {
       run.sendBack(OTHER_CODE); // The section itself has loaded it.
     } else {
       run.answer(answer);

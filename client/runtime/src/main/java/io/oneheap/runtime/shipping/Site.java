@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import io.oneheap.node.host.StackRoom;
 import io.oneheap.node.section.CallSite;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.monitors.HotLockAdvice;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -69,6 +70,9 @@ public final class Site {
   final String twinName;
   final Form form;
 
+  /** Whether it is in one of OneHeap's stored classes, so that its inputs vary by release. */
+  final boolean isOneHeaps;
+
   /** The name of the method that the section is in, without its class. */
   final String method;
 
@@ -92,6 +96,7 @@ public final class Site {
     boolean isOperation = owner == Operations.class;
     this.owner = owner;
     this.twinName = twinName;
+    this.isOneHeaps = Packages.isOwnStored(owner);
     this.name = isOperation ? twinName : owner.getName() + "." + twinName;
     this.form = isOperation ? Form.OPERATION : formOf(twinName);
     this.method =

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 record Surroundings(long digest, List<@Nullable Object> constants) {
   private static final int FIXED_VALUES = 2;
 
-  static void packInto(List<@Nullable Object> message, Parcel parcel, Site site)
+  static void packInto(List<@Nullable Object> message, Parcel parcel, Site site, Locals inputs)
       throws Parcel.CannotSend {
     if (!CodeDigest.covers(site.owner)) {
       throw new Parcel.CannotSend("code that its class loader does not list");
@@ -25,7 +25,9 @@ record Surroundings(long digest, List<@Nullable Object> constants) {
     List<@Nullable Object> constants = new ArrayList<>(0);
     site.constants.forEach(constant -> constants.add(constant.hash()));
     site.outlets.forEach(field -> parcel.outlets.describe(field, constants));
-    message.add(parcel.plain(CodeDigest.current()));
+    boolean needsThisRelease =
+        site.isOneHeaps || (site.form == Site.Form.OPERATION && Operations.isOnLocalMap(inputs));
+    message.add(parcel.plain(needsThisRelease ? CodeDigest.ofThisRelease() : CodeDigest.current()));
     message.add(parcel.plain(constants.size()));
     for (Object constant : constants) {
       message.add(parcel.plain(constant));
