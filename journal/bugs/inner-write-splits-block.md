@@ -74,8 +74,8 @@ Each is one run, so they suggest a cost and do not measure it.
 ## A log line
 
 A call on a logger or a meter saved the waiting additions, as any library's call does. So `from -= 10; count.incrementAndGet(); log.info(…); to += 10;` could leave 90 of 100.
-The calls that shipping knows as a logger's or a meter's now let them wait. A `PrintStream` still saves first, since it may be a socket or a pipe whose reader acts on the line.
+The calls that shipping knows as a logger's or a meter's now let them wait. So does a line to `System.out` or `System.err`, which the hook knows by identity as the call is made. Any other `PrintStream` still saves first, since it may be a socket or a pipe whose reader acts on the line.
 
-**Cost.** Whoever reads a log can see a line before the addition ahead of it is saved, as was always so for the block's plain writes.
+**Cost.** Whoever reads a log can see a line before the addition ahead of it is saved, as was always so for the block's plain writes. That includes a parent process that reads the node's output.
 
-**Tests.** `DeferredAdditionsIT.aLogLineSavesNothing` and `aLoggerThatPrintsTheCounterShowsTheAddition`.
+**Tests.** `DeferredAdditionsIT.aLogLineSavesNothing`, `norDoesALineOnTheConsole` and `aLoggerThatPrintsTheCounterShowsTheAddition`.

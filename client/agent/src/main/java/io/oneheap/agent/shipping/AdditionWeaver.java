@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -123,7 +124,12 @@ public final class AdditionWeaver {
       if (mustSave) {
         boolean mayThrow =
             !method.name.equals("<clinit>") && (!unlocks || isBeforeFinally(method, instruction));
-        method.instructions.insertBefore(instruction, hook(mayThrow ? "save" : "saveBeforeUnlock"));
+        if (instruction instanceof MethodInsnNode call && outletOf(call) == OutletType.STREAM) {
+          String name = mayThrow ? "printing" : "printingBeforeUnlock";
+          Code.withReceiver(method, call, Code.listOf(hook(name, Code.OBJECT)));
+        } else {
+          method.instructions.insertBefore(instruction, hook(mayThrow ? "save" : "saveBeforeUnlock"));
+        }
         if (instruction instanceof MethodInsnNode call) {
           ExposureWeaver.weaveCall(method, call);
         }
@@ -196,10 +202,15 @@ public final class AdditionWeaver {
     return true;
   }
 
-  /** A stream does not count, since it may carry an answer to somebody who acts on it. */
+  /** Whether a stream is a log is known only as the call is made. */
   private static boolean logsOrMeters(MethodInsnNode call) {
+    OutletType outlet = outletOf(call);
+    return outlet != null && outlet != OutletType.STREAM;
+  }
+
+  private static @Nullable OutletType outletOf(MethodInsnNode call) {
     OutletType outlet = OutletType.named(call.owner);
-    return outlet != null && outlet != OutletType.STREAM && outlet.records(call.name);
+    return outlet != null && outlet.records(call.name) ? outlet : null;
   }
 
   /** The JDK has no hooks, and may call a library's function or fill a concurrent collection. */

@@ -127,6 +127,24 @@ public final class Additions {
     }
   }
 
+  /** Precedes a line. Unless it is for the log, it may be an answer that somebody acts on. */
+  public static void printing(@Nullable Object stream) {
+    if (!isLog(stream)) {
+      save();
+    }
+  }
+
+  /** Does {@link #printing} where an exception would skip an unlock. */
+  public static void printingBeforeUnlock(@Nullable Object stream) {
+    if (!isLog(stream)) {
+      saveBeforeUnlock();
+    }
+  }
+
+  private static boolean isLog(@Nullable Object stream) {
+    return stream == System.out || stream == System.err;
+  }
+
   /** Precedes a call through an interface, or one that lets the JDK make such a call. */
   public static void calling(@Nullable Object receiver) {
     if (BlockExposure.isDue() || DeferredAdditions.mayExist()) {

@@ -210,6 +210,19 @@ class DeferredAdditionsIT {
   }
 
   @Test
+  void norDoesALineOnTheConsole() {
+    one.run(
+        heap ->
+            cutShort(
+                heap.root("console", Bank::new),
+                Bank::countOne,
+                bank -> System.out.println("Counted"),
+                bank -> System.err.printf("Counted %d%n", 1)));
+
+    assertThat(stateOf("console")).isEqualTo("100+0, 0");
+  }
+
+  @Test
   void aLoggerThatPrintsTheCounterShowsTheAddition() {
     one.run(
         heap -> {
