@@ -63,11 +63,34 @@ class RenderingScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "silent-block-hides-remote-change: the block leaves no later stamp",
-      withExceptions = AssertionError.class)
   void soItDoesIfOnlyASocketCouldHaveToldIt() {
     assertThat(counterSeenAfterASilentBlock(this::aWhile)).isOne();
+  }
+
+  @Test
+  void soDoesAnotherNodesBlockThatTheRenderingWaitsFor() {
+    assertThat(counterSeenAfterARemoteSilentBlock(true)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "silent-block-hides-remote-change: a grant does not say when the block ended",
+      withExceptions = AssertionError.class)
+  void andOneThatHasEndedBefore() {
+    assertThat(counterSeenAfterARemoteSilentBlock(false)).isOne();
+  }
+
+  private int counterSeenAfterARemoteSilentBlock(boolean isAwaited) {
+    Getter block = new Getter(join("c")).lock(BESIDE_COUNTER).finish();
+    block.strand.expose();
+    Getter getter = new Getter(a).render().readCounter().finish();
+    new Getter(b).increment().finish();
+    if (isAwaited) {
+      getter.readUnder(BESIDE_COUNTER);
+    }
+    aWhile();
+    block.unlock(BESIDE_COUNTER).finish();
+    return (isAwaited ? getter : getter.readUnder(BESIDE_COUNTER)).finish().seen;
   }
 
   private int counterSeenAfterASilentBlock(Runnable beforeItsEnd) {

@@ -49,6 +49,12 @@ public final class Lock extends LockQueue {
   /** Those of this node's blocks since, by the node's clock. */
   private final Exposures.Log ownExposures = new Exposures.Log();
 
+  /** This node's exposed blocks that wrote nothing, each with its end in place of a stamp. */
+  private volatile Exposures.@Nullable Log silentBlocks;
+
+  /** When the first of those was exposed that has ended during the present recall. */
+  private long silentInRecallAt = Exposures.NEVER;
+
   private long foundTakenAt = Exposures.NEVER;
 
   private byte granted = code(Mode.NONE);
@@ -179,6 +185,36 @@ public final class Lock extends LockQueue {
    */
   public void expose(long time, long covering) {
     ownExposures.add(time, covering);
+  }
+
+  /**
+   * Notes the end of an exposed block that wrote nothing. It may have been told, as by a socket, of
+   * a change that no stamp here covers. The lock's writer may do so with no mutex.
+   */
+  public void endSilentBlock(long exposedAt, long now) {
+    Exposures.Log blocks = silentBlocks;
+    if (blocks == null) {
+      blocks = new Exposures.Log();
+      silentBlocks = blocks;
+    }
+    blocks.add(exposedAt, now);
+    if (isRecalled()) {
+      silentInRecallAt = Math.min(silentInRecallAt, exposedAt);
+    }
+  }
+
+  /** Returns when the last of those ended that were exposed by this time, or 0. */
+  public long endOfSilentBlocks(long exposedBy) {
+    Exposures.Log blocks = silentBlocks;
+    return blocks == null ? 0 : blocks.get().stampAt(exposedBy);
+  }
+
+  /** Returns {@link #ownExposures} for the lock's return. */
+  public Exposures takeExposuresToReturn() {
+    // The stripe's latest stamp suits only a block that has just ended.
+    Exposures all = ownExposures().plus(silentInRecallAt, Exposures.UNSAVED);
+    silentInRecallAt = Exposures.NEVER;
+    return all;
   }
 
   /** Notes that some thread is about to find the lock taken, which exposes a writer. */

@@ -473,7 +473,7 @@ public final class Grants {
     long afterBatch = newest == null ? 0 : newest.number;
     long stamp = Math.max(lock.stampFor(Mode.WRITE), lock.dependencies().stamp());
     Exposures exposed =
-        lock.ownExposures().withTimes(memberships.get(lock.stripe).time::earliestAt);
+        lock.takeExposuresToReturn().withTimes(memberships.get(lock.stripe).time::earliestAt);
     how.send(
         linkOf(lock),
         stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch, stamp, exposed));

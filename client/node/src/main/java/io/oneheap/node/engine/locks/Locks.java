@@ -125,6 +125,7 @@ public final class Locks {
     long exposedAt = hold.exposedAt(strand.writes());
     if (hold.mode == Mode.WRITE && exposedAt != Exposures.NEVER) {
       lock.expose(exposedAt, Math.max(Math.max(lock.stampFor(Mode.READ), floor), heard()));
+      noteIfSilent(strand, hold);
     }
     boolean left = lock.leaveLane(hold.mode, floor, changes.now());
     if (left) {
@@ -219,7 +220,15 @@ public final class Locks {
     // These include all that the lock had, and batches published under inner locks too.
     hold.lock.dependencies(strand.dependencies);
     hold.lock.exposeWriter(hold.exposedAt(strand.writes()), heard());
+    noteIfSilent(strand, hold);
     hold.lock.handedOn(changes.now());
+  }
+
+  private void noteIfSilent(Strand strand, Hold hold) {
+    long exposedAt = hold.exposedAt(strand.writes());
+    if (exposedAt != Exposures.NEVER && strand.writes().count() == hold.writesBefore) {
+      hold.lock.endSilentBlock(exposedAt, memberships.nowMicros());
+    }
   }
 
   /** On several stripes a lock's stamp has the node's floor, which covers what it has heard of. */

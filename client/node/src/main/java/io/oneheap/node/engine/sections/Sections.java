@@ -94,7 +94,11 @@ public final class Sections {
     ReadView view = strand.readView();
     Seal seal = view.seal;
     StripeTime time = memberships.get(hold.lock.stripe).time;
-    boolean mayHaveBeenSetOff = seal.isIntact() && seal.stampOwedTo(hold.lock, time) > view.stamp;
+    // A block that wrote nothing has most likely heard of nothing, so no page fails for it.
+    boolean mayHaveBeenSetOff =
+        seal.isIntact()
+            && (seal.stampOwedTo(hold.lock, time) > view.stamp
+                || (seal.followsSilentBlock(hold.lock) && !isInLockThatIsAhead(strand)));
     // The runtime takes a read lock only to read. A body that only reads covers its inner locks.
     if (seal.isIntact()
         && !mayHaveBeenSetOff
@@ -104,7 +108,7 @@ public final class Sections {
         view.pin();
       }
     } else if (mayHaveBeenSetOff || isAhead(hold, view)) {
-      if (strand.holds.all().stream().anyMatch(each -> each.isBackdated && isAhead(each, view))) {
+      if (isInLockThatIsAhead(strand)) {
         locks.exit(strand, hold); // A new moment would change what the outer lock guards.
         throw checks.fail(strand, MomentFailures::innerLockIsAhead);
       }
@@ -116,6 +120,11 @@ public final class Sections {
       }
       strand.restartMoment();
     }
+  }
+
+  private static boolean isInLockThatIsAhead(Strand strand) {
+    return strand.holds.all().stream()
+        .anyMatch(each -> each.isBackdated && isAhead(each, strand.readView()));
   }
 
   /** Returns whether a lock's holders have gone past the moment. */
