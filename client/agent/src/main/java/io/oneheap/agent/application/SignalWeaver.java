@@ -83,7 +83,10 @@ public final class SignalWeaver {
   private static boolean usesQueue(ClassNode node) {
     return node.methods.stream()
         .flatMap(method -> Stream.of(method.instructions.toArray()))
-        .anyMatch(each -> each instanceof MethodInsnNode call && (call.owner.endsWith("Queue") || call.owner.endsWith("Deque")));
+        .anyMatch(
+            each ->
+                each instanceof MethodInsnNode call
+                    && (call.owner.endsWith("Queue") || call.owner.endsWith("Deque")));
   }
 
   private static void weave(MethodNode method, MethodInsnNode call, Hierarchy hierarchy) {

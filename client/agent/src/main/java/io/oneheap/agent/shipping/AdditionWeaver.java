@@ -128,7 +128,8 @@ public final class AdditionWeaver {
           String name = mayThrow ? "printing" : "printingBeforeUnlock";
           Code.withReceiver(method, call, Code.listOf(hook(name, Code.OBJECT)));
         } else {
-          method.instructions.insertBefore(instruction, hook(mayThrow ? "save" : "saveBeforeUnlock"));
+          method.instructions.insertBefore(
+              instruction, hook(mayThrow ? "save" : "saveBeforeUnlock"));
         }
         if (instruction instanceof MethodInsnNode call) {
           ExposureWeaver.weaveCall(method, call);

@@ -440,7 +440,9 @@ public final class Lock extends LockQueue {
   private boolean leadsPrinters(Waiter waiter) {
     Waiter first = tables.firstPrinterOf(handle);
     OutputTurn turn = waiter.outputTurn;
-    return first == waiter || waiter.blocksPrinters || (first != null && turn != null && turn.isDue());
+    return first == waiter
+        || waiter.blocksPrinters
+        || (first != null && turn != null && turn.isDue());
   }
 
   /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */

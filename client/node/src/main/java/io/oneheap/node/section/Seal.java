@@ -194,7 +194,9 @@ public final class Seal {
             lock.grantedExposures.get().stampAt(chosenOn(lock.stripe, time)));
   }
 
-  /** Returns whether such a block wrote nothing, and may have heard of a change after the moment. */
+  /**
+   * Returns whether such a block wrote nothing, and may have heard of a change after the moment.
+   */
   public boolean followsSilentBlock(Lock lock) {
     return lock.handle.id() != openedUnder && lock.endOfSilentBlocks(beganAt) > beganAt;
   }

@@ -7,12 +7,10 @@ import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.Kinds;
-import java.util.AbstractCollection;
-import java.util.Iterator;
-import java.util.stream.Stream;
 import io.oneheap.runtime.types.UnguardedCode;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.AbstractCollection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +23,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -35,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +84,9 @@ public final class PlainData {
   }
 
   static boolean hasNoUnsharedState(Object object) {
-    return isInHeap(object) || object instanceof Record || Kinds.of(object.getClass()) instanceof ValueKind;
+    return isInHeap(object)
+        || object instanceof Record
+        || Kinds.of(object.getClass()) instanceof ValueKind;
   }
 
   /** A view that is no container, such as an iterator, has a position of its own. */

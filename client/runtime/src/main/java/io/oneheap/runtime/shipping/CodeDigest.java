@@ -105,7 +105,12 @@ public final class CodeDigest {
     if (last.changes() == changes && last.files().containsAll(lately)) {
       latest =
           new Listing(
-              changes, last.loaded() + lately.size(), last.files(), last.classNames(), last.hash(), last.ownHash());
+              changes,
+              last.loaded() + lately.size(),
+              last.files(),
+              last.classNames(),
+              last.hash(),
+              last.ownHash());
     } else {
       // A loaded class counts even if its file has been replaced since.
       List<Map.Entry<String, Long>> loaded = LoadedClasses.since(0);

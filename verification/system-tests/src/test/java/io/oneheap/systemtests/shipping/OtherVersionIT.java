@@ -69,14 +69,7 @@ class OtherVersionIT {
       @TempDir Path holders, @TempDir Path callers) throws Exception {
     TestNode holder = nodeWith(holders);
     TestNode caller = nodeWith(callers);
-    assertThat(
-            Await.within(
-                Duration.ofMinutes(1),
-                () -> {
-                  sell(holder, caller, false);
-                  return caller.call(heap -> heap.statistics().sectionsShipped() > 0);
-                }))
-        .isTrue();
+    assertShips(holder, caller);
 
     compile(holders, 12);
     assertThat(
@@ -87,6 +80,25 @@ class OtherVersionIT {
                   return caller
                       .<String>call(heap -> ShippingIT.takeCauses())
                       .contains("other code");
+                }))
+        .isTrue();
+  }
+
+  @Test
+  void oneHeapsOwnClassesMayDiffer(@TempDir Path holders, @TempDir Path callers) throws Exception {
+    Path stored = Files.createDirectories(holders.resolve("io/oneheap/runtime/stored"));
+    Files.writeString(stored.resolve("Later.class"), "of another release");
+
+    assertShips(nodeWith(holders), nodeWith(callers));
+  }
+
+  private static void assertShips(TestNode holder, TestNode caller) {
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  sell(holder, caller, false);
+                  return caller.call(heap -> heap.statistics().sectionsShipped() > 0);
                 }))
         .isTrue();
   }

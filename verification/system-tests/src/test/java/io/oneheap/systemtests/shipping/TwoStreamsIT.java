@@ -53,7 +53,7 @@ class TwoStreamsIT {
     @Override
     public String toString() {
       seller.start();
-      Await.within(LIMIT, this::isSellerAtScreen);
+      assertThat(Await.within(LIMIT, this::isSellerAtScreen)).isTrue();
       return "Sold " + till.stock.sold();
     }
 
@@ -67,15 +67,17 @@ class TwoStreamsIT {
   void aThreadThatHoldsTheOtherStreamGetsTheInnerLock() {
     TestNode holder = CLUSTER.node();
     TestNode caller = CLUSTER.node();
-    Await.within(
-        LIMIT,
-        () -> {
-          for (int use = 0; use < 3; use++) {
-            holder.run(heap -> heap.root("till", Till::new).fetchLocks());
-          }
-          caller.run(TwoStreamsIT::sellDuringReport);
-          return caller.call(heap -> heap.statistics().sectionsShipped()) >= 6;
-        });
+    boolean hasShipped =
+        Await.within(
+            LIMIT,
+            () -> {
+              for (int use = 0; use < 3; use++) {
+                holder.run(heap -> heap.root("till", Till::new).fetchLocks());
+              }
+              caller.run(TwoStreamsIT::sellDuringReport);
+              return caller.call(heap -> heap.statistics().sectionsShipped()) >= 6;
+            });
+    assertThat(hasShipped).isTrue();
   }
 
   private static void sellDuringReport(Heap heap) {
