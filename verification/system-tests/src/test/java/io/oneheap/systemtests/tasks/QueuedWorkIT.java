@@ -83,8 +83,8 @@ class QueuedWorkIT {
           work.run();
           throw new IllegalStateException("declined");
         };
-    List<Object> locks = List.of(heap.root("lock", AtomicLong::new));
-    assertThatThrownBy(() -> heap.atomically(locks, body)).hasMessage("declined");
+    AtomicLong lock = heap.root("lock", AtomicLong::new);
+    assertThatThrownBy(() -> heap.atomically(List.of(lock), body)).hasMessage("declined");
   }
 
   private static List<String> work(BlockingQueue<Callable<Long>> jobs) throws Exception {
