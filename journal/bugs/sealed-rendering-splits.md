@@ -18,5 +18,5 @@ Two ways were only reasoned:
 
 | Way | Why not yet |
 |---|---|
-| Keep the moment unless the lock's block saves in parts | A grant does not say that, so it needs a new protocol level |
+| Keep the moment unless the lock's block saves in parts | It is unsound. An exposed block can signal a thread, which saves. A kept moment then has that effect, and shows the lock's data from before its cause |
 | Open the moment while holding all the busy locks | It stalls hot locks, and can deadlock with the program's own order |
