@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.oneheap.Heap;
+import io.oneheap.LeaseExpiredException;
 import io.oneheap.PartlySavedException;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
@@ -26,15 +27,17 @@ class BulkCallsIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   @Test
-  void theExceptionSaysThatPartIsSaved() {
+  void theExceptionSaysWhetherPartIsSaved() {
     TestNode paused = cluster.node();
     TestNode other = cluster.node();
     Map<String, Pending<Void>> calls = new LinkedHashMap<>();
     for (String kind : List.of("hash map", "skip list", "cache")) {
       for (String call : List.of("replaceAll", "keys", "values")) {
-        Pending<Void> pending = paused.start(heap -> check(heap, kind, call));
-        Cue.awaitFrom(paused, pending, kind + call);
-        calls.put(kind + call, pending);
+        for (int saved : List.of(0, 1)) {
+          Pending<Void> pending = paused.start(heap -> check(heap, kind, call, saved));
+          Cue.awaitFrom(paused, pending, kind + call + saved);
+          calls.put(kind + call + saved, pending);
+        }
       }
     }
     paused.process().freeze();
@@ -50,8 +53,8 @@ class BulkCallsIT {
     assertAll(calls.values().stream().map(pending -> pending::get));
   }
 
-  private static void check(Heap heap, String kind, String call) {
-    String name = kind + call;
+  private static void check(Heap heap, String kind, String call, int saved) {
+    String name = kind + call + saved;
     Map<Integer, Integer> prices =
         switch (kind) {
           case "hash map" -> heap.root(name, ConcurrentHashMap::new);
@@ -62,7 +65,7 @@ class BulkCallsIT {
     int[] entries = {0};
     BooleanSupplier step =
         () -> {
-          if (++entries[0] == 2) {
+          if (entries[0]++ == saved) {
             loseLock(heap, name);
           }
           return true;
@@ -76,8 +79,8 @@ class BulkCallsIT {
               }
             })
         .as(name)
-        .isInstanceOf(PartlySavedException.class);
-    assertThat(prices).as(name).isNotEqualTo(FIRST);
+        .isInstanceOf(saved == 0 ? LeaseExpiredException.class : PartlySavedException.class);
+    assertThat(prices.values()).as(name).filteredOn(price -> price == 100).hasSize(3 - saved);
   }
 
   private static void loseLock(Heap heap, String name) {

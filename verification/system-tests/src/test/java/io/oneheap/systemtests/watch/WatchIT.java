@@ -357,8 +357,9 @@ class WatchIT {
               }
             });
     // It makes some 26,000 round trips in a row, so only a lack of progress is a failure.
-    while (!work.isDone()) {
+    for (long first = faults(); !work.isDone(); ) {
       long before = faults();
+      assertThat(before - first).isLessThan(20L * count);
       until(() -> work.isDone() || faults() > before);
     }
     work.get();

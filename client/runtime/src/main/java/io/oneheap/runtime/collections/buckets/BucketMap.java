@@ -353,7 +353,14 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       boolean isBlind) {
     try (Clears.Load load = clears.newLoad(node.strand(), bucket)) {
       Update<V> made = update(bucket, key, condition, change, isBlind, load);
-      UnaryOperator<@Nullable V> again = old -> old == null ? made.after : change.apply(old);
+      UnaryOperator<@Nullable V> again =
+          old -> {
+            if (old == null) {
+              return made.after;
+            }
+            load.requireMayRunAgain();
+            return change.apply(old);
+          };
       return load.mustStoreAfterAll() ? update(bucket, key, condition, again, isBlind, load) : made;
     }
   }

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
+import io.oneheap.LaterBatchRefusedException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
@@ -128,7 +129,9 @@ final class Clears {
     private final int stripe;
     private final List<Handle> held = new ArrayList<>(0);
     private long countBefore;
+    private int savesBefore;
     private boolean isUndecided;
+    private boolean hasWritten;
 
     private Load(Strand strand, Handle bucket) {
       this.strand = strand;
@@ -140,6 +143,7 @@ final class Clears {
     void begin() {
       hold(running(stripe));
       countBefore = glanceAtCount();
+      savesBefore = strand.saves();
     }
 
     @SuppressWarnings("try") // The hold is only to be closed.
@@ -157,6 +161,7 @@ final class Clears {
       } else if (strand.isAtomic()) {
         return glanceAtCount() == countBefore;
       }
+      hasWritten = strand.hasDrafts() || strand.saves() != savesBefore;
       // An atomic body that has cleared keeps this lock, and may be waiting for the key's.
       isUndecided = !holdCounterWithin(PATIENCE_NANOS);
       return !isUndecided && isCountAsBefore();
@@ -201,6 +206,19 @@ final class Clears {
         hold(counter(stripe));
       }
       return isCountAsBefore();
+    }
+
+    /** Precedes a second run of the function, on a value that another thread has stored since. */
+    void requireMayRunAgain() {
+      if (hasWritten) {
+        throw node.fail(
+            strand,
+            new LaterBatchRefusedException(
+                "The writes of this call's function are saved, and its entry is not. An atomic body"
+                    + " cleared the map meanwhile and was undone, and another thread has now stored"
+                    + " the key. Look before repeating the call, and clear the map outside"
+                    + " heap.atomically."));
+      }
     }
 
     private void holdCounterOrRefuse() {
