@@ -109,6 +109,9 @@ final class CounterChecks {
     if (name.startsWith("ticket")) {
       return "new-objects";
     }
+    if (name.equals("cached")) {
+      return "cached";
+    }
     return name.startsWith("sheet") ? "fresh" : name.startsWith("tally") ? "counted" : "counters";
   }
 }

@@ -40,6 +40,8 @@ public final class Judge {
     new DiskChecks(record, verdicts).check();
     new WatchChecks(record, verdicts).check();
     new PermitChecks(record, verdicts).check();
+    new ExecutorChecks(record, verdicts).check();
+    new CacheChecks(record, verdicts).check();
     new Handovers(record, verdicts).count(ledgers.byKey);
     for (Call turn : record.callsOn("fair-lock")) {
       if (turn.ok()) {
@@ -187,7 +189,7 @@ public final class Judge {
         record.all("fault").size(),
         record.calls.size(),
         failed,
-        record.calls.size() - ok - failed,
+        record.calls.size() - ok - failed - record.all("due").size(),
         reads);
     System.out.println("Nodes' statistics: " + statistics(record));
     System.out.printf("%,d parts on the busiest server%n", record.all("parts").get(0).number(1));

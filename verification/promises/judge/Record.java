@@ -40,6 +40,9 @@ import java.util.stream.Stream;
  *   watching KEY FROM                     told KEY COUNT START END   a watch, and its call
  *   permit COUNT ENTERED LEFT END         a hold whose release returned
  *   lost-permit CLASS CAUSE END           a release that threw
+ *   due RUN TIME FAILS SCHEDULING         ran RUN START       a run of the shared executor
+ *   awaited RUN ANSWER END                what its future gave
+ *   life PUT LENGTH                       found KEY VALUE START END   a shared cache; 0 is a miss
  *   statistics NAME COUNT...              every count of NodeStatistics
  *   http PATH 200|failed START END        a request to a web node, whose visitors write its file
  * An audit, of the final heap or a restored one:
@@ -59,6 +62,9 @@ import java.util.stream.Stream;
  */
 final class Record {
   static final long SECOND = 1_000_000, LEASE = 3 * SECOND, TIMEOUT = 8 * SECOND;
+
+  /** Tasks and caches go by dates, in whole milliseconds, and not by the record's clock. */
+  static final long DATE_SLACK = 3_000;
 
   final Map<String, List<String[]>> files;
   final Map<Long, Call> calls = new LinkedHashMap<>();

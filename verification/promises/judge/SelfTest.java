@@ -27,6 +27,8 @@ public final class SelfTest {
   private static final String LAST = "ended write0 true";
   private static final String CLAIM =
       "unwound PartlySavedException LeaseExpiredException 99999999999999 ";
+  private static final String RESULT = "awaited (\\d+) \\d+ (\\d+)$";
+  private static final String PUT = "call 7 put 1 brief0 0\nlife 7 1000000\ndone 7 ok 2 0\n";
   private static final List<Lie> LIES =
       List.of(
           new Lie("saved", "final", "(ledger own0 .*)( \\d+){3}$", "$1"),
@@ -193,6 +195,28 @@ public final class SelfTest {
               "node",
               LAST,
               "lost-permit LeaseExpiredException LeaseExpiredException 4"),
+          // Runs that are lost, saved though they threw or were dropped, early or cancelled.
+          new Lie("scheduled", "node", WRITE, "$0\ncall 7 run $2 roam0 $1\ndue 7 $2 false $1"),
+          new Lie("scheduled", "node", WRITE, "$0\ndue $1 $2 true $1"),
+          new Lie(
+              "scheduled",
+              "node",
+              WRITE,
+              "$0\ncall 7 schedule 1 chores 0\ndone 7 failed 2 why\ndue $1 $2 false 7"),
+          new Lie("not-early", "node", "(ran \\d+) \\d+", "$1 1"),
+          new Lie("cancelled", "node", RESULT, "$0\ncall 7 cancel 1 run$1 0\ndone 7 ok 2 0"),
+          new Lie("cancelled", "node", RESULT, "$0\ncall 7 cancel 1 run$1 0\ndone 7 failed 2 ended"),
+          new Lie("futures", "node", RESULT, "awaited $1 0 $2"),
+          new Lie("futures", "node", RESULT, "awaited $1 cancelled $2"),
+          // A cache loses an entry or a count, or gives what was removed or has expired.
+          new Lie("cached", "node", LAST, PUT + "found brief0 0 3 4"),
+          new Lie("cached", "final", "total cached \\d+", "total cached 1"),
+          new Lie(
+              "cached",
+              "node",
+              LAST,
+              PUT + "call 8 remove 3 brief0 0\ndone 8 ok 4 7\nfound brief0 7 5 6"),
+          new Lie("expired", "node", LAST, PUT + "found brief0 7 1010000 1010001"),
           // Web sessions, TLS and disks.
           new Lie("web-saved", "carts", "(ledger cart.*)( \\d+){3}$", "$1"),
           new Lie("web-saved", "carts", "ledger cart.*", "lost"),

@@ -55,6 +55,7 @@ final class Audit {
     Additions.audit();
     Purses.audit();
     Seats.audit();
+    Caches.audit();
     log("total", FairTurns.PERMITS, World.<Semaphore>thing(FairTurns.PERMITS).availablePermits());
     for (int i = 0; i < Bells.RUNG; i++) {
       log("asked", 0, World.<Bell>thing("bell" + i).asked);

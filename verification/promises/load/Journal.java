@@ -48,10 +48,16 @@ final class Journal {
 
   /** Begins a call that may be saved only if the call {@code after} is. */
   static long begin(String kind, String keys, long after) {
-    long id = Load.number * 1_000_000_000L + ids.incrementAndGet();
-    log("call", id, kind, now(), keys, after);
+    long id = announce(kind, keys, after);
     Section.add(id);
     return open.get()[0] = id;
+  }
+
+  /** Records a call that need not be this thread's. */
+  static long announce(String kind, String keys, long after) {
+    long id = Load.number * 1_000_000_000L + ids.incrementAndGet();
+    log("call", id, kind, now(), keys, after);
+    return id;
   }
 
   static long openCall() {

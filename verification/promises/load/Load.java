@@ -157,6 +157,8 @@ public final class Load {
     Watches.start();
     Permits.start();
     Fares.start();
+    Chores.start();
+    Caches.start();
   }
 
   /** Tells the run how far the threads have come, and records this process's own pauses. */

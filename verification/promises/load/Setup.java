@@ -43,6 +43,7 @@ final class Setup {
     setup.banks();
     setup.waitingPlaces();
     setup.bookings();
+    setup.add("futures", setup.nextStripe(), new ConcurrentHashMap<Integer, Chores.Stored>());
     heap.root("world", () -> setup.world);
     for (int i = 0; i < CANDIDATE_HOMES; i++) {
       heap.removeRoot("home" + i);

@@ -29,6 +29,9 @@ import promises.judge.SelfTest;
 
 /** Starts servers and nodes, plays a shuffled deck of faults, and has the record judged. */
 public final class Run {
+  /** The executor's last tasks are due 14 s after the load stops, and get 10 s to run. */
+  private static final long LAST_RUNS_MILLIS = 24_000;
+
   static long seed;
 
   /** Arguments: the directory, the seconds or 0 for one whole deck, the seed, the stripes. */
@@ -175,7 +178,8 @@ public final class Run {
     for (Server server : Cluster.servers) {
       server.noteEvents();
     }
-    note("stopped", now());
+    long stopped = now();
+    note("stopped", stopped);
     Files.createFile(record.resolve("stop"));
     Visitor.stopping = true;
     for (Node node : Node.all) {
@@ -184,6 +188,7 @@ public final class Run {
       holds("recovering", node.isAlive(), start, "node" + node.number + " ended by itself");
       holds("recovering", node.hasFinished(), start, "node" + node.number + " did not finish");
     }
+    sleep(Math.max(0, LAST_RUNS_MILLIS - (now() - stopped) / 1000));
     Files.createFile(record.resolve("exit"));
     for (Node node : Node.all) {
       node.end();
@@ -209,9 +214,9 @@ public final class Run {
     }
   }
 
-  /** The load's root, and those of the web sessions. */
+  /** The load's root, and those of its executor, caches and web sessions. */
   private static String roots() throws Exception {
-    return Pattern.compile("\"(world|[^\"]*" + WebNode.NAMESPACE + "[^\"]*)\"")
+    return Pattern.compile("\"(world|oneheap/(?:executor|cache)/\\w+|[^\"]*" + WebNode.NAMESPACE + "[^\"]*)\"")
         .matcher(Cluster.command("roots", "--json").output())
         .results()
         .map(root -> root.group(1))
