@@ -5,9 +5,11 @@ import static promises.judge.Record.LEASE;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import promises.judge.Ledgers.Ledger;
 
 /** Reads of many cells as one moment: calls, renderings, snapshots and backups. */
@@ -19,9 +21,10 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
 
   void check() {
     record.all("cut").forEach(this::checkCut);
-    for (Line restored : record.all("restored")) {
-      checkBackup(record.all("backup").get((int) restored.number(1)));
-    }
+    List<String> restored = record.all("restored").stream().map(line -> line.word(1)).toList();
+    Stream.concat(record.all("backup").stream(), record.all("followed").stream())
+        .filter(backup -> restored.contains(backup.word(1)))
+        .forEach(this::checkBackup);
   }
 
   private void checkCut(Line line) {
@@ -52,14 +55,15 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
   }
 
   private void checkBackup(Line backup) {
+    String check = backup.word(0);
     long start = backup.number(2), end = backup.number(3);
     Map<String, Integer> cut = new HashMap<>();
     for (String[] words : record.files.get("restored" + backup.word(1))) {
       Line line = new Line(0, words);
       switch (line.word(0)) {
         case "total" ->
-            counters.between("backup", line.word(1), line.number(2), start, end, backup);
-        case "holds" -> verdicts.that("backup", line.flag(2), start, "in " + backup, line);
+            counters.between(check, line.word(1), line.number(2), start, end, backup);
+        case "holds" -> verdicts.that(check, line.flag(2), start, "in " + backup, line);
         case "ledger" -> {
           Ledger ledger = ledgers.of(line.word(1));
           long[] ids = line.numbersFrom(4);
@@ -67,7 +71,7 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
           boolean prefix =
               line.flag(2) && Arrays.equals(ids, Arrays.copyOf(ledger.ids, ids.length));
           verdicts.that(
-              "backup", prefix, start, line.word(1) + " is no prefix of the final one", backup);
+              check, prefix, start, line.word(1) + " is no prefix of the final one", backup);
           if (ledger.token != 0) {
             verdicts.that(
                 "restored-tokens",
@@ -85,7 +89,7 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
         .filter(key -> !key.startsWith("cart"))
         .forEach(key -> cut.putIfAbsent(key, 0));
     Flaws flaws = inspect(cut, start, end);
-    expectNone("backup", backup, start, flaws.torn, flaws.stale, flaws.neverExisted);
+    expectNone(check, backup, start, flaws.torn, flaws.stale, flaws.neverExisted);
   }
 
   private void expectNone(String check, Line line, long time, String... flaws) {

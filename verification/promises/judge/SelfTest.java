@@ -217,6 +217,11 @@ public final class SelfTest {
               LAST,
               PUT + "call 8 remove 3 brief0 0\ndone 8 ok 4 7\nfound brief0 7 5 6"),
           new Lie("expired", "node", LAST, PUT + "found brief0 7 1010000 1010001"),
+          // A resize fails. An archive lags more than it says, or has writes from after its date.
+          denial("resized", "run"),
+          denial("followed", "run"),
+          new Lie("followed", "run", "(followed \\d+) .*", "$1 99999999999998 99999999999999"),
+          new Lie("followed", "run", "(followed \\d+) .*", "$1 1 2"),
           // Web sessions, TLS and disks.
           new Lie("web-saved", "carts", "(ledger cart.*)( \\d+){3}$", "$1"),
           new Lie("web-saved", "carts", "ledger cart.*", "lost"),

@@ -15,13 +15,15 @@ import java.util.stream.Stream;
 
 /** All the servers, started one by one as an operator would. */
 final class Cluster {
+  /** How many the heap began with. During a resize, the servers are those of one more. */
   static int stripes;
+
   static final List<Server> servers = new ArrayList<>();
 
   static void create(int count) throws Exception {
     stripes = count;
-    for (int i = 0; i < 3 * stripes; i++) {
-      servers.add(new Server(i / 3, i % 3));
+    for (int i = 0; i < stripes; i++) {
+      addServers();
     }
     List<Object> layout =
         Credentials.USED ? List.of("--servers", layout()) : List.of("--stripes", stripes);
@@ -29,6 +31,14 @@ final class Cluster {
     if (Credentials.USED) {
       Credentials.adopt();
     }
+  }
+
+  /** Returns the servers of a further stripe, which are not started yet. */
+  static List<Server> addServers() {
+    int stripe = servers.size() / 3;
+    List<Server> added = IntStream.range(0, 3).mapToObj(i -> new Server(stripe, i)).toList();
+    servers.addAll(added);
+    return added;
   }
 
   static List<Server> stripe(int stripe) {
@@ -40,9 +50,13 @@ final class Cluster {
   }
 
   static String layout() {
-    return IntStream.range(0, stripes)
-        .mapToObj(s -> stripe(s).stream().map(Server::address).collect(Collectors.joining(",")))
+    return IntStream.range(0, servers.size() / 3)
+        .mapToObj(s -> addresses(stripe(s)))
         .collect(Collectors.joining("/"));
+  }
+
+  static String addresses(List<Server> some) {
+    return some.stream().map(Server::address).collect(Collectors.joining(","));
   }
 
   /** Starts those that are not running. */
@@ -53,9 +67,21 @@ final class Cluster {
   }
 
   static Result command(Object... words) throws Exception {
+    return run(commandLine(words));
+  }
+
+  /** Runs a command whose failure breaks this check. */
+  static boolean expect(String check, Object... words) throws Exception {
+    long start = Shell.now();
+    Result result = command(words);
+    Shell.holds(check, result.ok(), start, words[0] + " failed: " + result.lastLine());
+    return result.ok();
+  }
+
+  static List<String> commandLine(Object... words) {
     List<Object> tls =
         Credentials.USED ? List.of("--credentials", Credentials.master()) : List.of();
-    return run("./oneheap", List.of(words), "--servers", layout(), tls);
+    return Shell.strings("./oneheap", List.of(words), "--servers", layout(), tls);
   }
 
   static Optional<Server> activeOf(int stripe) {
@@ -78,7 +104,7 @@ final class Cluster {
 
   /** Waits until each stripe has had an active and two mirrors in step. */
   static boolean settle() throws Exception {
-    for (int stripe = 0; stripe < stripes; stripe++) {
+    for (int stripe = 0; stripe < servers.size() / 3; stripe++) {
       int which = stripe;
       if (!within(60, () -> isInStep(which))) {
         return false;

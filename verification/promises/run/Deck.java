@@ -20,6 +20,7 @@ final class Deck {
     LinkFaults.addAll();
     NodeFaults.addAll();
     OperatorFaults.addAll();
+    Follower.addAll();
     DiskFaults.addAll();
     StripeFaults.addOutages();
     if (!WebNode.all().isEmpty()) {
@@ -31,8 +32,10 @@ final class Deck {
     if (Cluster.stripes > 1) {
       StripeFaults.addAll();
       MoveFaults.addAll();
+      ResizeFaults.addAll();
     }
     List<String> usual = List.copyOf(faults.keySet());
+    ResizeFaults.addAll(); // A single stripe follows the rules for several ever after.
     add("freeze-node-45s", scene -> NodeFaults.freeze(scene, 45_000, false));
     add("none", scene -> Shell.sleep(10_000));
     String chosen = Shell.setting("FAULTS", "");

@@ -2,13 +2,13 @@ package promises.run;
 
 import static promises.run.Deck.add;
 import static promises.run.Scene.kill;
-import static promises.run.Shell.holds;
 import static promises.run.Shell.note;
 import static promises.run.Shell.now;
 import static promises.run.Shell.sleep;
 import static promises.run.Shell.within;
 
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,34 +39,44 @@ final class MoveFaults {
   private static void thereAndBack(Scene s, Victim victim) throws Exception {
     int target = (s.stripe + 1 + s.random.nextInt(Cluster.stripes - 1)) % Cluster.stripes;
     Server receiver = Cluster.byRole(target).get(0);
-    // A stripe's first partition cannot move.
-    String partitions =
-        IntStream.range(Cluster.stripes, PARTITIONS)
-            .filter(each -> each % Cluster.stripes == s.stripe && s.random.nextInt(5) > 0)
-            .mapToObj(String::valueOf)
-            .collect(Collectors.joining(","));
-    long objects = receiver.metric("objects");
-    FutureTask<Boolean> there = new FutureTask<>(() -> move(partitions, target));
-    new Thread(there).start();
+    String most = partitionsOf(s.stripe, each -> s.random.nextInt(5) > 0);
+    Future<Boolean> there = Shell.inBackground(() -> move(most, target));
     if (victim != Victim.NONE) {
-      within(30, () -> there.isDone() || receiver.metric("objects") > objects + objects / 4);
-      s.pause(0, 500);
-      note("killed-in-move", !there.isDone());
-      kill(victim == Victim.SOURCE ? s.active : receiver);
-      sleep(2000);
-      Cluster.startAll();
+      killInMove(s, there, receiver, victim == Victim.SOURCE ? s.active : receiver);
     }
     there.get();
-    if (!move(partitions, s.stripe)) {
-      move(partitions, s.stripe);
+    moveHome(s.stripe);
+  }
+
+  /** Kills the victim once a command that has just begun has brought the receiver many objects. */
+  static void killInMove(Scene s, Future<?> command, Server receiver, Server victim)
+      throws Exception {
+    long objects = receiver.metric("objects");
+    within(30, () -> command.isDone() || receiver.metric("objects") > objects + objects / 4);
+    s.pause(0, 500);
+    note("killed-in-move", !command.isDone());
+    kill(victim);
+    sleep(2000);
+    Cluster.startAll();
+  }
+
+  /** Gives a stripe the partitions that it began with. */
+  static void moveHome(int stripe) throws Exception {
+    String all = partitionsOf(stripe, each -> true);
+    if (!move(all, stripe)) {
+      move(all, stripe);
     }
   }
 
+  /** A stripe's first partition cannot move. */
+  private static String partitionsOf(int stripe, IntPredicate chosen) {
+    return IntStream.range(Cluster.stripes, PARTITIONS)
+        .filter(each -> each % Cluster.stripes == stripe && chosen.test(each))
+        .mapToObj(String::valueOf)
+        .collect(Collectors.joining(","));
+  }
+
   private static boolean move(String partitions, int stripe) throws Exception {
-    long start = now();
-    Shell.Result result = Cluster.command("move", "--partitions", partitions, "--to", stripe);
-    String lastLine = result.output().lines().reduce("", (earlier, later) -> later);
-    holds("moved", result.ok(), start, "the move to stripe " + stripe + " failed: " + lastLine);
-    return result.ok();
+    return Cluster.expect("moved", "move", "--partitions", partitions, "--to", stripe);
   }
 }

@@ -6,17 +6,14 @@ import static promises.run.Scene.kill;
 import static promises.run.Shell.holds;
 import static promises.run.Shell.note;
 import static promises.run.Shell.now;
-import static promises.run.Shell.run;
 import static promises.run.Shell.sleep;
 import static promises.run.Shell.within;
 
 import java.util.List;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 
 /** What operators do under load. */
 final class OperatorFaults {
-  static int backups;
-
   static void addAll() {
     add(
         "switchover",
@@ -46,8 +43,7 @@ final class OperatorFaults {
     add(
         "backup-and-switchover",
         s -> {
-          FutureTask<Boolean> backup = new FutureTask<>(OperatorFaults::backUp);
-          new Thread(backup).start();
+          Future<Boolean> backup = Shell.inBackground(OperatorFaults::backUp);
           s.pause(0, 300);
           switchTo(s.mirror);
           backup.get();
@@ -68,9 +64,9 @@ final class OperatorFaults {
 
   private static boolean backUp() throws Exception {
     long start = now();
-    boolean done = Cluster.command("backup", "backup" + backups).ok();
+    boolean done = Cluster.command("backup", "backup" + start).ok();
     if (done) {
-      note("backup", backups++, start, now());
+      Backups.addFile("backup" + start, start, now());
     }
     return done;
   }
@@ -87,38 +83,5 @@ final class OperatorFaults {
       server.start();
     }
     note("gentle", s.start, now());
-  }
-
-  /** Restores each of the last backups, into another number of stripes too, and reads it all. */
-  static void restoreBackups() throws Exception {
-    for (int backup = Math.max(0, backups - 3); backup < backups; backup++) {
-      String name = "restored" + backup;
-      int stripes = backup % 2 == 0 ? Math.min(2, Cluster.stripes) : Cluster.stripes == 1 ? 2 : 1;
-      long start = now();
-      try {
-        boolean read =
-            run(
-                        "./oneheap",
-                        "restore",
-                        "backup" + backup,
-                        "--dir",
-                        name,
-                        "--local",
-                        "--no-clock-ran-ahead",
-                        "--port",
-                        20600,
-                        "--stripes",
-                        stripes)
-                    .ok()
-                && run("./oneheap", "up", "--dir", name, "--capacity", "128m").ok()
-                && Node.begin("audit", name, "127.0.0.1:20600", "").succeeds();
-        holds("backup", read, start, name + " could not be restored and read");
-        if (read) {
-          note("restored", backup);
-        }
-      } finally {
-        run("./oneheap", "down", "--dir", name);
-      }
-    }
   }
 }

@@ -54,7 +54,7 @@ public final class Run {
       System.out.println("INCONCLUSIVE: " + trouble + "; see " + dir);
       System.exit(2);
     }
-    run("bash", "-c", "rm -rf server-? backup? restored? cache web-lib record/progress*");
+    run("bash", "-c", "rm -rf server-? {backup,archive,restored}*[0-9] cache web-lib record/progress*");
     int code = setting("SELF_TEST", "").isEmpty() ? Judge.judge(dir) : SelfTest.test(dir);
     if (code == 0 && setting("KEEP", "").isEmpty()) {
       new ProcessBuilder("rm", "-rf", "" + dir).start().waitFor();
@@ -202,7 +202,7 @@ public final class Run {
     }
     long start = now(), before = Cluster.most("objects");
     Node.begin("free", "free", Cluster.layout(), roots()).succeeds();
-    OperatorFaults.restoreBackups();
+    Backups.restore();
     boolean freed = within(90, () -> Cluster.most("objects") < 200);
     holds(
         "freed",

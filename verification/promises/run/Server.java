@@ -50,7 +50,7 @@ final class Server extends Party {
   }
 
   Path disk() {
-    return Cluster.stripes == 1 ? home() : home().resolve("stripe-" + stripe);
+    return Cluster.stripes == 1 && stripe == 0 ? home() : home().resolve("stripe-" + stripe);
   }
 
   void start() throws IOException {

@@ -11,12 +11,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Processes, time, and the run's own part of the record. */
 final class Shell {
-  record Result(boolean ok, String output) {}
+  record Result(boolean ok, String output) {
+    String lastLine() {
+      return output.lines().reduce("", (earlier, later) -> later);
+    }
+  }
+
+  static final Map<String, String> COMMAND_JVM =
+      Map.of("JDK_JAVA_OPTIONS", "-Xmx512m -XX:ActiveProcessorCount=2");
 
   static Path dir, record;
   private static PrintStream notes;
@@ -61,7 +70,13 @@ final class Shell {
     return true;
   }
 
-  private static List<String> strings(Object... words) {
+  static <T> Future<T> inBackground(Callable<T> work) {
+    FutureTask<T> task = new FutureTask<>(work);
+    new Thread(task).start();
+    return task;
+  }
+
+  static List<String> strings(Object... words) {
     return Stream.of(words)
         .flatMap(word -> word instanceof List<?> list ? list.stream() : Stream.of(word))
         .map(String::valueOf)
@@ -83,7 +98,7 @@ final class Shell {
   static Result run(Object... words) throws Exception {
     Path out = Files.createTempFile(dir, "command", "");
     Process process =
-        start(out, Map.of("JDK_JAVA_OPTIONS", "-Xmx512m -XX:ActiveProcessorCount=2"), words);
+        start(out, COMMAND_JVM, words);
     if (!process.waitFor(90, TimeUnit.SECONDS)) {
       process.destroyForcibly().waitFor();
     }
