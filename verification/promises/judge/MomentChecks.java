@@ -84,10 +84,8 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
         default -> {}
       }
     }
-    // A booking that it lacks has no writes there. Carts are not read from backups.
-    ledgers.byKey.keySet().stream()
-        .filter(key -> !key.startsWith("cart"))
-        .forEach(key -> cut.putIfAbsent(key, 0));
+    // A booking or a cart that it lacks has no writes there.
+    ledgers.byKey.keySet().forEach(key -> cut.putIfAbsent(key, 0));
     Flaws flaws = inspect(cut, start, end);
     expectNone(check, backup, start, flaws.torn, flaws.stale, flaws.neverExisted);
   }

@@ -225,6 +225,7 @@ public final class SelfTest {
           // Web sessions, TLS and disks.
           new Lie("web-saved", "carts", "(ledger cart.*)( \\d+){3}$", "$1"),
           new Lie("web-saved", "carts", "ledger cart.*", "lost"),
+          new Lie("backup", "restored", "ledger cart1 .*", "lost"),
           new Lie("fresh", "node", "(read fresh cart\\d+) \\d\\d+ \\d+", "$1 0 0"),
           new Lie("exclusive", "node", "(done \\d+ ok \\d+ cart\\d+:\\d\\d+):\\d+", "$1:1"),
           new Lie("web-served", "node", "(http /look) 200 .*", "$1 failed 1 2"),

@@ -55,6 +55,7 @@ final class Backups {
               && Node.begin("audit", name, RESTORED, "").succeeds();
       holds(backup.check, read, start, name + " could not be restored and read");
       if (read) {
+        Visitor.audit(RESTORED, name);
         note("restored", backup.number);
       }
     } finally {

@@ -197,9 +197,7 @@ public final class Run {
     if (!Node.begin("audit", "final", Cluster.layout(), "").succeeds()) {
       throw new IOException("the final heap could not be read");
     }
-    if (!WebNode.all().isEmpty()) {
-      Visitor.audit();
-    }
+    Visitor.audit(Cluster.layout(), "carts");
     long start = now(), before = Cluster.most("objects");
     Node.begin("free", "free", Cluster.layout(), roots()).succeeds();
     Backups.restore();

@@ -1,5 +1,7 @@
 package promises.run;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static promises.run.Shell.holds;
 import static promises.run.Shell.now;
 import static promises.run.Shell.record;
@@ -144,10 +146,13 @@ final class Visitor {
         .toList();
   }
 
-  /** Reads every cart through a new node, which has nothing cached. */
-  static void audit() throws Exception {
+  /** Reads every cart through a new node, which has nothing cached, into a file of the record. */
+  static void audit(String servers, String file) throws Exception {
+    if (carts.isEmpty()) {
+      return;
+    }
     WebNode fresh = new WebNode(WebNode.FIRST_SLOT);
-    fresh.start();
+    fresh.start(servers);
     List<String> ledgers = new ArrayList<>();
     for (Cart cart : carts) {
       Answer answer = fresh.browser.post("/ledger", cart.cookie);
@@ -155,7 +160,7 @@ final class Visitor {
         ledgers.add("ledger " + cart.key + " " + answer.line());
       }
     }
-    Files.write(record.resolve("carts"), ledgers);
+    Files.write(record.resolve(file), ledgers, CREATE, APPEND);
     fresh.end();
   }
 }

@@ -26,14 +26,18 @@ final class WebNode extends Node {
     return Node.all.stream().filter(WebNode.class::isInstance).map(WebNode.class::cast).toList();
   }
 
-  /** Returns once it answers. */
   @Override
   void start() throws Exception {
+    start(Cluster.layout());
+  }
+
+  /** Returns once it answers. */
+  void start(String servers) throws Exception {
     renumber();
     int port = 21000 + number;
     launch(
         "node" + number,
-        Cluster.layout(),
+        servers,
         List.of(
             "-javaagent:lib/oneheap-agent.jar=packages=promises.web",
             "-cp",
