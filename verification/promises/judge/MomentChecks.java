@@ -61,8 +61,7 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
     for (String[] words : record.files.get("restored" + backup.word(1))) {
       Line line = new Line(0, words);
       switch (line.word(0)) {
-        case "total" ->
-            counters.between(check, line.word(1), line.number(2), start, end, backup);
+        case "total" -> counters.between(check, line.word(1), line.number(2), start, end, backup);
         case "holds" -> verdicts.that(check, line.flag(2), start, "in " + backup, line);
         case "ledger" -> {
           Ledger ledger = ledgers.of(line.word(1));

@@ -189,6 +189,7 @@ public final class SelfTest {
           denial("moved", "run"),
           new Lie("watched", "node", "watching hot1", "watching hot0"),
           new Lie("watched", "node", "(told hot1 \\d+) \\d+", "$1 1"),
+          new Lie("watched", "run", "stopped", lateCall() + "stopped"),
           new Lie("permits", "node", LAST, "permit 1 1 3 4\npermit 1 2 3 4"),
           new Lie(
               "truthful",
@@ -205,7 +206,8 @@ public final class SelfTest {
               "$0\ncall 7 schedule 1 chores 0\ndone 7 failed 2 why\ndue $1 $2 false 7"),
           new Lie("not-early", "node", "(ran \\d+) \\d+", "$1 1"),
           new Lie("cancelled", "node", RESULT, "$0\ncall 7 cancel 1 run$1 0\ndone 7 ok 2 0"),
-          new Lie("cancelled", "node", RESULT, "$0\ncall 7 cancel 1 run$1 0\ndone 7 failed 2 ended"),
+          new Lie(
+              "cancelled", "node", RESULT, "$0\ncall 7 cancel 1 run$1 0\ndone 7 failed 2 ended"),
           new Lie("futures", "node", RESULT, "awaited $1 0 $2"),
           new Lie("futures", "node", RESULT, "awaited $1 cancelled $2"),
           // A cache loses an entry or a count, or gives what was removed or has expired.
@@ -255,15 +257,27 @@ public final class SelfTest {
 
   /** A waiter whose node has saved five times since, and a later one that gets the lock first. */
   private static String overtakenWaiter() {
-    StringBuilder lines = new StringBuilder();
-    for (int id = 1000; id < 1000 + 5 * 64; id++) {
-      lines.append(
-          "call %d bystander 2 solo%d.0 0\ndone %1$d ok 3 solo%2$d.0:1:3:3:0\n"
-              .formatted(id, id % 64));
-    }
-    return lines
+    return bystanderSaves(0)
         + "call 7 turn 1 fair-lock 0\ndone 7 ok 5000000 4000000 4000001\n"
         + "call 8 turn 2000000 fair-lock 0\ndone 8 ok 3000002 3000000 3000001\n";
+  }
+
+  /** A watch's call comes 5 s after the change, though every stripe served its node. */
+  private static String lateCall() {
+    return bystanderSaves(Record.SECOND)
+        + "watching late 0\ncall 7 write 1 late 0\ndone 7 ok 2 late:1:0:0:0\n"
+        + "ledger late true 0 7\ntold late 1 5000000 5000001\n";
+  }
+
+  /** Five saves on every stripe that there can be, this far apart. */
+  private static String bystanderSaves(long gap) {
+    StringBuilder lines = new StringBuilder();
+    for (int i = 0; i < 5 * 64; i++) {
+      lines.append(
+          "call %d bystander %d solo%d.0 0\ndone %1$d ok %2$d solo%3$d.0:1:3:3:0\n"
+              .formatted(1000 + i, 2 + i / 64 * gap, i % 64));
+    }
+    return lines.toString();
   }
 
   public static void main(String[] args) throws IOException {

@@ -36,7 +36,8 @@ final class ResizeFaults {
   private static void growAndShrink(Scene s, Death death) throws Exception {
     List<Server> added = grow();
     moveData(s, added.get(0), death == Death.FILLING, "rebalance");
-    moveData(s, s.active, death == Death.EMPTYING, "stripes", "remove", "--stripe", Cluster.stripes);
+    moveData(
+        s, s.active, death == Death.EMPTYING, "stripes", "remove", "--stripe", Cluster.stripes);
     for (Server server : added) {
       Scene.wipe(server);
     }

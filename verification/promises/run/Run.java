@@ -54,7 +54,10 @@ public final class Run {
       System.out.println("INCONCLUSIVE: " + trouble + "; see " + dir);
       System.exit(2);
     }
-    run("bash", "-c", "rm -rf server-? {backup,archive,restored}*[0-9] cache web-lib record/progress*");
+    run(
+        "bash",
+        "-c",
+        "rm -rf server-? {backup,archive,restored}*[0-9] cache web-lib record/progress*");
     int code = setting("SELF_TEST", "").isEmpty() ? Judge.judge(dir) : SelfTest.test(dir);
     if (code == 0 && setting("KEEP", "").isEmpty()) {
       new ProcessBuilder("rm", "-rf", "" + dir).start().waitFor();
@@ -214,7 +217,8 @@ public final class Run {
 
   /** The load's root, and those of its executor, caches and web sessions. */
   private static String roots() throws Exception {
-    return Pattern.compile("\"(world|oneheap/(?:executor|cache)/\\w+|[^\"]*" + WebNode.NAMESPACE + "[^\"]*)\"")
+    return Pattern.compile(
+            "\"(world|oneheap/(?:executor|cache)/\\w+|[^\"]*" + WebNode.NAMESPACE + "[^\"]*)\"")
         .matcher(Cluster.command("roots", "--json").output())
         .results()
         .map(root -> root.group(1))

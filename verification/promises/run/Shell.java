@@ -97,8 +97,7 @@ final class Shell {
 
   static Result run(Object... words) throws Exception {
     Path out = Files.createTempFile(dir, "command", "");
-    Process process =
-        start(out, COMMAND_JVM, words);
+    Process process = start(out, COMMAND_JVM, words);
     if (!process.waitFor(90, TimeUnit.SECONDS)) {
       process.destroyForcibly().waitFor();
     }
