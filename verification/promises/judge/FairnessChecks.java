@@ -8,9 +8,7 @@ import java.util.List;
 
 /** A fair lock or semaphore serves its waiters in order, and goes on when one of them dies. */
 final class FairnessChecks {
-  /**
-   * A waiter has saved its place once a second has passed and its node has saved so often there.
-   */
+  /** A waiter has its place once half a second has passed and its node has saved so often there. */
   private static final int SAVES = 5;
 
   private final Record record;
@@ -71,12 +69,8 @@ final class FairnessChecks {
     return call.kind.equals("turn") ? call.result() : call.end;
   }
 
-  /** A node that is away may hold up the line's own lock. */
   private boolean hadItsPlace(Call waiter, long time) {
-    if (time - waiter.start < SECOND) {
-      return false;
-    }
-    if (away.stream().anyMatch(w -> w.excuses(ALL, ALL, waiter.start, time))) {
+    if (time - waiter.start < SECOND / 2) {
       return false;
     }
     String own = "solo" + record.stripeOf(waiter.key()) + "." + waiter.node % 10;

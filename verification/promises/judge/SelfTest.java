@@ -255,11 +255,12 @@ public final class SelfTest {
     return new Lie(check, file, "holds " + check + " true", "holds " + check + " false");
   }
 
-  /** A waiter whose node has saved five times since, and a later one that gets the lock first. */
+  /** A waiter whose node has saved five times since is overtaken, while another node is away. */
   private static String overtakenWaiter() {
     return bystanderSaves(0)
         + "call 7 turn 1 fair-lock 0\ndone 7 ok 5000000 4000000 4000001\n"
-        + "call 8 turn 2000000 fair-lock 0\ndone 8 ok 3000002 3000000 3000001\n";
+        + "call 8 turn 600000 fair-lock 0\ndone 8 ok 3000002 3000000 3000001\n"
+        + "away 99 -1 1 5000000 cut\n";
   }
 
   /** A watch's call comes 5 s after the change, though every stripe served its node. */
