@@ -3,6 +3,7 @@ package io.oneheap.settings;
 import io.oneheap.protocol.Units;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Topology;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,11 +13,14 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** One setting: its name, and how its value is read. The constants are all that there are. */
 public final class Setting<T> {
   private static final List<Setting<?>> ALL = new ArrayList<>();
+  private static final Pattern MISTYPED_PATH =
+      Pattern.compile("(^|/)\\$[{\\w]|^[\"'\\p{Pi}\\p{Pf}]|[\"'\\p{Pi}\\p{Pf}]$|;\\s|\\s(;|//)");
 
   public static final Setting<Path> CONFIG = new Setting<>("config", Setting::path);
   public static final Setting<Topology> SERVERS = of("servers", Topology::parse);
@@ -107,6 +111,14 @@ public final class Setting<T> {
   }
 
   private static Path path(String text, Path base) {
+    if (MISTYPED_PATH.matcher(text).find()
+        && !new File(text.startsWith("/") ? null : base.toFile(), text).exists()) {
+      throw new IllegalArgumentException(
+          "The path "
+              + text
+              + " has a variable, a stray quote or a comment in it. Write it out,"
+              + " and begin a comment with #. If that is its name, create it first.");
+    }
     return text.startsWith("~/")
         ? Path.of(System.getProperty("user.home"), text.substring(2))
         : base.resolve(text);

@@ -64,6 +64,17 @@ class ConfigurationTest {
   }
 
   @Test
+  void aMistypedPathIsRefusedUnlessItExists() throws IOException {
+    for (String path : new String[] {"$HOME/x", "${HOME}", "“data”", "\"data", "data ; the disk"}) {
+      assertThatThrownBy(() -> load("data.dir = " + path))
+          .isInstanceOf(SettingsException.class)
+          .hasMessageContaining("a variable, a stray quote or a comment");
+    }
+    Path odd = Files.createDirectory(home.resolve("$HOME"));
+    assertThat(load("data.dir = $HOME").find(Setting.DATA_DIR)).contains(odd);
+  }
+
+  @Test
   void aFileFromPowerShellIsRead() throws IOException {
     Path file =
         Files.writeString(home.resolve("wide"), "\uFEFFstripe.0.servers = a:1\r\n", UTF_16LE);
