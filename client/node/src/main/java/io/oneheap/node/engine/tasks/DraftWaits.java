@@ -102,7 +102,7 @@ public final class DraftWaits {
       if (reader.isInSnapshot()) {
         reader.signals.remove(signal.writes());
         throw moments.restartSnapshot(reader);
-      } else if (signal.wakes()) {
+      } else {
         throw checks.fail(reader, DraftWaits::momentTooOld);
       }
     }
