@@ -171,11 +171,6 @@ public final class DraftWaits {
       show(reader, writes.stamp());
       reader.signals.remove(writes);
       return true;
-    } else if (!signal.wakes()
-        && unsaved == null
-        && first != null
-        && writer.holds.on(first) == null) {
-      return true;
     }
     writes.awaitedSinceTick = writes.awaitedSinceTick == 0 ? tick : writes.awaitedSinceTick;
     return !isRecent(writes.awaitedSinceTick)
