@@ -102,7 +102,7 @@ public final class DraftWaits {
       if (reader.isInSnapshot()) {
         reader.signals.remove(signal.writes());
         throw moments.restartSnapshot(reader);
-      } else {
+      } else if (signal.wakes()) {
         throw checks.fail(reader, DraftWaits::momentTooOld);
       }
     }
@@ -170,6 +170,11 @@ public final class DraftWaits {
       }
       show(reader, writes.stamp());
       reader.signals.remove(writes);
+      return true;
+    } else if (!signal.wakes()
+        && unsaved == null
+        && first != null
+        && writer.holds.on(first) == null) {
       return true;
     }
     writes.awaitedSinceTick = writes.awaitedSinceTick == 0 ? tick : writes.awaitedSinceTick;
