@@ -8,25 +8,42 @@
 ## The fix
 
 **An orderly stop loses nothing.** `IdChanges` stops just before the web server. It refuses further changes of id with a 503, and waits for the answers of those under way. That covers `migrateSession` and a program's own `changeSessionId` too.
+The plain servlet filter does the same: on Tomcat as it is destroyed, and on Jetty, which has closed its connections by then, from a listener to the server.
 
 **A first login is one batch.** It keeps the locks of both ids' keys, so its change stays unsaved, and its entry in the index waits too. Whatever first saves any write of that request saves the change of id with it.
 So the old id has either the session with nothing of the login, or no session. If that batch fails, the visitor keeps the old cookie.
 
+With `migrateSession` that batch has the old session's end and the new one's attributes. Filing a new session makes a batch, so the empty successor is added first.
+The first two tries still saved early. One lacked the lock of the new id. The other noted the login before its first write, so an inner release took it for saved.
+
 It is narrow on purpose. Any other change of id is still saved at once: its request may run long, or give the new id to other nodes, and a session that has a user must be deletable without a wait.
 
-- **Cost:** a stop takes up to 1 s longer after a login. Each release on a request's thread reads one more thread-local. A login makes one save, where it made three.
-- **Tests:** `LostLoginsIT`.
+- **Cost:** a stop takes up to 1 s longer after a login. Each release on a request's thread reads one more thread-local. A login makes one save, where it made three, and two with `migrateSession`.
+- **Tests:** `LostLoginsIT`, and `ContainersIT.aContainerThatIsStoppedAnswersARequestThatHasChangedAnId`.
 
 ## What is left
 
 The answer can still be lost after that batch: by a kill in those milliseconds, after a listener's own block, or in the network. `LostLoginsIT.aLoginWhoseAnswerIsLostLeavesTheCart` is expected to fail.
 
-A request with the old id then comes from the visitor who missed the answer, or from someone who planted that id while the visitor got it. The heap holds the same in both runs, and the requests are alike.
-So whatever gives the cart to the first gives it to the second. These were judged by reasoning, and not built:
+### No safe fix exists
+
+Safe means that the old id never reaches the logged-in session, takes anything from it, or sees what was written after the login began. Take two runs:
+
+1. The login is saved, and its node dies just before the answer leaves. The visitor asks another node with the old id.
+2. The node dies just after the answer has left, so the visitor is logged in. Someone who had planted the old id sends that same request.
+
+The save must precede the answer, which confirms it. No step both sends an answer and tells the heap of that, so the heap holds the same in both runs, and the other node acts alike in both.
+A cart that it gives the visitor in the first run goes to the stranger in the second. A cart is shared objects, so that is either the live cart or a second claim on its seats.
+
+A program's own `changeSessionId`, and a second login, have that window from the call onwards. The call is promised to take effect on every node at once: the program may pass the new id on,
+and an old id that has a user must be dead when it returns, also if the node then dies. Putting that save off would revive a stolen login.
+
+These were judged by reasoning, and not built:
 
 | Design | Why not |
 |---|---|
 | The old id keeps the session until the new one is used | That is session fixation |
 | The old id keeps a copy from before the login | A cart is shared objects. A shallow copy shows later writes, and a deep one has its seats twice, and frees them as it ends |
 | Undo a login whose new id is unused | Whoever planted the id could log the visitor out and take the cart, with what the login had written to it |
-| Move the cart at a second login of the same user | No stranger gains. But the login page has made a new session by then, with a cart of its own, and only the program could merge two |
+| Move the cart at a second login of the same user | No stranger gains. But the login page has made a new session by then, with a cart of its own, and only the program could merge two. The old id would also take from the logged-in session |
+| Give the visitor a secret first, by a 307 that repeats the login | It breaks clients that follow no redirect, and one-time codes, which would be checked twice |

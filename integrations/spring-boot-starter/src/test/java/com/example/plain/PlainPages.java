@@ -25,11 +25,14 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** The pages of {@link PlainSite}. */
 public final class PlainPages extends HttpServlet {
   private static final Queue<String> HEARD = new ConcurrentLinkedQueue<>();
+  private static final Semaphore GATE = new Semaphore(0);
 
   /** Notes all that this node hears of sessions. */
   public static final class Diary
@@ -90,6 +93,11 @@ public final class PlainPages extends HttpServlet {
       case "/items" -> response.getWriter().print(items(request.getSession()));
       case "/seat" -> request.getSession().setAttribute("seat", value);
       case "/rotate" -> request.changeSessionId();
+      case "/rotateSlowly" -> {
+        request.changeSessionId();
+        GATE.acquireUninterruptibly();
+      }
+      case "/stop" -> stop();
       case "/logout" -> request.getSession().invalidate();
       case "/timeout" -> response.getWriter().print(request.getSession().getMaxInactiveInterval());
       case "/soon" -> request.getSession().setMaxInactiveInterval(1);
@@ -102,6 +110,12 @@ public final class PlainPages extends HttpServlet {
       case "/saved" -> response.getWriter().print(Heap.connect().snapshot(written()::size));
       default -> response.sendError(HttpServletResponse.SC_NOT_FOUND);
     }
+  }
+
+  /** Opens the gate only after the 2 s for which Tomcat itself waits for a servlet. */
+  private static void stop() {
+    new Thread(new FutureTask<>(PlainSite::stop)).start();
+    CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS).execute(GATE::release);
   }
 
   /** Another thread answers, and completes. It may first make a copy that cannot be saved. */

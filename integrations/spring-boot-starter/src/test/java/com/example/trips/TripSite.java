@@ -183,6 +183,13 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
   }
 
   @Bean
+  SecurityFilterChain migrating(HttpSecurity http) {
+    return oustingIn("/migrating", http)
+        .sessionManagement(sessions -> sessions.sessionFixation(id -> id.migrateSession()))
+        .build();
+  }
+
+  @Bean
   SecurityFilterChain ownRegistry(HttpSecurity http, OneHeapSessionRepository repository) {
     var registry = new SpringSessionBackedSessionRegistry<>(repository);
     return oustingIn("/ownRegistry", http)

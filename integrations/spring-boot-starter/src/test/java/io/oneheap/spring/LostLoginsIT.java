@@ -17,14 +17,16 @@ class LostLoginsIT extends OnTripSite {
     return new String[] {"--oneheap.session.copied-attributes=trip", "--server.shutdown=immediate"};
   }
 
-  @Test
-  void aNodeThatDiesDuringALoginLeavesTheCart_andTheOldIdSeesNothingOfTheLogin() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"/ousting", "/migrating"})
+  void aNodeThatDiesDuringALoginLeavesTheCart_andTheOldIdSeesNothingOfTheLogin(String area)
+      throws Exception {
     Client other = new Client();
     other.get(a, "/begin");
     try (SiteNode doomed = third()) {
       user.get(doomed, "/add?seat=4C");
-      var unsaved = logIn(user, doomed, "then=write&after=" + gate);
-      var saved = logIn(other, doomed, "then=block&after=" + gate);
+      var unsaved = logIn(area, user, doomed, "then=write&after=" + gate);
+      var saved = logIn(area, other, doomed, "then=block&after=" + gate);
       await(() -> doomed.events("at " + gate) == 2);
       doomed.process().kill();
       await(() -> unsaved.isDone() && saved.isDone());
@@ -85,10 +87,25 @@ class LostLoginsIT extends OnTripSite {
     assertThat(a.events(gate + " has 1")).isEqualTo(then.equals("list") ? 1 : 0);
   }
 
-  @Test
-  void aLoginThatCannotBeSavedLeavesTheCart() {
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "block", "list"})
+  void aLoginThatMigratesTakesTheCartAlong(String then) {
+    user.get(a, "/add?seat=4C");
     Client old = user.copy();
-    assertThat(logIn(user, a, "then=fail").join().statusCode()).isEqualTo(500);
+    user.post(a, "/migrating/login?then=" + then, "none", Client.credentials(gate));
+
+    assertThat(old.get(b, "/id")).isEqualTo("none");
+    assertThat(user.get(b, "/name")).isEqualTo(gate);
+    assertThat(b.number("/sessionsOf?name=" + gate)).isOne();
+    assertThat(a.events("ended " + id)).isOne();
+    assertEverywhere(then.equals("block") ? "9 4C" : "10 4C");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/ousting", "/migrating"})
+  void aLoginThatCannotBeSavedLeavesTheCart(String area) {
+    Client old = user.copy();
+    assertThat(logIn(area, user, a, "then=fail").join().statusCode()).isEqualTo(500);
 
     assertEverywhere("10 ");
     assertThat(old.get(b, "/ousting/name")).isEqualTo("nobody");

@@ -60,6 +60,10 @@ class OneHeapHttpSession implements HttpSession {
         : new OneHeapHttpSession(session, id, isNew, context, invalidator);
   }
 
+  OneHeapSession view() {
+    return session;
+  }
+
   /** Returns false once the session has ended, or another request has changed its id. */
   boolean isCurrent() {
     return session.livesAt(id);

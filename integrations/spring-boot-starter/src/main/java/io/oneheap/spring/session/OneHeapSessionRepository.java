@@ -27,7 +27,7 @@ public final class OneHeapSessionRepository
 
   @Override
   public OneHeapSession createSession() {
-    return store.create(null);
+    return store.begin(store.add(null), null);
   }
 
   /** Saves the changes that were made in place to copied attributes. */

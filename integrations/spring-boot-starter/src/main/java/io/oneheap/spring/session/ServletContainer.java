@@ -8,9 +8,13 @@ import jakarta.servlet.ServletContext;
 import jakarta.servlet.SessionCookieConfig;
 import jakarta.servlet.http.Cookie;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.EventListener;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.springframework.util.ClassUtils;
 
 /**
  * What the servlet API cannot tell of an application. This calls the public methods of Tomcat and
@@ -19,6 +23,8 @@ import java.util.stream.Stream;
 final class ServletContainer {
   private static final String TOMCAT_RESOURCES = "org.apache.catalina.resources";
   private static final String JETTY_HANDLER = "getContextHandler";
+  private static final String JETTY_LISTENER =
+      "org.eclipse.jetty.util.component.LifeCycle$Listener";
 
   private ServletContainer() {}
 
@@ -66,6 +72,41 @@ final class ServletContainer {
     }
     Object sessions = call(call(context, JETTY_HANDLER), "getSessionHandler");
     return ((Map<?, ?>) call(sessions, "getSessionCookieAttributes")).containsKey("HttpOnly");
+  }
+
+  /**
+   * Has Jetty run an action as it begins to stop, since it closes its connections before it
+   * destroys filters. Tomcat does it the other way round. Returns what takes the action back.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static Runnable beforeJettyStops(ServletContext context, Runnable action) {
+    if (findMethod(context.getClass(), JETTY_HANDLER) == null) {
+      return () -> {};
+    }
+    Object server = call(call(context, JETTY_HANDLER), "getServer");
+    ClassLoader loader = server.getClass().getClassLoader();
+    Object listener =
+        Proxy.newProxyInstance(
+            loader,
+            new Class<?>[] {ClassUtils.resolveClassName(JETTY_LISTENER, loader)},
+            (self, method, arguments) ->
+                switch (method.getName()) {
+                  case "lifeCycleStopping" -> {
+                    action.run();
+                    yield null;
+                  }
+                  case "equals" -> self == arguments[0];
+                  case "hashCode", "toString" -> method.invoke(action);
+                  default -> null;
+                });
+    Consumer<String> callWithListener =
+        name ->
+            invokeMethod(
+                requireNonNull(findMethod(server.getClass(), name, EventListener.class)),
+                server,
+                listener);
+    callWithListener.accept("addEventListener");
+    return () -> callWithListener.accept("removeEventListener");
   }
 
   static Object call(Object target, String getter) {

@@ -83,7 +83,7 @@ public final class SessionTable {
       byId.put(session.id(), session); // The timetable has no page for it.
       return;
     }
-    List<Lock> key = List.of(hooks.lockOfKey(byId, session.id()));
+    List<Lock> key = List.of(lockOfId(session.id()));
     timetable.file(session, filing -> heap.atomically(key, () -> listIfFiled(session, filing)));
   }
 
@@ -126,11 +126,16 @@ public final class SessionTable {
     }
   }
 
-  /** Makes a change of id that joins the caller's next batch, since it keeps the keys' locks. */
+  /** Makes a change of id that joins the caller's next batch, since it keeps the ids' locks. */
   public void changeIdUnsaved(StoredSession session, String newId, Consumer<Lock> keep) {
-    keep.accept(hooks.lockOfKey(byId, session.id()));
-    keep.accept(hooks.lockOfKey(byId, newId));
+    keep.accept(lockOfId(session.id()));
+    keep.accept(lockOfId(newId));
     move(session, session.id(), newId);
+  }
+
+  /** A thread that keeps this lock makes no batch by a use of the id, even by a look-up. */
+  public Lock lockOfId(String id) {
+    return hooks.lockOfKey(byId, id);
   }
 
   private void move(StoredSession session, String oldId, String newId) {
@@ -228,14 +233,15 @@ public final class SessionTable {
   }
 
   public void remove(StoredSession session) {
-    heap.atomically(
-        List.of(session),
-        () -> {
-          byId.remove(session.id(), session);
-          session.loginKeys().forEach(key -> forget(session, key));
-          session.end();
-        });
+    heap.atomically(List.of(session), () -> end(session));
     forgetOusting(session.id(), session.principal());
+  }
+
+  /** Joins the caller's next batch, if that keeps the id's lock and the session has no user. */
+  public void end(StoredSession session) {
+    byId.remove(session.id(), session);
+    session.loginKeys().forEach(key -> forget(session, key));
+    session.end();
   }
 
   private void forget(StoredSession session, String key) {
