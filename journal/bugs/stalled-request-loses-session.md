@@ -10,7 +10,23 @@
 - **Cost:** a late request just after a fault waits up to 3 s. Listeners hear of expiry at the end of the promised span, and most expiring sessions are filed once more.
 - **Test:** `StallsIT.anOutageEndsOnlyTheSessionsThatWereIdle`.
 
+## A slow request, with no fault
+
+Reading the fix showed one more way. A request that had not yet asked for its session was recorded only at its end. So a slow upload or a stream that began in time lost the session meanwhile.
+`Touches` now records the arrival of each such request that is still running after 100 ms.
+
+- **Cost:** each request reads its cookie once more, and enters and leaves a concurrent set.
+- **Test:** `StallsIT.aSlowRequestIsAnAccessBeforeItAsksForItsSession`.
+
 ## What is left
 
 One node alone is paused or cut off, with a request that came in time. Another node ends the session if the same user reaches it after the deadline, or the stall outlasts that 32nd.
-No message can tell it of the first request, so it would have to wait for every silent node before each expiry. `StallsIT.nobodyEndsASessionWhoseRequestWaitsOnAPausedNode` is expected to fail.
+`StallsIT.nobodyEndsASessionWhoseRequestWaitsOnAPausedNode` is expected to fail.
+
+No fix keeps both halves of the promise, that a session never ends early and that no request sees it past its time. Take two runs, in each of which node A falls silent before the deadline:
+
+1. A has died, with no request. The session is idle, so B must refuse it after the deadline.
+2. A is cut off, and then gets a request in time. The session lives, so B must serve it.
+
+No message leaves A in either run, so B acts alike in both. Refusing breaks the second, and serving breaks the first: each crash would revive idle logins.
+Waiting for A never ends in the first run. Waiting for a fixed time fails with a longer cut, and holds up every late user after each crash.

@@ -39,7 +39,18 @@ class StallsIT extends OnTripSite {
   }
 
   @Test
-  @ExpectedToFail("stalled-request-loses-session")
+  void aSlowRequestIsAnAccessBeforeItAsksForItsSession() {
+    user.get(b, "/timeout?seconds=20");
+    Await.sleep(Duration.ofSeconds(12));
+    var slow = paused("/servlet/idAfterGate");
+    Await.sleep(Duration.ofSeconds(10));
+
+    String seenElsewhere = user.get(b, "/id");
+    assertThat(resume(slow).body()).isEqualTo(id).isEqualTo(seenElsewhere);
+  }
+
+  @Test
+  @ExpectedToFail(value = "stalled-request-loses-session", withExceptions = AssertionError.class)
   void nobodyEndsASessionWhoseRequestWaitsOnAPausedNode() {
     user.get(b, "/timeout?seconds=2");
     var timely = paused("/servlet/idAfterGate");

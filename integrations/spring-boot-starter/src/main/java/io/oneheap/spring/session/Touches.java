@@ -7,11 +7,13 @@ import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Records the accesses of requests that ended without their session's lock, such as those for
- * static files. It works in the background, so that they wait for nothing. Thread-safe.
+ * static files, or that are slow to ask for it. It works in the background, so that they wait for
+ * nothing. Thread-safe.
  */
 final class Touches {
   private static final Duration PAUSE = Duration.ofMillis(100);
@@ -21,6 +23,11 @@ final class Touches {
   private final SessionLocks locks;
   private final SessionClock clock;
   private final Map<String, Use> waiting = new ConcurrentHashMap<>();
+
+  /** The requests under way that have yet to ask for their sessions. */
+  private final Set<Arrival> arrivals = ConcurrentHashMap.newKeySet();
+
+  private record Arrival(List<String> ids, long nanos) {}
 
   /** When some requests of one session began and ended, and the longest pause between them. */
   private record Use(long firstNanos, long lastNanos, long pauseNanos) {
@@ -43,6 +50,21 @@ final class Touches {
     chores.repeat("Recording accesses to web sessions", PAUSE, this::settleAll);
   }
 
+  /** Records a request's arrival if it turns out to be slow. Returns what calls that off. */
+  Runnable expect(List<String> ids, long arrivedNanos) {
+    Arrival arrival = new Arrival(ids, arrivedNanos);
+    arrivals.add(arrival);
+    return () -> arrivals.remove(arrival);
+  }
+
+  private void addSlowArrivals() {
+    for (Arrival arrival : List.copyOf(arrivals)) {
+      if (System.nanoTime() - arrival.nanos > PAUSE.toNanos() && arrivals.remove(arrival)) {
+        arrival.ids.forEach(id -> add(id, arrival.nanos));
+      }
+    }
+  }
+
   /** The caller does the work itself if too much is waiting. */
   void add(String id, long arrivedNanos) {
     Use use = new Use(arrivedNanos, System.nanoTime(), 0);
@@ -55,6 +77,7 @@ final class Touches {
 
   /** Walks a copy, or it could meet those that it puts back for ever. */
   private void settleAll() {
+    addSlowArrivals();
     RuntimeException failure = null;
     for (String id : List.copyOf(waiting.keySet())) {
       Use use = requireNonNull(waiting.remove(id));
