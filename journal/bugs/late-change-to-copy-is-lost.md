@@ -59,5 +59,15 @@ The catalog's object stays writable, since the refusal covers only objects that 
 
 - **Cost:** each write to a copy looks up the thread's request. One after the response also reads the stored copy's version.
 - **Tests:** `CopiesIT.aChangeInPlaceAfterTheResponseIsRefusedIfTheObjectIsOutdated`, which replaces a test that asserted the loss, and `soIsOneByAThreadThatWorksForNoRequest`.
-- **Left:** a write that races with another node's request, or with a crash. Refusing every write outside a request would end "get, change, `setAttribute`", which the manual teaches.
-  `oneThatRacesWithAnotherNodesRequestIsSavedOrRefused` is expected to fail.
+
+## The first late write fetches the session's lock
+
+That refusal read the version with no lock, so it could miss another node's change of a moment before. And a loss needed no race at all.
+Once another node had read the session, no recall was left to make this node look, and its next look could be minutes away. The next request there overwrote the change.
+
+Now the first write since the lock has left takes that lock, for up to 2 s, and judges under it. It also has the node look before the next recall. Later writes cost no lock.
+
+- **Cost:** one round trip for that write, or the rest of a request that holds the session on another node.
+- **Tests:** `CopiesIT.oneAfterTheSessionHasMovedIsThereForTheNextRequest`. The two tests of the refusal again write straight after the other node's request.
+- **Left:** a rival request that holds the session for over 2 s, a recall between a hook and its write, a write by another request's own thread, an object that the program made, and a crash.
+  Refusing every write outside a request would end "get, change, `setAttribute`", which the manual teaches. `oneThatRacesWithAnotherNodesRequestIsSavedOrRefused` is expected to fail.

@@ -157,6 +157,7 @@ class KeptPages {
             }
             trip.seats.append("1A");
           }
+          note("changed " + gate);
           session.setAttribute("trip", trip);
         });
   }

@@ -7,6 +7,7 @@ import io.oneheap.spring.session.Loan.Graph;
 import io.oneheap.spring.stored.StoredSession;
 import java.lang.ref.WeakReference;
 import java.util.ConcurrentModificationException;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** Hears of the application's writes to the objects of one copy, and keeps none of them alive. */
@@ -16,6 +17,9 @@ final class CopyWatcher implements Watcher {
   final Origin origin;
   private final Watcher unpacked = new Unpacked();
   private volatile WeakReference<@Nullable Loan> loan = new WeakReference<>(null);
+
+  /** What {@link Leftovers#recalls} was when a write last fetched the session's lock. */
+  private volatile int recallsAtFetch = -1;
 
   private CopyWatcher(Store store, StoredSession session, Origin origin) {
     this.store = store;
@@ -101,17 +105,40 @@ final class CopyWatcher implements Watcher {
         && store.hooks().ownReads(this::isOutdated);
   }
 
+  /**
+   * The first write since the session's lock has left fetches that. Another node then has to recall
+   * it, and so gets the change.
+   */
   private boolean isOutdated() {
-    // Only under the lock is that sure: this node may be saving these very objects.
-    return !origin.isCurrent()
-        && store
-            .locks()
-            .ifFree(
-                session,
-                () -> {
-                  OneHeapSession view = origin.isCurrent() ? null : store.view(session, null);
-                  return view != null && view.copies().isInSession(origin);
-                });
+    Leftovers left = store.locks().local(session).left;
+    int recalls = left.recalls.get();
+    boolean fetches =
+        recalls != recallsAtFetch && store.hooks().situation().locks() == 0; // A release saves.
+    if ((!fetches || store.locks().isHeldByDispatchHere(session)) && origin.isCurrent()) {
+      return false;
+    } else if (!fetches) {
+      return store.locks().ifFree(session, this::hasNewerVersion);
+    }
+    store.lateChanges().expect(store, session, left);
+    Lock lock = store.locks().of(session);
+    if (SessionLocks.isTakenWithin(BlockCopies.PATIENCE, lock)) {
+      try {
+        if (hasNewerVersion()) {
+          return true;
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+    recallsAtFetch =
+        recalls; // Also after a wait in vain, since the holder may wait for this thread.
+    return false;
+  }
+
+  /** Needs the lock, since this node may be saving these very objects. */
+  private boolean hasNewerVersion() {
+    OneHeapSession view = origin.isCurrent() ? null : store.view(session, null);
+    return view != null && view.copies().isInSession(origin);
   }
 
   /** Watches the objects that the node has made from the stored copy. */

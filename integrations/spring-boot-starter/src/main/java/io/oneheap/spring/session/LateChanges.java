@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 
@@ -48,8 +49,29 @@ final class LateChanges {
     if (lookout != null && left.canChange()) {
       lookout.usedAtNanos = System.nanoTime();
       watchful.add(lookout);
-      store.hooks().beforeRecall(store.locks().of(session), lookout);
+      lookBeforeRecall(store, session, left);
     }
+  }
+
+  /** Call it before a late change. */
+  void expect(Store store, StoredSession session, Leftovers left) {
+    watch(store, session, left);
+    lookBeforeRecall(store, session, left);
+  }
+
+  private void lookBeforeRecall(Store store, StoredSession session, Leftovers left) {
+    Lookout lookout = lookouts.get(left);
+    AtomicInteger recalls = left.recalls;
+    store
+        .hooks()
+        .beforeRecall(
+            store.locks().of(session),
+            () -> {
+              recalls.incrementAndGet();
+              if (lookout != null) {
+                lookout.run();
+              }
+            });
   }
 
   private void lookAtDue(Chores chores) {

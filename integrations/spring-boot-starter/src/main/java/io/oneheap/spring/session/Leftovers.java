@@ -18,6 +18,9 @@ final class Leftovers {
   /** Counts the bodies of {@code atomically} under way, whose changes may yet be refused. */
   final AtomicInteger bodies = new AtomicInteger();
 
+  /** Counts the times that the node has looked at them because the session's lock was leaving. */
+  final AtomicInteger recalls = new AtomicInteger();
+
   List<Loan> all() {
     return loans;
   }
