@@ -43,6 +43,11 @@ That would tax every write in the JVM for the sake of attributes that can be sha
 
 A method that the hooks take past 64 KB loses them in silence. Refusing it would stop large pages that work today, so the limit names it.
 
+## The JDK's wrappers
+
+The `IntBuffer` above was a wrong example: the block's own code does hand over the buffer. Handing over a buffer or a `Formatter` now counts as handing over what it wraps.
+That costs two tests of a class for each operand of a library's call. `HandedCopiesIT.aChangeThroughWhatTheJdkHasKeptIsSavedWithItsBlock` and `soIsOneThroughAFormatter` show it.
+
 ## Still open
 
-`HandedCopiesIT.aChangeThroughWhatTheJdkHasKeptIsSavedWithItsBlock` demands the whole batch, and is expected to fail. It replaces a test that asserted the split. No new fix was built.
+A library's own wrapper, a static, a map's entry, and a method past 64 KB. `HandedCopiesIT.soIsOneThroughWhatALibraryHasKept` is expected to fail.

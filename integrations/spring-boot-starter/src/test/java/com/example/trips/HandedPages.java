@@ -26,6 +26,7 @@ import java.util.concurrent.Semaphore;
 import org.springframework.security.authentication.UsernamePasswordAuthenticationToken;
 import org.springframework.security.core.context.SecurityContext;
 import org.springframework.security.core.context.SecurityContextImpl;
+import org.springframework.util.AutoPopulatingList;
 import org.springframework.util.CollectionUtils;
 import org.springframework.util.function.ThrowingSupplier;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -253,6 +254,8 @@ class HandedPages {
     Parts parts = (Parts) Trip.of(session).extra;
     String id = session.getId();
     IntBuffer kept = IntBuffer.wrap(parts.numbers);
+    Formatter formatter = new Formatter(parts.text);
+    List<Object> growing = new AutoPopulatingList<>(parts.list, index -> "c");
     Train train = Trip.train(session);
     var done = new CompletableFuture<Void>();
     Runnable body =
@@ -262,9 +265,14 @@ class HandedPages {
             kept.put(new int[] {7});
           } else if (how.equals("raced")) {
             IntBuffer handed = IntBuffer.wrap(parts.numbers);
-            Runnable write = () -> parts.numbers[1] = 1;
-            CompletableFuture.runAsync(write, work -> new Thread(work).start()).join();
+            onAnotherThread(() -> parts.numbers[1] = 1);
             handed.put(new int[] {7});
+          } else if (how.equals("format")) {
+            formatter.format("%d", 3);
+          } else if (how.equals("keptByLibrary")) {
+            growing.get(2);
+          } else if (how.equals("racedInCall")) {
+            new AutoPopulatingList<>(parts.list, index -> afterAnothersWrite(parts)).get(2);
           } else {
             new LinkedBlockingQueue<>(List.of("c")).drainTo(parts.list);
             throw new IllegalStateException("The card was declined");
@@ -283,6 +291,15 @@ class HandedPages {
           }
         });
     return done;
+  }
+
+  private static Object afterAnothersWrite(Parts parts) {
+    onAnotherThread(() -> parts.list.set(0, "a"));
+    return "c";
+  }
+
+  private static void onAnotherThread(Runnable write) {
+    CompletableFuture.runAsync(write, work -> new Thread(work).start()).join();
   }
 
   /** The request changes the copy and ends, while a block that has only read it is still open. */

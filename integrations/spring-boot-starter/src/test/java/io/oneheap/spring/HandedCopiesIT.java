@@ -56,21 +56,36 @@ class HandedCopiesIT extends OnTripSite {
   }
 
   @Test
-  @ExpectedToFail("library-changes-copy-unseen")
   void aChangeThroughWhatTheJdkHasKeptIsSavedWithItsBlock() {
     assertThat(savedAroundCall("kept", 200)).containsOnly("9 0[7, 1][a, b]{k=v}0 0");
   }
 
   @Test
-  @ExpectedToFail("library-write-counts-as-anothers")
+  void soIsOneThroughAFormatter() {
+    assertThat(savedAroundCall("format", 200)).containsOnly("9 0[2, 1][a, b]{k=v}03 0");
+  }
+
+  @Test
   void soIsTheJdksChangeToAnObjectThatAnotherThreadHasJustWritten() {
     assertThat(savedAroundCall("raced", 200)).containsOnly("9 0[7, 1][a, b]{k=v}0 0");
   }
 
+  @Test
+  @ExpectedToFail(value = "library-changes-copy-unseen", withExceptions = AssertionError.class)
+  void soIsOneThroughWhatALibraryHasKept() {
+    assertThat(savedAroundCall("keptByLibrary", 200)).containsOnly("9 0[2, 1][a, b, c]{k=v}0 0");
+  }
+
+  @Test
+  @ExpectedToFail(value = "library-write-counts-as-anothers", withExceptions = AssertionError.class)
+  void soIsOneByACallDuringWhichAnotherThreadWritesTheObject() {
+    assertThat(savedAroundCall("racedInCall", 200)).containsOnly("9 0[2, 1][a, b, c]{k=v}0 0");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"kept", "raced"})
+  @ValueSource(strings = {"keptByLibrary", "racedInCall"})
   void suchAChangeIsSavedWithTheResponseAtTheLatest(String how) {
-    assertThat(savedAroundCall(how, 200)).endsWith("9 0[7, 1][a, b]{k=v}0 0");
+    assertThat(savedAroundCall(how, 200)).endsWith("9 0[2, 1][a, b, c]{k=v}0 0");
   }
 
   /** Returns what is saved after the block, and after the response. */

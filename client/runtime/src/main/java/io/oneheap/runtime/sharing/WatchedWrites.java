@@ -7,6 +7,8 @@ import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.types.JdkState;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.Buffer;
+import java.util.Formatter;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,19 +20,22 @@ import org.jspecify.annotations.Nullable;
 public final class WatchedWrites {
   private static final WeakIdentityMap<Watcher> WATCHERS = new WeakIdentityMap<>(gone -> {});
 
-  /** What the JDK's and the runtime's views and iterators call the collection behind them. */
+  /** What the JDK's and the runtime's views, iterators and buffers call what they wrap. */
   private static final Set<String> OWNER_FIELDS =
-      Set.of("shell", "this$0", "root", "map", "m", "c");
+      Set.of("shell", "this$0", "root", "map", "m", "c", "hb", "bb");
 
   private static final ClassValue<Optional<Field>> OWNERS =
       new ClassValue<>() {
         @Override
         protected Optional<Field> computeValue(Class<?> type) {
+          if (type == Formatter.class) {
+            return ownerIn(type, Set.of("a"));
+          }
           boolean mayBeView =
               JdkState.isJdk(type)
-                  ? type.getEnclosingClass() != null
+                  ? type.getEnclosingClass() != null || Buffer.class.isAssignableFrom(type)
                   : type.getName().startsWith("io.oneheap.runtime.");
-          return mayBeView ? ownerIn(type) : Optional.empty();
+          return mayBeView ? ownerIn(type, OWNER_FIELDS) : Optional.empty();
         }
       };
 
@@ -69,22 +74,30 @@ public final class WatchedWrites {
     }
   }
 
-  /** Precedes a call that gives an object to a library or the JDK. */
+  /** Precedes a call that gives an object, and so what that wraps, to a library or the JDK. */
   public static void handing(@Nullable Object object) {
-    if (inUse && object != null && !HashHeaders.isUnhashed(object)) {
-      Watcher watcher = watcherOf(object);
-      if (watcher != null) {
-        watcher.handing(object);
-      }
+    if (inUse && object != null) {
+      handingThrough(object);
+    }
+  }
+
+  private static void handingThrough(Object object) {
+    Watcher watcher = HashHeaders.isUnhashed(object) ? null : watcherOf(object);
+    if (watcher != null) {
+      watcher.handing(object);
+    } else if (object instanceof Buffer || object instanceof Formatter) {
+      handing(ownerOf(object));
     }
   }
 
   private static void changingThrough(Object object, @Nullable Object stored) {
     writing(object, stored);
-    Field owner = OWNERS.get(object.getClass()).orElse(null);
-    if (owner != null) {
-      changing(JdkInternals.get(object, owner), stored);
-    }
+    changing(ownerOf(object), stored);
+  }
+
+  private static @Nullable Object ownerOf(Object view) {
+    Field owner = OWNERS.get(view.getClass()).orElse(null);
+    return owner == null ? null : JdkInternals.get(view, owner);
   }
 
   private static void tell(Object object, @Nullable Object stored) {
@@ -94,15 +107,15 @@ public final class WatchedWrites {
     }
   }
 
-  private static Optional<Field> ownerIn(@Nullable Class<?> type) {
+  private static Optional<Field> ownerIn(@Nullable Class<?> type, Set<String> names) {
     if (type == null) {
       return Optional.empty();
     }
     for (Field field : type.getDeclaredFields()) {
-      if (OWNER_FIELDS.contains(field.getName()) && !Modifier.isStatic(field.getModifiers())) {
+      if (names.contains(field.getName()) && !Modifier.isStatic(field.getModifiers())) {
         return Optional.of(field);
       }
     }
-    return ownerIn(type.getSuperclass());
+    return ownerIn(type.getSuperclass(), names);
   }
 }
