@@ -15,6 +15,7 @@ import io.oneheap.agent.jdk.LoaderWeaver;
 import io.oneheap.agent.library.BootHooks;
 import io.oneheap.agent.library.LibraryWeaver;
 import io.oneheap.agent.library.RenderingWeaver;
+import io.oneheap.agent.library.ResultWeaver;
 import io.oneheap.agent.library.WovenLibraries;
 import io.oneheap.agent.shipping.AdditionWeaver;
 import io.oneheap.agent.shipping.ShippingWeaver;
@@ -215,6 +216,7 @@ final class Weaver {
                 .weave(classFile);
     woven = NativeWeaver.weave(woven, reader, hierarchy);
     woven = RenderingWeaver.weave(reader, woven);
+    woven = ResultWeaver.weave(reader, woven);
     if (loader == null && woven != classFile) {
       woven = BootHooks.redirect(woven);
     }

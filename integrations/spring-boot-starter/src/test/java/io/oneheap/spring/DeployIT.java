@@ -12,7 +12,6 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two releases of an application, side by side. */
 @Timeout(180)
@@ -60,13 +59,22 @@ class DeployIT {
       """;
 
   @Test
-  @ExpectedToFail("old-node-strips-part-of-copy")
   void aPartOfACopyThatAnOldNodeSharesKeepsItsNewFields(@TempDir Path directory)
       throws IOException {
     String sharing =
         TICKETS.formatted("", "\"\" + io.oneheap.Heap.connect().root(\"sold\", () -> ticket).uses");
     String withMeal =
-        TICKETS.formatted("String meal;", "meal == null ? ticket.meal : (ticket.meal = meal)");
+        TICKETS.formatted(
+            """
+            String meal, note = "none"; long price = 5; Ticket back; java.util.List<String> stops;
+            String order(String dish) {
+              meal = dish; note = null; price = 0; back = new Ticket(); back.back = this;
+              stops = new java.util.ArrayList<>(java.util.List.of("York"));
+              return "";
+            }
+            String show() { return meal + note + price + stops + back.price + (back.back == this); }
+            """,
+            "meal == null ? ticket.show() : ticket.order(meal)");
     try (LocalCluster servers =
             LocalCluster.start(directory.resolve("heap"), SiteNode.SERVERS.withSize(1));
         SiteNode old = launch(servers, directory.resolve("old"), sharing);
@@ -74,8 +82,8 @@ class DeployIT {
       Client user = new Client();
       user.get(next.awaitServing(), "/begin");
       user.get(next, "/ticket?meal=soup");
-      user.visit(old.awaitServing(), "/ticket");
-      assertThat(user.get(next, "/ticket")).isEqualTo("soup");
+      user.get(old.awaitServing(), "/ticket");
+      assertThat(user.get(next, "/ticket")).isEqualTo("soupnull0[York]5true");
     }
   }
 
@@ -134,7 +142,7 @@ class DeployIT {
       throws IOException {
     Path source = Files.createDirectories(classes).resolve("Fares.java");
     Files.writeString(source, code);
-    String[] arguments = {"-proc:none", "-d", classes.toString(), source.toString()};
+    String[] arguments = {"-proc:none", "-parameters", "-d", classes.toString(), source.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
     List<String> path = List.of(classes.toString(), System.getProperty("java.class.path"));
     return SiteNode.launch(

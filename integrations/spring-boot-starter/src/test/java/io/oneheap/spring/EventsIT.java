@@ -106,8 +106,17 @@ class EventsIT extends OnTripSite {
     assertEverywhere("8 ");
   }
 
+  @CartesianTest
+  void anEarlyResultFailsWithItsSender(@Values(strings = {"self", "worker"}) String by) {
+    var poll = poll("/feed/slowPoll?");
+    var request = send(a, "/feed/tell?change=bad&by=%s&gate=%s".formatted(by, gate));
+    assertThat(resume(request).statusCode()).isEqualTo(500);
+
+    a.get("/release?gate=poll" + gate);
+    assertThat(poll.join().statusCode()).isEqualTo(500);
+  }
+
   @Test
-  @ExpectedToFail("deferred-result-confirms-unsaved-cart")
   void aResultThatIsSetBeforeItsControllerReturnsConfirmsOnlyWhatIsSaved() {
     var poll = poll("/feed/slowPoll?");
     var request = paused("/feed/tell?change=copy&by=worker");

@@ -107,7 +107,7 @@ public final class RenderingWeaver {
     return text.contains("/core/JsonGenerator;") || text.contains("/gson/stream/JsonWriter;");
   }
 
-  private static byte[] rewrite(
+  static byte[] rewrite(
       byte[] classFile, Predicate<MethodNode> chosen, Consumer<MethodNode> change) {
     ClassNode node = new ClassNode();
     new ClassReader(classFile).accept(node, ClassReader.EXPAND_FRAMES);

@@ -3,6 +3,7 @@ package io.oneheap.runtime.boot;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.runtime.collections.Substitute;
 import io.oneheap.runtime.fields.AddedFields;
+import io.oneheap.runtime.fields.CopiedFields;
 import io.oneheap.runtime.fields.LazyEntities;
 import io.oneheap.runtime.fields.LocalClasses;
 import io.oneheap.runtime.jvm.Installation;
@@ -69,6 +70,16 @@ final class KnownClasses implements FrameworkHooks.Classes {
   @Override
   public @Nullable Object initialValue(Class<?> type, Field field) {
     return AddedFields.valueInCopy(type, field);
+  }
+
+  @Override
+  public void describe(Class<?> type, Map<String, Class<?>> fields) {
+    CopiedFields.describe(type, fields);
+  }
+
+  @Override
+  public void keepUnknown(Object instance, List<@Nullable Object> namesAndValues) {
+    CopiedFields.keep(instance, namesAndValues);
   }
 
   @Override

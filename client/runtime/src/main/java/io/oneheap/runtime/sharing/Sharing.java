@@ -39,7 +39,8 @@ public final class Sharing {
     StaticValues.catchUp();
 
     while (true) {
-      Graph graph = new Graph(roots, where);
+      CarriedFields carried = new CarriedFields(roots, where);
+      Graph graph = carried.graph();
       Node node = Shared.node();
       ExecutorThread.Guarded section = ExecutorThread.guarded();
       for (Member member : graph.members()) {
@@ -49,12 +50,12 @@ public final class Sharing {
         member.handle(node.create(node.newId(partition), Kinds.typeOf(member.kind)));
         member.handle().identityHash = System.identityHashCode(member.instance);
       }
-      @Nullable Object[] encoded = graph.encodeRoots();
+      @Nullable Object[] encoded = carried.encodeRoots();
       if (graph.members().isEmpty()) {
         return encoded;
       }
       PendingMapEntries.holdBack(graph);
-      if (new Sharing(graph.members()).commit(node)) {
+      if (new Sharing(graph.members()).commit(node, carried)) {
         graph.members().forEach(member -> PendingMapEntries.saveFor(member.handle()));
         return encoded;
       }
@@ -71,7 +72,7 @@ public final class Sharing {
   /**
    * Returns false, having changed nothing, if another thread has just shared or locked a member.
    */
-  private boolean commit(Node node) {
+  private boolean commit(Node node, CarriedFields carried) {
     members.forEach(member -> values.add(Graph.encode(member.plans)));
     boolean lockedElsewhere;
     try (InheritedMonitor.Reserve monitors = new InheritedMonitor.Reserve(members)) {
@@ -83,7 +84,8 @@ public final class Sharing {
         }
         for (int i = 0; i < members.size(); i++) {
           Member member = members.get(i);
-          images.add(member.kind.image(member.instance, values.get(i)));
+          Slots image = member.kind.image(member.instance, values.get(i));
+          images.add(carried.addTo(image, member.instance));
           node.define(member.handle(), images.get(i));
         }
         Maker.revokeOthers(members);

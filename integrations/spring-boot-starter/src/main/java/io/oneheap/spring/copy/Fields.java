@@ -53,6 +53,7 @@ final class Fields {
   private Class<?> base;
   private boolean hasTransients;
   private @Nullable String hook;
+  private volatile boolean isDescribed;
 
   /** Throws {@link IllegalArgumentException}, with the reason, if fields do not tell all. */
   Fields(Class<?> type, Classes classes) {
@@ -140,6 +141,24 @@ final class Fields {
     }
     System.arraycopy(inherited, 0, parts, next, inherited.length);
     return parts;
+  }
+
+  /**
+   * Precedes the storing of an object, so that a release which lacks a field can still share it.
+   */
+  void describe() {
+    if (!isDescribed) {
+      Map<String, Class<?>> types = new LinkedHashMap<>();
+      all.forEach(each -> types.put(each.first(), each.field().getType()));
+      // The heap gives the bare name to another of the fields that have it.
+      all.stream().filter(StoredField::isHidden).forEach(each -> types.remove(each.first()));
+      classes.describe(type, types);
+      isDescribed = true;
+    }
+  }
+
+  void keepUnknown(Object object, List<@Nullable Object> namesAndValues) {
+    classes.keepUnknown(object, namesAndValues);
   }
 
   static List<@Nullable Object> inherited(List<@Nullable Object> parts) {

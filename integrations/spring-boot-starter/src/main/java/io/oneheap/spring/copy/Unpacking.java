@@ -136,6 +136,9 @@ final class Unpacking {
       finished.set(number);
       built.add(made);
       unknown.keep(made.object, lacking);
+      if (fields != null && !lacking.isEmpty()) {
+        fields.keepUnknown(made.object, lacking);
+      }
       if (cyclic && shape.refill() != null && Containers.isKeyed(made.object)) {
         doubtful.add(made);
       }

@@ -6,10 +6,14 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,7 @@ final class ResponseGate {
   private final Senders senders;
   private final Relay relay;
   private final AtomicReference<@Nullable Runnable> heldDispatch = new AtomicReference<>();
+  private volatile @Nullable Queue<CompletableFuture<?>> earlySaves;
 
   /**
    * Set from when a step is put off, or the queue is being sent, until all have run. Later steps
@@ -60,7 +65,7 @@ final class ResponseGate {
     this.save = save;
     this.limit = store.locks().limit();
     this.relay = new Relay(store.threads(), limit);
-    this.senders = new Senders(store.visits(), relay, visit, this::failWithSender);
+    this.senders = new Senders(store.visits(), this::holdBackUntil, visit, this::failWithSender);
   }
 
   boolean isClosed() {
@@ -163,6 +168,10 @@ final class ResponseGate {
   /** Asks for a dispatch, whose output may confirm this thread's changes, once those are saved. */
   void dispatch(Runnable dispatch) {
     senders.followWholeBlock();
+    Queue<CompletableFuture<?>> saves = earlySaves;
+    if (saves != null) {
+      Stream.generate(saves::poll).takeWhile(Objects::nonNull).forEach(this::holdBackUntil);
+    }
     heldDispatch.set(dispatch);
     relay.afterwards(this::dispatchNow);
   }
@@ -173,6 +182,15 @@ final class ResponseGate {
     if (dispatch != null) {
       async.dispatch(dispatch);
     }
+  }
+
+  /** Has the next dispatch wait for the saves that this queue has by then. */
+  void holdDispatchFor(Queue<CompletableFuture<?>> saves) {
+    earlySaves = saves;
+  }
+
+  private void holdBackUntil(CompletableFuture<?> save) {
+    relay.holdBackUntil(save, this::failWithSender);
   }
 
   private void failWithSender(Throwable cause) {

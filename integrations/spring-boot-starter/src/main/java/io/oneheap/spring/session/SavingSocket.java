@@ -33,7 +33,9 @@ final class SavingSocket extends StandardWebSocketSession {
         socket.getPrincipal());
     this.socket = socket;
     this.relay = new Relay(store.threads(), store.locks().limit());
-    this.senders = new Senders(store.visits(), relay, null, this::fail);
+    this.senders =
+        new Senders(
+            store.visits(), save -> relay.holdBackUntil(save, this::fail), null, this::fail);
     initializeNativeSession(socket.getNativeSession());
   }
 

@@ -8,16 +8,20 @@ import org.jspecify.annotations.Nullable;
 final class Senders {
   private final long openedNanos = System.nanoTime();
   private final Visits visits;
-  private final Relay relay;
+  private final Consumer<CompletableFuture<?>> holdBack;
 
   /** The request whose response this is, which saves for itself. */
   private final @Nullable Visit own;
 
   private final Consumer<Throwable> fail;
 
-  Senders(Visits visits, Relay relay, @Nullable Visit own, Consumer<Throwable> fail) {
+  Senders(
+      Visits visits,
+      Consumer<CompletableFuture<?>> holdBack,
+      @Nullable Visit own,
+      Consumer<Throwable> fail) {
     this.visits = visits;
-    this.relay = relay;
+    this.holdBack = holdBack;
     this.own = own;
     this.fail = fail;
   }
@@ -31,14 +35,14 @@ final class Senders {
       fail.accept(new IllegalStateException("The sending request has failed."));
     } else if (other.isDispatching() && !maySave) {
       if (other.allSessions().anyMatch(OneHeapSession::hasUnwritten)) {
-        relay.holdBackUntil(other.nextSave(), fail);
+        holdBack.accept(other.nextSave());
       }
     } else if (other.isDispatching() && other.isOpenRequest()) {
       other.save();
     } else if (other.isOpen()) {
       CompletableFuture<?> saved = other.saveSoon();
       if (!saved.isDone() || saved.isCompletedExceptionally()) {
-        relay.holdBackUntil(saved, fail);
+        holdBack.accept(saved);
       }
     }
   }
@@ -48,7 +52,7 @@ final class Senders {
     boolean isInBlock = visits.blocks().isInBlock();
     CompletableFuture<?> block = isInBlock ? visits.blockFollowers().add() : null;
     if (block != null) {
-      relay.holdBackUntil(block, fail);
+      holdBack.accept(block);
     }
     try {
       follow(!isInBlock);

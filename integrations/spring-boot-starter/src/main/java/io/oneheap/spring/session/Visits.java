@@ -9,7 +9,7 @@ import org.springframework.web.context.request.RequestContextHolder;
 
 /** Knows which request each thread works for. Thread-safe. */
 final class Visits {
-  private static final boolean HAS_SPRING_WEB =
+  static final boolean HAS_SPRING_WEB =
       ClassUtils.isPresent(
           "org.springframework.web.context.request.RequestContextHolder",
           Visits.class.getClassLoader());
@@ -106,21 +106,27 @@ final class Visits {
 
   @Nullable Visit current() {
     Visit visit = entered.get();
-    if (visit == null && HAS_SPRING_WEB) {
-      visit = SpringWeb.visit();
+    if (visit != null) {
+      return visit.isIn(this) ? visit : null;
     }
-    return visit != null && visit.isIn(this) ? visit : null;
+    Exchange exchange = springsExchange();
+    return exchange == null ? null : exchange.visit();
+  }
+
+  @Nullable Exchange springsExchange() {
+    Exchange exchange = HAS_SPRING_WEB ? SpringWeb.exchange() : null;
+    return exchange != null && exchange.visit().isIn(this) ? exchange : null;
   }
 
   /** Spring MVC binds the thread of a controller's {@code Callable} to its request. */
   private static final class SpringWeb {
-    static @Nullable Visit visit() {
+    static @Nullable Exchange exchange() {
       RequestAttributes request = RequestContextHolder.getRequestAttributes();
       try {
         return request != null
                 && request.getAttribute(Exchange.ATTRIBUTE, RequestAttributes.SCOPE_REQUEST)
                     instanceof Exchange exchange
-            ? exchange.visit()
+            ? exchange
             : null;
       } catch (IllegalStateException requestIsOver) {
         return null;

@@ -44,6 +44,12 @@ record ReflectedClasses(Map<String, String> renames) implements FrameworkHooks.C
   public void requireSameOrigin(Class<?> type) {} // Only a heap knows earlier releases.
 
   @Override
+  public void describe(Class<?> type, Map<String, Class<?>> fields) {} // There is no heap.
+
+  @Override
+  public void keepUnknown(Object instance, List<Object> namesAndValues) {}
+
+  @Override
   public Class<?> substituteFor(Class<?> collection) {
     return collection;
   }
