@@ -128,9 +128,8 @@ public final class Restriping {
     Backup head = readStates(file);
     boolean hasGivenTokens =
         tokens.highest() > 0 || sources.stream().anyMatch(SavedState::hasGivenTokens);
-    tokens.require();
-    if (tokens.unexplainedEra(Tokens.eraAt(now)) != 0) {
-      throw new IOException("That token is ahead of this machine's clock. Correct the clock.");
+    if (hasGivenTokens) {
+      tokens.require();
     }
     long lastStamp = sources.stream().mapToLong(SavedState::stampBound).max().orElse(0);
     long savedEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
