@@ -187,8 +187,8 @@ class OperationsIT {
   void aHeapThatHasGivenOutTokensGoesOnAboveTheHighestThatWasSeen() {
     TestNode node = cluster.node();
     node.run(heap -> heap.root("ballast", Ballast::new));
-    long seen =
-        node.<Long>call(OperationsIT::token) + (1L << 52); // As if by a clock two years ahead.
+    // As if by a restore on a clock that was decades ahead.
+    long seen = node.<Long>call(OperationsIT::token) + (1L << 58);
     node.run(heap -> Tally.of(heap, "saved after the token").add(1));
     order("backup", "tokens.backup").succeeded();
     node.process().kill();
