@@ -16,3 +16,6 @@
   Every grant has a token, so the servers cannot tell whether a program reads any. A node says so at its first `fencingToken`, and each stripe saves that. `OperationsIT` tests both commands.
 - **Asking at every restore** would also cover data from before the first token. But most heaps never use one, and their operators would learn to pass the flag unread.
 - **Still open** for such data: the open case of this name. The file and the clock are the same whether or not an earlier restore ran ahead, so only a refusal can help. It would have to refuse every ordinary restore, or else every first `fencingToken` of a heap that was ever restored.
+- **Built and undone,** as 2edb23c7: asking at every restore. The open case passed, but only since both of its first restores were refused, the control's too.
+  It also refused the restore in `StripeOperationsIT`, of a heap that never used a token. So it would stop restore scripts that follow the manual, just when they are needed.
+- **Why no number helps:** a restore's first token is a function of the file and the clock. It must rise with the clock, or a later restore would repeat an earlier one's tokens. So a restore on a clock that is ahead gives more than the next, on a right one.
