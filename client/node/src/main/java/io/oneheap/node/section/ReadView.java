@@ -79,6 +79,7 @@ public final class ReadView {
   public final Seal seal;
 
   private int holdsBeforeRendering;
+  private int renewals;
 
   /** The question for their latest stamps that the stripes are being asked, if any. */
   public @Nullable Moment sounding;
@@ -212,8 +213,13 @@ public final class ReadView {
   /** Has a call's next read open a new moment, as after a sleep or a wait. */
   public void renew() {
     if (!keepsItsMoment()) {
+      renewals++;
       moveOn();
     }
+  }
+
+  public int renewals() {
+    return renewals;
   }
 
   /** Returns whether the thread is in a snapshot, or in a rendering that has opened its moment. */

@@ -39,6 +39,7 @@ public final class Strand {
   private final ReadView readView;
   private final Memberships memberships;
   private int saves;
+  public final OwnWrites ownWrites = new OwnWrites();
 
   /** The unsaved batches that the strand is ordered after. */
   public Dependencies dependencies = Dependencies.NONE;

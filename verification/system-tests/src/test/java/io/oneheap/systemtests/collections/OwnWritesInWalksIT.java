@@ -1,15 +1,18 @@
 package io.oneheap.systemtests.collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,6 +66,50 @@ class OwnWritesInWalksIT {
                 handled.add(key / 2);
               });
           assertThat(handled).hasSize(PAIRS).doesNotHaveDuplicates();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsWritesElsewhereBringInNoOtherThreadsBatch(boolean isSkipList) {
+    node.run(
+        heap -> {
+          Map<Integer, Integer> cents =
+              heap.root(
+                  "copied " + isSkipList,
+                  () -> isSkipList ? new ConcurrentSkipListMap<>() : new ConcurrentHashMap<>());
+          cents.putAll(Map.of(1, 10, 2, 10, 3, 10, 4, 10));
+          Map<Integer, Integer> copy = heap.root("copy " + isSkipList, ConcurrentHashMap::new);
+          cents.forEach(
+              (key, value) -> {
+                Unseen.run(
+                    () -> heap.atomically(List.of(cents), () -> cents.replaceAll((k, v) -> 0)));
+                copy.put(key, value);
+              });
+          assertThat(copy.values()).containsExactly(10, 10, 10, 10);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsGivenNothingOfABodyThatIsUndone(boolean removes) {
+    node.run(
+        heap -> {
+          Map<Integer, Integer> cents =
+              heap.root(
+                  "undone " + removes,
+                  () -> new ConcurrentHashMap<>(Map.of(0, 10, 1, 10, 2, 10, 3, 10)));
+          Iterator<Integer> walk = cents.values().iterator();
+          List<Integer> seen = new ArrayList<>(List.of(walk.next()));
+          Runnable body =
+              () -> {
+                IntStream.range(0, 4)
+                    .forEach(key -> cents.compute(key, (k, v) -> removes ? null : -1));
+                throw new IllegalStateException("More: " + walk.hasNext());
+              };
+          assertThatIllegalStateException().isThrownBy(() -> heap.atomically(List.of(cents), body));
+          walk.forEachRemaining(seen::add);
+          assertThat(seen).hasSize(4).containsOnly(10);
         });
   }
 

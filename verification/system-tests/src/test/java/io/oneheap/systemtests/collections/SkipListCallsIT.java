@@ -88,8 +88,7 @@ class SkipListCallsIT {
               walk,
               each -> {
                 if (seen.isEmpty()) {
-                  CompletableFuture.runAsync(() -> map.putAll(Map.of(0, 0, 5, 5)), OWN_THREAD)
-                      .join();
+                  Unseen.run(() -> map.putAll(Map.of(0, 0, 5, 5)));
                 }
                 seen.add(each);
               });
@@ -105,6 +104,24 @@ class SkipListCallsIT {
           changeAhead(fourEntries(heap, "own " + walk), walk);
           Map<Integer, Integer> map = fourEntries(heap, "atomic " + walk);
           heap.atomically(List.of(map), () -> changeAhead(map, walk));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"map", "stream"})
+  void andThoseOfATaskThatItHasAwaited(String walk) {
+    node.run(
+        heap -> {
+          Map<Integer, Integer> map = fourEntries(heap, "awaited " + walk);
+          List<Integer> seen = new ArrayList<>();
+          walk(
+              map,
+              walk,
+              each -> {
+                CompletableFuture.runAsync(() -> map.remove(4), OWN_THREAD).join();
+                seen.add(each);
+              });
+          assertThat(seen).containsExactly(1, 2, 3);
         });
   }
 

@@ -39,6 +39,9 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   /** How many of that page's first entries this thread has removed. */
   private int skippedAhead;
 
+  /** The entries that it passed since an unsaved change removed them. That may yet be undone. */
+  private @Nullable BucketPage doubtful;
+
   private long afterBucket;
   private boolean morePages;
   private @Nullable LongConsumer atEnd;
@@ -64,11 +67,11 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   public boolean hasNext() {
     while (!isPromised && (next < page.size() || findFollowing() != null)) {
       if (next < page.size()) {
-        isPromised = page.catchUp(next);
+        isPromised = isStillThere(page, next);
         next += isPromised ? 0 : 1;
       } else {
         BucketPage ahead = Objects.requireNonNull(following);
-        isPromised = ahead.catchUp(skippedAhead);
+        isPromised = isStillThere(ahead, skippedAhead);
         if (!isPromised && ++skippedAhead == ahead.size()) {
           ahead.pass();
           following = null;
@@ -87,6 +90,15 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
     return false;
   }
 
+  private boolean isStillThere(BucketPage home, int index) {
+    boolean isThere = home.catchUp(index);
+    if (!isThere && home.hasDraft(index)) {
+      doubtful = doubtful == null ? new BucketPage(map, trails) : doubtful;
+      doubtful.add(home, index);
+    }
+    return isThere;
+  }
+
   /** Returns the next page that has an entry, if there is one. */
   private @Nullable BucketPage findFollowing() {
     while (following == null && morePages) {
@@ -99,6 +111,10 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
       following = found.size() == 0 ? null : found;
       scanned.buckets().forEach(bucket -> afterBucket = bucket.id());
       morePages = scanned.more();
+    }
+    if (following == null && doubtful != null && !doubtful.hasDraft(0)) {
+      following = doubtful;
+      doubtful = null;
     }
     return following;
   }

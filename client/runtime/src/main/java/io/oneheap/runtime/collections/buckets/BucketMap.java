@@ -335,8 +335,10 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   /** Does {@link #lockOf} for a thread that is about to write. */
   public Handle bucketFor(@Nullable Object key) {
-    writer();
-    return lockOf(requireNonNull(key));
+    Strand strand = writer();
+    Handle bucket = lockOf(requireNonNull(key));
+    strand.ownWrites.add(bucket.id()); // Here, since another node may make the change.
+    return bucket;
   }
 
   /** Returns a key's bucket, which is also its lock. */

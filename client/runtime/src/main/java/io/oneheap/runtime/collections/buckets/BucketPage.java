@@ -9,6 +9,7 @@ import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.engine.moments.Page;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.OwnWrites;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.Places;
@@ -31,14 +32,14 @@ final class BucketPage {
   private final @Nullable Column[] columns = new Column[ENTRY_SLOTS];
   private final Trail[] trails;
   private final Strand walker;
-  private final int saves;
+  private final OwnWrites.Since writes;
 
   /** {@code trails} has one for each part of an entry. */
   BucketPage(BucketMap<?, ?> map, Trail[] trails) {
     this.map = map;
     this.trails = trails;
     walker = map.contents.node().strand();
-    saves = walker.saves();
+    writes = walker.ownWrites.fromNow();
   }
 
   void fill(Page scanned) {
@@ -50,7 +51,7 @@ final class BucketPage {
       Slots version = Shared.read(bucket);
       for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS) {
         if (map.table.isOurs(version, entry)) {
-          places.add(new Place(bucket, version, entry, false));
+          places.add(new Place(bucket, version, entry, walker.drafts.get(bucket) != null));
         }
       }
     }
@@ -64,8 +65,9 @@ final class BucketPage {
     // A bucket that is not cached has not just been written here, and would cost a round trip.
     boolean mayBeWritten =
         walker.equals(map.contents.node().strand())
-            && (walker.drafts.get(place.bucket) != null
-                || (walker.saves() != saves && place.bucket.isCached()));
+            && (place.isReadAgain
+                || (writes.mayInclude(place.bucket.id())
+                    && (place.bucket.isCached() || hasDraft(index))));
     Slots latest = mayBeWritten ? Shared.read(place.bucket) : place.version;
     if (latest == place.version) {
       return true;
@@ -76,6 +78,16 @@ final class BucketPage {
       places.set(index, new Place(place.bucket, latest, entry, true));
     }
     return entry != BucketTable.ABSENT;
+  }
+
+  boolean hasDraft(int index) {
+    return walker.drafts.get(bucket(index)) != null;
+  }
+
+  /** Takes over another page's entry, which will be looked for afresh. */
+  void add(BucketPage from, int index) {
+    Place place = from.places.get(index);
+    places.add(new Place(place.bucket, place.version, place.entry, true));
   }
 
   boolean hasFetched() {

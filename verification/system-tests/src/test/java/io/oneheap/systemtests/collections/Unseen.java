@@ -1,0 +1,26 @@
+package io.oneheap.systemtests.collections;
+
+import java.util.List;
+import java.util.Vector;
+
+/** Has another thread do something now, with no wait or signal that would end this one's moment. */
+final class Unseen {
+  private Unseen() {}
+
+  static void run(Runnable work) {
+    List<Boolean> ended = new Vector<>();
+    new Thread(
+            () -> {
+              try {
+                work.run();
+              } finally {
+                ended.add(true);
+              }
+            })
+        .start();
+    boolean hasEnded = false;
+    while (!hasEnded) {
+      hasEnded = !ended.isEmpty();
+    }
+  }
+}
