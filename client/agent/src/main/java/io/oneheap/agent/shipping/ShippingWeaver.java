@@ -103,6 +103,7 @@ public final class ShippingWeaver {
   public void guard(MethodNode method) {
     if (hasRoom(method)) {
       Counters.weave(node.name, method);
+      TimedCallWeaver.weave(method);
       additions.weave(method);
     } else {
       additions.weaveWithoutRoom(method);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,15 @@ public final class DeferredAdditions {
       count(1);
     }
     additions.add(addition);
+  }
+
+  /** Returns the set of the stripes of their locks. */
+  public long stripes(ToIntFunction<Handle> stripeOf) {
+    long stripes = 0;
+    for (Addition addition : additions == null ? List.<Addition>of() : additions) {
+      stripes |= 1L << stripeOf.applyAsInt(addition.lock);
+    }
+    return stripes;
   }
 
   /** Returns how much longer they may wait. */

@@ -19,6 +19,9 @@ public final class Stall {
   /** Set during a timed or interruptible call. */
   public @Nullable Patience patience;
 
+  /** That of the timed call before which the strand is saving its additions. */
+  public @Nullable Patience limitOfAdditions;
+
   /** Tells a writer that waits for readers whether to stop, and let an atomic body pass. */
   public @Nullable BooleanSupplier givesWay;
 

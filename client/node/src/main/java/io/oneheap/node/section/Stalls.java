@@ -149,8 +149,12 @@ public final class Stalls {
    * lock that nobody uses and that is not granted is kept for a batch, which may need any stripe.
    */
   boolean hasNoAnswer(Strand strand) {
-    Patience patience = strand.stall.patience;
-    if (patience == null || !patience.needsAnswer || patience.hasWritten()) {
+    Patience ofCall = strand.stall.patience;
+    Patience patience =
+        ofCall != null && ofCall.needsAnswer && !ofCall.hasWritten()
+            ? ofCall
+            : strand.stall.limitOfAdditions;
+    if (patience == null) {
       return false;
     }
     long now = clock.getAsLong();
