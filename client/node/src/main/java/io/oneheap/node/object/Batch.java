@@ -1,6 +1,5 @@
 package io.oneheap.node.object;
 
-import java.util.ArrayList;
 import io.oneheap.HeapException;
 import io.oneheap.protocol.Exposures;
 import java.util.List;
@@ -120,14 +119,6 @@ public final class Batch {
     lock.closeLane();
     lock.pins++;
     lock.handle.disturb();
-  }
-
-  public void unpin(Lock lock) {
-    List<Lock> others = new ArrayList<>(pinned);
-    if (others.remove(lock)) {
-      pinned = others;
-      lock.pins--;
-    }
   }
 
   /** Notes that this may write under a lock, in objects that have no overlay to show it. */

@@ -31,9 +31,6 @@ public final class Section {
   /** The batches that the strand gave up waiting for. It goes no further until they are settled. */
   public @Nullable Dependencies owed;
 
-  /** Takes back what the strand has left to the lock that it only read under. */
-  public @Nullable Runnable retraction;
-
   /** Whether the release that is being repeated has only its result to wait for. */
   public boolean awaitingResult;
 

@@ -206,16 +206,6 @@ public final class Locks {
     }
   }
 
-  /** Takes back the dependencies that a failed reader brought, unless another holder has followed. */
-  public void retract(Lock lock, Dependencies brought, Dependencies before) {
-    Batch awaited = brought.newestUnsettled();
-    if (awaited != null && lock.dependencies() == brought && !lock.isHeld()) {
-      lock.dependencies(before);
-      awaited.unpin(lock);
-      grants.advance(lock);
-    }
-  }
-
   /** Lets readers in, on every node, while the strand keeps writers out. */
   public void downgrade(Strand strand, Hold hold) {
     strand.holds.downgrade(hold);

@@ -153,7 +153,6 @@ public final class Sections {
       }
       boolean vouches = vouches(strand, hold, mayHaveWritten);
       boolean wrote = mayHaveWritten && strand.hasWrittenUnder(hold);
-      boolean onlyRead = hold.mode == Mode.WRITE && strand.writes().count() == hold.writesBefore;
       try {
         if (vouches
             && !checks.finish(
@@ -161,18 +160,10 @@ public final class Sections {
           return false;
         }
       } catch (HeapException e) {
-        Dependencies before = hold.lock.dependencies();
         locks.exit(strand, hold);
-        if (onlyRead) {
-          locks.retract(hold.lock, strand.dependencies, before);
-        }
         endIfLast(strand);
         throw e;
       }
-      Dependencies before = hold.lock.dependencies();
-      Dependencies brought = strand.dependencies;
-      strand.section.retraction =
-          !onlyRead ? null : () -> locks.retract(hold.lock, brought, before);
       locks.exit(strand, hold);
       if (!vouches) {
         return true;
@@ -354,12 +345,7 @@ public final class Sections {
     strand.section.awaitingResult = false;
     stalls.done(strand);
     Supplier<HeapException> failure = strand.dependencies.failure();
-    Runnable retraction = strand.section.retraction;
-    strand.section.retraction = null;
     if (newest != null) {
-      if (retraction != null) {
-        retraction.run();
-      }
       failure =
           strand.section.published
               ? Failures.outcomeUnknown(checks.why(strand))
