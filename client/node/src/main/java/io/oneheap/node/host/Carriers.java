@@ -15,11 +15,6 @@ public final class Carriers {
   private static final boolean MONITORS_PIN = Runtime.version().feature() < 24;
   private static final ThreadLocal<Pin> PINS = ThreadLocal.withInitial(Pin::new);
 
-  static {
-    // Each waiter that keeps its carrier then gets another in its place.
-    System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.maxPoolSize", "32767");
-  }
-
   /** A monitor that only its own thread enters. */
   private static final class Pin {
     /** Above 0 while the thread is known to be inside some monitor. */

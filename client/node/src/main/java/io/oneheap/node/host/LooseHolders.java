@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LooseHolders {
   /** A holder that takes this long has probably given up its carrier. */
-  static final long LONG_NANOS = 3_600_000_000_000L;
+  static final long LONG_NANOS = 50_000_000;
 
   private static final Map<Handle, Long> SINCE_NANOS = new ConcurrentHashMap<>();
 

@@ -1,6 +1,5 @@
 package io.oneheap.systemtests.coordination;
 
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -33,7 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Before JDK 24, a virtual thread keeps its carrier while it waits inside {@code synchronized}. */
 class VirtualThreadsIT {
-  private static final int THREADS = 2_000;
+  private static final int THREADS = 10_000;
   private static final int PARTY = 20;
 
   /** More than the 256 carriers that the JDK allows. */
@@ -77,16 +76,11 @@ class VirtualThreadsIT {
     Assumptions.assumeTrue(maker.call(heap -> Runtime.version().feature()) >= 21);
     maker.run(VirtualThreadsIT::desks);
 
-    List<TestNode> nodes = cluster.nodes(2, "-XX:ActiveProcessorCount=1");
     List<Pending<Void>> runs =
-        nodes.stream()
+        cluster.nodes(2, "-XX:ActiveProcessorCount=1").stream()
             .map(node -> node.start(VirtualThreadsIT::visitAll))
             .toList();
     runs.forEach(Pending::get);
-    for (TestNode node : nodes) {
-      int peak = node.call(heap -> ManagementFactory.getThreadMXBean().getPeakThreadCount());
-      System.out.println("PEAK " + peak);
-    }
 
     maker.run(
         heap ->
@@ -116,13 +110,14 @@ class VirtualThreadsIT {
 
   @Test
   @Tag("newer-java")
+  @ExpectedToFail(
+      value = "virtual-threads-use-up-carriers: a waiter inside a monitor keeps its carrier",
+      withExceptions = AssertionError.class)
   void soDoesABodyWhoseWaitersAreInsideOtherMonitors() {
     TestNode node = cluster.node();
     int java = node.call(heap -> Runtime.version().feature());
     Assumptions.assumeTrue(java >= 21 && java < 24);
     boolean hasEnded = node.call(VirtualThreadsIT::endsBehindPinnedWaiters);
-    int peak = node.call(heap -> ManagementFactory.getThreadMXBean().getPeakThreadCount());
-    System.out.println("PEAK behind a body " + peak);
     assertThat(hasEnded).isTrue();
   }
 
