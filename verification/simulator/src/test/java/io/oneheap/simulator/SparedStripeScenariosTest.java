@@ -177,6 +177,20 @@ class SparedStripeScenariosTest extends StripesStory {
     }
   }
 
+  @Test
+  void itDoesIfThatThreadCameAfterTheStripeFellSilent() {
+    succeeds(a.thread().increment(one.field()).increment(two.field()));
+    stripeOneLosesPower();
+    waits(a.thread().increment(two.field()));
+    sim.world.runFor(SECOND);
+    SimulatedThread reader = a.thread().lock(one.lock()).readLocked(two.field());
+    waits(reader.unlock(one.lock()));
+    sim.world.runFor(31 * SECOND);
+    fails(reader, HeapException.class);
+
+    isServed(b.thread().increment(one.field()));
+  }
+
   private void expireOnStripeZero(SimulatedNode node) {
     Faults.Fault cut = sim.faults.cutOff(node, 0);
     sim.world.runFor(4 * SECOND);

@@ -7,6 +7,7 @@ import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Lock;
 import io.oneheap.protocol.Refusal;
 import java.time.Duration;
 import java.util.Objects;
@@ -42,6 +43,19 @@ public final class SectionChecks {
   public boolean mayRead(Strand strand, Handle object) {
     return mayGoOn(strand, object)
         && (object.creation != Creation.SAVED || memberships.of(object.id()).keepsCopiesCurrent());
+  }
+
+  /**
+   * Also has a strand wait outside an inner lock whose stripe has fallen silent over unsaved
+   * batches. Its outer locks would otherwise depend on those, even after it had failed.
+   */
+  public boolean mayEnter(Strand strand, Handle handle) {
+    Lock lock = handle.lock;
+    return mayGoOn(strand, handle)
+        && (lock == null
+            || (strand.holds.stripes() & ~(1L << lock.stripe)) == 0
+            || lock.dependencies().newestUnsettled() == null
+            || memberships.get(lock.stripe).keepsCopiesCurrent());
   }
 
   /** Also checks the leases of a set of stripes. */

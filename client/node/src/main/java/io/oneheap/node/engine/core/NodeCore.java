@@ -186,7 +186,7 @@ public final class NodeCore {
       return held;
     }
     try {
-      boolean mayGoOn = checks.mayGoOn(strand, handle) && node.moments.mayBegin(strand, handle);
+      boolean mayGoOn = checks.mayEnter(strand, handle) && node.moments.mayBegin(strand, handle);
       if (!mayGoOn && strand.waiter.awaitsLock() && memberships.of(handle.id()).lease.isValid()) {
         // It waits for another stripe now, and would keep this lock from all behind it.
         node.locks.stopWaiting(strand, handle);
