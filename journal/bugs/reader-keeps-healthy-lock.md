@@ -7,4 +7,7 @@
 - **Tried, in f2c4705a, and undone:** a thread waited for another stripe's unsettled batches before it entered a nested lock, so the dependency never arose. The test then passed, and so did one with the locks the other way round.
   It still failed if the healthy lock was the inner one and was taken for reading, as by a map's look-up. Waiting there too would leave a hot section with one turn for each save.
   Even so, nested reads waited for a save with no fault, which broke five stories of `ReaderScenariosTest`, `FreeLockScenariosTest` and `PartScenariosTest`.
-- **Not built:** the dependency could go once every holder that brought it has failed. But each later thread of the node inherits it, and waits as long. Such a holder may also have passed on what it read, and a mistake there turns a stall into a stale read.
+- **Tried, in 1cf1fd83, and undone:** a reader that fails takes back what it left to the lock. Of five stories, the two passed in which one reader had already waited out its 30 s. The lock still stalled until then, and for good behind a second reader.
+  The reader has also seen the change, and may have passed it on. So the next holder could read an older state than it was told of, which is worse than a stall.
+- **Narrowed:** a thread that holds another stripe's lock now waits outside such a lock once its stripe has fallen silent. It used to enter until the lease lapsed. That costs nothing without a fault. See `itDoesIfThatThreadCameAfterTheStripeFellSilent`.
+- **Left to try:** a grant that carries the dependency to the next node, whose reads of the absent stripe then wait for that batch. That is a new protocol.
