@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -159,6 +160,67 @@ class EventPages {
       }
       return "";
     };
+  }
+
+  @GetMapping("/feed/tellInIdleBlock")
+  void tellInIdleBlock(
+      HttpSession session, HttpServletResponse response, String gate, String change)
+      throws IOException {
+    change(session, "shared");
+    change(session, change);
+    synchronized (Trip.train(session)) {
+      LISTENERS.get(gate).accept("taken");
+    }
+    if (change.equals("copy")) {
+      response.flushBuffer();
+    }
+    pause(gate);
+  }
+
+  /** It uses no session. With no listener, the task writes this request's own response. */
+  @GetMapping("/feed/sell")
+  void sell(HttpServletResponse response, String gate, boolean onThread) throws Exception {
+    Trip.Train train = Heap.connect().root(gate, Trip.Train::new);
+    ThrowingConsumer<String> listener =
+        LISTENERS.getOrDefault(gate, news -> response.flushBuffer());
+    Runnable block =
+        () -> {
+          synchronized (train) {
+            train.free--;
+            CompletableFuture.runAsync(() -> listener.accept("taken")).join();
+            pause(gate);
+          }
+        };
+    CompletableFuture.runAsync(block, onThread ? pool : Runnable::run).get();
+  }
+
+  private record DeclinedSale(Trip.Train train, String gate, boolean writes) implements Runnable {
+    @Override
+    public void run() {
+      synchronized (train) {
+        if (writes) {
+          train.free--;
+        }
+      }
+      LISTENERS.get(gate).accept("taken");
+      throw new IllegalArgumentException("The card was declined");
+    }
+  }
+
+  @GetMapping("/feed/decline")
+  void decline(HttpSession session, String gate, boolean asTask, boolean writes) {
+    Trip.Train train = Heap.connect().root(gate, Trip.Train::new);
+    Runnable sale = new DeclinedSale(train, gate, writes);
+    change(session, "shared");
+    try {
+      if (asTask) {
+        Heap.connect().executor("sales " + gate).execute(sale);
+      } else {
+        Heap.connect().atomically(List.of(train), sale);
+      }
+    } catch (IllegalArgumentException declined) {
+      note("declined " + gate);
+    }
   }
 
   private static void change(HttpSession session, String change) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -155,6 +156,51 @@ class EventsIT extends OnTripSite {
 
     assertThat(resume(request).statusCode()).isEqualTo(500);
     assertThat(socket.next()).isEqualTo("closed 1011");
+  }
+
+  @CartesianTest
+  void aMessageFromABlockThatWritesNothingLeavesBeforeItsRequestEnds(
+      @Values(strings = {"shared", "copy"}) String change) throws Exception {
+    var message = next(news());
+    var request = paused("/feed/tellInIdleBlock?change=" + change);
+
+    assertThat(message.get(60, TimeUnit.SECONDS)).isEqualTo("taken");
+    assertThat(a.get("/saved?id=" + id)).isEqualTo(change.equals("copy") ? "9 4C" : "8 ");
+    assertThat(resume(request).statusCode()).isEqualTo(200);
+  }
+
+  @CartesianTest
+  void aTasksOutputWaitsForTheBlockThatStartedIt(
+      @Values(strings = {"own", "poll", "socket"}) String channel,
+      @Values(booleans = {false, true}) boolean onThread)
+      throws Exception {
+    Future<?> other =
+        switch (channel) {
+          case "poll" -> poll("/feed/poll?millis=0");
+          case "socket" -> next(news());
+          default -> null;
+        };
+    Client stranger = new Client();
+    String path = "/feed/sell?onThread=%s&gate=%s".formatted(onThread, gate);
+    var own = stranger.send(stranger.request(a, path), BodyHandlers.ofInputStream());
+    Future<?> confirmation = other == null ? own : other;
+    await(() -> a.events("at " + gate) == 1);
+    boolean isEarly = Await.within(Duration.ofMillis(500), confirmation::isDone);
+    a.get("/release?gate=" + gate);
+
+    assertThat(isEarly).isFalse();
+    assertThat(confirmation.get()).isNotNull();
+    assertThat(own.join().statusCode()).isEqualTo(200);
+  }
+
+  @CartesianTest
+  void aResultFailsIfItFollowsWritesThatAreUndone(
+      @Values(booleans = {false, true}) boolean asTask,
+      @Values(booleans = {false, true}) boolean writes) {
+    var poll = poll("/feed/poll?millis=0");
+    user.get(a, "/feed/decline?asTask=%s&writes=%s&gate=%s".formatted(asTask, writes, gate));
+
+    assertThat(poll.join().statusCode()).isEqualTo(writes ? 500 : 200);
   }
 
   private EchoSocket news() {

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.calls;
 
+import io.oneheap.FrameworkHooks.Errand;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import java.util.concurrent.ForkJoinTask;
@@ -71,7 +72,7 @@ public final class RequestContext {
     Object errand = current();
     OF_TASKS.remove(task);
     if (errand != null) {
-      OF_TASKS.putIfAbsent(task, errand);
+      OF_TASKS.putIfAbsent(task, errand instanceof Errand it ? it.forTask() : errand);
     }
   }
 

@@ -87,6 +87,22 @@ final class BlockCopies {
     return locks > (visit == null ? 0 : visit.requestsLocks());
   }
 
+  /** Returns whether this thread's block has written, or may have changed a copy. */
+  boolean hasBlockChanged() {
+    Visit visit = visits.current();
+    return visits.blockFollowers().hasBlockWritten(visit)
+        || !own().isEmpty()
+        || (visit != null
+            && visit.isDispatching()
+            && visit.allSessions().anyMatch(OneHeapSession::hasUnwritten));
+  }
+
+  /** Returns whether this thread keeps a request's locks, and could save under them now. */
+  boolean canSaveForRequest() {
+    Visit visit = visits.current();
+    return visit != null && visit.requestsLocks() > 0 && hooks.situation().canSave();
+  }
+
   /** Such a thread has the session's lock, and saves the copy with each batch anyway. */
   private boolean hasAsDispatcher(CopyWatcher copy) {
     Visit visit = visits.current();

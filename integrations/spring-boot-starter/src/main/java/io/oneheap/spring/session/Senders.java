@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.session.BlockFollowers.Follower;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ final class Senders {
 
   /** Saves the request that this thread works for, or holds output back until that has. */
   void follow(boolean maySave) {
+    RequestErrand errand = visits.errand();
+    if (errand != null && !errand.starters().isEmpty()) {
+      errand.saves(openedNanos).forEach(holdBack);
+    }
     Visit other = visits.workedFor();
     if (other == null || (own != null && other.isWithin(own))) {
       return;
@@ -47,15 +52,21 @@ final class Senders {
     }
   }
 
-  /** Also waits for the block that this thread is in, since a save would split it. */
+  /** Also waits for the block that this thread is in, if a save would split it. */
   void followWholeBlock() {
-    boolean isInBlock = visits.blocks().isInBlock();
-    CompletableFuture<?> block = isInBlock ? visits.blockFollowers().add() : null;
-    if (block != null) {
-      holdBack.accept(block);
+    BlockCopies blocks = visits.blocks();
+    boolean maySave = !blocks.isInBlock();
+    if (!maySave && blocks.hasBlockChanged()) {
+      holdBack.accept(visits.blockFollowers().addForChanges().saved);
+    } else if (!maySave) {
+      maySave = blocks.canSaveForRequest();
+      Follower earlier = maySave ? null : visits.blockFollowers().addIfUnsaved();
+      if (earlier != null) {
+        holdBack.accept(earlier.saved);
+      }
     }
     try {
-      follow(!isInBlock);
+      follow(maySave);
     } catch (RuntimeException e) {
       fail.accept(e); // The sender has failed too, and learns of it at its next save.
     }

@@ -46,7 +46,7 @@ final class Visits {
   Runnable enter(Visit visit) {
     Visit outer = entered.get();
     entered.set(visit);
-    Object errand = hooks.swapErrand(visit);
+    Object errand = hooks.swapErrand(new RequestErrand(visit, blockFollowers));
     return () -> {
       hooks.swapErrand(errand);
       entered.set(outer);
@@ -83,13 +83,24 @@ final class Visits {
     if (visit != null) {
       return visit;
     }
-    Visit ofTask = hooks.errand() instanceof Visit it && it.isIn(this) ? it : null;
+    RequestErrand errand = errand();
+    Visit ofTask = errand == null ? null : errand.visit();
     Visit ofServed = served.get();
     if (ofServed != null && !ofServed.isOpen()) {
       served.remove();
       return ofTask;
     }
     return ofServed == null || (ofTask != null && ofTask.isOpen()) ? ofTask : ofServed;
+  }
+
+  @Nullable RequestErrand errand() {
+    return hooks.errand() instanceof RequestErrand it && it.visit().isIn(this) ? it : null;
+  }
+
+  /** Saves this thread's writes, and lets go what has waited for them. */
+  void save() {
+    hooks.save();
+    blockFollowers.released(false);
   }
 
   @Nullable Participant joinAtomically() {
