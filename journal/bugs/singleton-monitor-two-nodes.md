@@ -68,3 +68,17 @@ That refused an oversell that rested on another field, though not `if (sold < 9)
 | `getter-in-loop-costs-round-trip`: 2,000 writes, each after a synchronized getter | 2 calls in 17 s | 120 in 3 s | Ask once for each batch, and only about marked fields |
 
 It also missed a field that was read by reflection.
+
+## The third attempt, mended and kept
+
+- A read of the thread's own write is no premise, while the shared lock of that write is held.
+- A new read replaces the earlier one. The read in `sold++` must not, and at run time it looks like a double check's. So when the two reads differ, the node looks at the writing method's code (`Increments`). That also refuses `if (sold < 9) sold++`, if the first read is known to be a test. To refuse after any read failed `UnseenChangeIT.dataMayPassToAThreadThatKeepsAnUnsharedLock`. Marking such reads in the weaver would have cost every `i++` on a field.
+- That still refused 17 of 45 calls of the double check, at the counter between its reads. So a field that a method with a lock only compares or logs now counts by its outcomes, as a size does (`TestedFields`).
+- A stripe is asked once for each batch, and only about a field that has a mark.
+- A read by reflection counts.
+
+**Cost.** Under an unshared lock, a batch that follows a read of such a field waits for one more round trip. Each such comparison gains three static calls. A getter's result that is only logged, or is far from its limit, refuses the next write too if another node has just changed it. The message names the line that lists it.
+
+**Still open** for an increment straight after a test through a getter or in a helper, and for a write that rests on another collection, array or atomic. Those have no name under which to mark them as guarded or to list them, so a check would refuse every service that reads a changing table of settings.
+
+**Tests.** `PremisesIT`. Its last two are expected to fail.

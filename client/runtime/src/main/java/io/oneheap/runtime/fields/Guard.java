@@ -66,6 +66,7 @@ public final class Guard extends Hold {
   }
 
   public void setEncoded(int slot, @Nullable Object slotValue) {
+    Premises.beforeWrite(strand);
     node.set(strand, object, slot, slotValue);
     written(true);
   }
