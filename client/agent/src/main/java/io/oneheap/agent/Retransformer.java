@@ -28,6 +28,7 @@ import io.oneheap.runtime.atomics.AtomicHooks;
 import io.oneheap.runtime.fields.Comparisons;
 import io.oneheap.runtime.fields.DivertedCalls;
 import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.SharedSorts;
 import io.oneheap.runtime.sharing.Unwoven;
@@ -331,7 +332,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       return;
     }
     Predicate<Object> diverts = AtomicHooks::diverts;
-    Function<@Nullable Object, @Nullable Object> readable = ArrayCalls::readable;
+    Function<@Nullable Object, @Nullable Object> readable = ArrayMirror::readable;
     BiConsumer<@Nullable Object, String> refuse = Unwoven::refuseArray;
     Function<@Nullable Object, @Nullable Object> realFields =
         object ->

@@ -251,16 +251,6 @@ public final class ArrayCalls {
     return entry == null ? null : entry.handleOf(array);
   }
 
-  /** Returns what a keeper that only reads should use for an array. */
-  public static @Nullable Object readable(@Nullable Object array) {
-    Handle handle = handleOf(array);
-    if (handle == null) {
-      return array;
-    }
-    OwnCall.beforeUse(handle, 0, Integer.MAX_VALUE);
-    return ArrayMirror.readable(array);
-  }
-
   static Object copyOf(Object array, Handle handle, int from, int count) {
     OwnCall.beforeUse(handle, from, from + count);
     return Elements.copy(array, Shared.read(handle), from, count);

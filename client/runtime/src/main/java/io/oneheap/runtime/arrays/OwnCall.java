@@ -1,6 +1,7 @@
 package io.oneheap.runtime.arrays;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.runtime.sharing.PendingElements;
 import io.oneheap.runtime.sharing.Places;
 import java.lang.reflect.Array;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class OwnCall {
     arrayDouble = found;
     if (found != null) {
       anyHasDouble = true;
+      PendingElements.writeBackWith(OwnCall::writeBackAll);
     }
   }
 
@@ -71,6 +73,12 @@ public final class OwnCall {
       }
     }
     return array;
+  }
+
+  private static void writeBackAll() {
+    for (OwnCall call = INNERMOST.get(); call != null; call = call.outer) {
+      beforeUse(call.handle, call.from, call.to);
+    }
   }
 
   /** Precedes a read or write of a shared array, which must come after those of its doubles. */

@@ -149,6 +149,7 @@ public final class ArrayMirror {
   }
 
   private static Slots read(Handle array) {
+    PendingElements.writeBack();
     return Places.sawAll(array, Shared.read(array));
   }
 

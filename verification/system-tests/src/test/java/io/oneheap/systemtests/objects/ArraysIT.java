@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.text.MessageFormat;
@@ -26,7 +27,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -475,6 +478,38 @@ class ArraysIT extends TwoNodes {
         });
     byte[] plain = throughBuffers(new byte[10]);
     root.locked(alice, page -> assertThat(page.clone()).isEqualTo(plain));
+  }
+
+  @Test
+  void anyReadInSuchACallSeesWhatTheBufferGot() {
+    share(() -> new byte[1]).locked(bob, ArraysIT::fillAndReadBack);
+  }
+
+  private static void fillAndReadBack(byte[] page) throws IOException {
+    List<Function<byte[], Object>> reads =
+        List.of(
+            bytes -> bytes.clone()[0],
+            bytes -> Array.getByte(bytes, 0),
+            bytes -> Arrays.deepToString(new Object[] {bytes}),
+            bytes -> CompletableFuture.supplyAsync(() -> bytes[0]).join());
+    InputStream counting =
+        new InputStream() {
+          @Override
+          public int read() {
+            return -1;
+          }
+
+          @Override
+          public int read(byte[] bytes, int offset, int length) {
+            byte count = 0;
+            for (Function<byte[], Object> read : reads) {
+              ByteBuffer.wrap(bytes).put(++count);
+              assertThat(read.apply(bytes)).asString().contains("" + count);
+            }
+            return 1;
+          }
+        };
+    assertThat(counting.read(page, 0, 1)).isOne();
   }
 
   @Test
