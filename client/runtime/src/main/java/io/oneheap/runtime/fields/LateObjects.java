@@ -72,7 +72,9 @@ public final class LateObjects {
     if (node.apart(strand -> areAlike(strand, own, stored, versions))) {
       node.asides.adopt(place.object, place.slot, stored, versions);
     } else {
-      node.asides.endMoment();
+      throw new HeapUnavailableException(
+          "Another thread has just assigned the new field %s. Repeat the call."
+              .formatted(place.label));
     }
   }
 
