@@ -66,12 +66,18 @@ public final class AddedFields {
       return wanted; // These test for what an earlier release left out.
     }
     List<TypeTableFormat.Field> marked = new ArrayList<>(wanted);
+    Constructors constructors = null;
     for (int number = 0; number < fields.length; number++) {
       if (Modifier.isTransient(fields[number].getModifiers())) {
         continue; // An older object may have had it, with another value that was not stored.
       }
       TypeTableFormat.Field field = wanted.get(number);
-      marked.set(number, new TypeTableFormat.Field(field.name(), field.type(), true));
+      boolean isFilled = fields[number].getType().isPrimitive() || !stored.isEmpty();
+      if (!isFilled) {
+        constructors = constructors == null ? new Constructors(type) : constructors;
+        isFilled = !(constructors.initializerOf(fields[number]) instanceof Initializer.None);
+      }
+      marked.set(number, new TypeTableFormat.Field(field.name(), field.type(), isFilled));
     }
     return marked;
   }

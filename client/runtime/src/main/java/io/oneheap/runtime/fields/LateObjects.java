@@ -72,9 +72,7 @@ public final class LateObjects {
     if (node.apart(strand -> areAlike(strand, own, stored, versions))) {
       node.asides.adopt(place.object, place.slot, stored, versions);
     } else {
-      throw new HeapUnavailableException(
-          "Another thread has just assigned the new field %s. Repeat the call."
-              .formatted(place.label));
+      node.asides.endMoment();
     }
   }
 

@@ -8,7 +8,6 @@ import io.oneheap.node.section.Hold;
 import io.oneheap.node.section.SeenValues.Seen;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.fields.TestedFields.Tested;
-import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
 import java.lang.ref.WeakReference;
@@ -186,7 +185,6 @@ public final class Premises {
 
   /** Precedes any write of the program's data. If it throws, the thread's section has failed. */
   public static void beforeWrite(Strand strand) {
-    HeldMonitors.current().requireNoStoredValue();
     Premises own = of(strand);
     if (own == null || own.sinceLastWrite.isEmpty()) {
       return;

@@ -1,7 +1,6 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.HeapException;
-import io.oneheap.UnlockedWriteException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.UnsharedLocks;
 import java.util.ArrayList;
@@ -230,20 +229,6 @@ public final class HeldMonitors {
           .filter(each -> each.monitor == monitor)
           .findAny()
           .orElse(null);
-    }
-  }
-
-  /** Throws if the thread is inside the monitor of a stored value that has no shared lock. */
-  public void requireNoStoredValue() {
-    for (int i = depth - 1; i >= 0; i--) {
-      Object monitor = Objects.requireNonNull(stack[i]);
-      if (monitor instanceof String text
-          ? HeapStrings.hasBeenInHeap(text)
-          : HeapBoxes.hasBeenInHeap(monitor)) {
-        throw new UnlockedWriteException(
-            "Cannot write under the monitor of a stored value, which keeps out no other node."
-                + " Use heap.lock(name).");
-      }
     }
   }
 
