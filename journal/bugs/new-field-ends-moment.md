@@ -6,5 +6,6 @@
 - **Not built:** showing an unshared list, as a snapshot does. A call may lock and change it.
 - **If that thread has also changed the list,** the servers have no first version of it. So the moment shows the stored list with the contents of the reader's own. That is sound if those lead to no other object, and agree in final fields and in an array's length, which an instance keeps from its first read.
 - **Still open:** if another thread has assigned null or an object of another class, or has replaced an object inside the first one, the moment ends as before. No stored object is the one to show, and a write to an unsaved one would be lost.
+- **A failed attempt** (3d14fe01) threw there, and told the caller to repeat the call. The test's reader then got no split answer, but an exception with no fault. It is a right program: it only reads with no lock beside an assignment, and one JVM would give it the split answer too. So that was removed.
 - **Cost:** a call keeps the first images of such objects until its thread's next lock.
 - **Tests:** `AddedFieldsIT.aFirstReadKeepsItsCallsMoment` and the three after it. The last is expected to fail.
