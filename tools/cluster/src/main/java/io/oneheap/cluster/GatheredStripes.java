@@ -21,6 +21,7 @@ final class GatheredStripes {
   private final RecoveryNote note;
   private final long heap;
   private final Map<Path, StripeList> lastLists = new HashMap<>();
+  private final List<StripeList> ourLists = new ArrayList<>();
   private @Nullable StripeList newest;
 
   /** {@code heap} is the id that any of the directories gives the heap. */
@@ -61,16 +62,23 @@ final class GatheredStripes {
         .filter(list -> own == null || list.edition() > own.edition());
   }
 
-  /** Returns whether a survivor counts on a stripe that the list lacks. */
+  /** Returns whether the list lacks a stripe that a survivor knows, or that was added later. */
   private boolean hasMissedRemoval(Path path, StripeList list) {
     StripeList own = lastLists.get(path);
-    if (own == null) {
-      long founders = list.ids().stream().filter(id -> !StripeId.isAdded(id)).count();
-      return founders < StripeId.count(StripeDirectories.idIn(path));
-    }
-    return own.heap() == list.heap()
-        ? !list.ids().containsAll(own.ids())
-        : !list.recovered(heap).ids().containsAll(own.recovered(heap).ids());
+    int founded = StripeId.count(StripeDirectories.idIn(path));
+    long founders = list.ids().stream().filter(id -> !StripeId.isAdded(id)).count();
+    int places = own == null ? founded : own.places();
+    long edition = own == null ? 0 : own.edition();
+    // A snapshot keeps only the last list, so the counts may be all that tells of earlier ones.
+    return (own == null && founders < founded)
+        || list.places() > Math.max(places, list.count())
+        || ourLists.stream().anyMatch(one -> one.edition() >= edition && lacksAny(list, one));
+  }
+
+  private boolean lacksAny(StripeList list, StripeList earlier) {
+    return earlier.heap() == list.heap()
+        ? !list.ids().containsAll(earlier.ids())
+        : !list.recovered(heap).ids().containsAll(earlier.recovered(heap).ids());
   }
 
   private void readLists(Path path) throws IOException {
@@ -86,8 +94,9 @@ final class GatheredStripes {
       lastLists.merge(path, list, (a, b) -> a.edition() > b.edition() ? a : b);
       // It may be from before an earlier recovery.
       boolean isOurs = isOurs(list.heap()) || isOurs(list.recovered(id).heap());
-      if (isOurs && (newest == null || list.edition() > newest.edition())) {
-        newest = list;
+      if (isOurs) {
+        ourLists.add(list);
+        newest = newest == null || list.edition() > newest.edition() ? list : newest;
       }
     }
   }

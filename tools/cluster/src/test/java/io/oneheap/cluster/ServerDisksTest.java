@@ -98,6 +98,24 @@ class ServerDisksTest {
     assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSurvivorThatMissedAStripesWholeLifeIsRefused(boolean hadOneBefore) throws IOException {
+    StripeList known = hadOneBefore ? add(found(2)).withoutLast() : found(2);
+    StripeList longer = add(known);
+    if (hadOneBefore) {
+      save(0, known);
+      save(1, longer);
+    }
+    save(1, longer.withoutLast());
+
+    assertThatThrownBy(() -> ServerDisks.restartFrom(data, LostTokens.UNKNOWN))
+        .hasMessageContainingAll("stripe-0", "removed");
+
+    save(0, longer.withoutLast());
+    assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(2);
+  }
+
   private StripeList found(int stripes) {
     var servers = IntStream.range(0, stripes).mapToObj(i -> List.of(serverOf(i))).toList();
     return StripeList.founding(ServerDisks.init(data, stripes), new Topology(servers));
