@@ -53,8 +53,8 @@ import java.util.stream.Stream;
  *   refuse NODE STRIPE FROM TO            it certainly was
  *   silent NODE FROM TO                   no server heard it
  *   apart, full, gentle FROM TO           stripes cut apart; a full store; planned work only
- *   evicted NODE FROM TO DONE             backup NUMBER FROM TO       restored NUMBER
- *   followed NUMBER FROM TO               an archive's moment, which is restored as a backup is
+ *   evicted NODE FROM TO DONE             backup NAME FROM TO       restored NAME
+ *   followed NAME FROM TO                 an archive's moment, which is restored as a backup is
  *   two-copies -1 STRIPE FROM TO          only two servers took writes, and one was then damaged
  *   revoked NODE -1 FROM TO               no server trusted its certificate
  *   killed-in-move UNDER-WAY              whether the command still ran as an active was killed

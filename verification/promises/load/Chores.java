@@ -103,10 +103,15 @@ final class Chores {
   }
 
   private static Chore newChore(long scheduling, int delay, long after) {
-    String key = pick("roam");
+    String key = anyTarget();
     boolean wide = random(4) == 0, fails = random(20) == 0;
     long id = announce(scheduling, wide ? key + ",hot2" : key, delay, fails, after);
     return new Chore(id, cell(key), wide ? cell("hot2") : null, fails);
+  }
+
+  /** No rendering has these cells, since the record cannot say when a run's locks come free. */
+  private static String anyTarget() {
+    return "roam" + (3 + random(1 + random(9)));
   }
 
   private static int anyDelay() {
@@ -156,9 +161,10 @@ final class Chores {
     String key = pick("own");
     long id = begin("atomically", key), after = id;
     int period = 1 + random(3500);
-    Round round = new Round(cell(key));
+    String target = anyTarget();
+    Round round = new Round(cell(target));
     for (int i = 0; i < round.ids.length; i++) {
-      round.ids[i] = after = announce(id, key, (i + 1) * period, false, after);
+      round.ids[i] = after = announce(id, target, (i + 1) * period, false, after);
     }
     writeWith(
         key,
@@ -219,7 +225,7 @@ final class Chores {
     try {
       if (random(2) == 0
           ? future.cancel(random(2) == 0)
-          : heap.atomically(List.of(cell(pick("own"))), () -> orUndo(future.cancel(false)))) {
+          : heap.atomically(List.of(cell(anyTarget())), () -> orUndo(future.cancel(false)))) {
         ok(id, 0);
       } else {
         failed(id, "ended");

@@ -12,23 +12,26 @@ import java.util.List;
 final class Backups {
   private static final String RESTORED = "127.0.0.1:20600";
 
-  private record Backup(int number, String check, String path, List<String> options) {}
+  private record Backup(int number, String check, String path, List<String> options) {
+    String name() {
+      return (check.equals("backup") ? "" : "_moment") + number;
+    }
+  }
 
   private static final List<Backup> files = new ArrayList<>(), moments = new ArrayList<>();
 
   /** It must be the heap at some time between these two. */
   static void addFile(String file, long from, long to) {
-    files.add(noted("backup", file, from, to, List.of()));
+    files.add(noted(new Backup(files.size(), "backup", file, List.of()), from, to));
   }
 
   static void addMoment(String archive, long from, long to, List<String> options) {
-    moments.add(noted("followed", archive, from, to, options));
+    moments.add(noted(new Backup(moments.size(), "followed", archive, options), from, to));
   }
 
-  private static Backup noted(String check, String path, long from, long to, List<String> options) {
-    int number = files.size() + moments.size();
-    note(check, number, from, to);
-    return new Backup(number, check, path, options);
+  private static Backup noted(Backup backup, long from, long to) {
+    note(backup.check, backup.name(), from, to);
+    return backup;
   }
 
   /** Restores the last three files and every moment, into other numbers of stripes too. */
@@ -42,7 +45,7 @@ final class Backups {
   }
 
   private static void restore(Backup backup) throws Exception {
-    String name = "restored" + backup.number;
+    String name = "restored" + backup.name();
     int stripes =
         backup.number % 2 == 0 ? Math.min(2, Cluster.stripes) : Cluster.stripes == 1 ? 2 : 1;
     List<Object> place = List.of("--dir", name, "--local", "--port", 20600, "--stripes", stripes);
@@ -56,7 +59,7 @@ final class Backups {
       holds(backup.check, read, start, name + " could not be restored and read");
       if (read) {
         Visitor.audit(RESTORED, name);
-        note("restored", backup.number);
+        note("restored", backup.name());
       }
     } finally {
       run("./oneheap", "down", "--dir", name);
