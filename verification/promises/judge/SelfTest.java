@@ -222,8 +222,8 @@ public final class SelfTest {
           // A resize fails. An archive lags more than it says, or has writes from after its date.
           denial("resized", "run"),
           denial("followed", "run"),
-          new Lie("followed", "run", "(followed \\d+) .*", "$1 99999999999998 99999999999999"),
-          new Lie("followed", "run", "(followed \\d+) .*", "$1 1 2"),
+          new Lie("followed", "run", "(followed \\S+) .*", "$1 99999999999998 99999999999999"),
+          new Lie("followed", "run", "(followed \\S+) .*", "$1 1 2"),
           // Web sessions, TLS and disks.
           new Lie("web-saved", "carts", "(ledger cart.*)( \\d+){3}$", "$1"),
           new Lie("web-saved", "carts", "ledger cart.*", "lost"),
