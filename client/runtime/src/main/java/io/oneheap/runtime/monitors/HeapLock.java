@@ -102,7 +102,7 @@ public final class HeapLock {
     Strand strand = node.strand();
     strand.mayOnlyRead = true;
     try {
-      if (line != null && line.mustQueue()) {
+      if (line != null && line.mustQueue() && !strand.holds(outermost())) {
         return acquireInTurn(line, strand, mode, attempt, arrived);
       }
       arrived.run();
@@ -114,7 +114,10 @@ public final class HeapLock {
 
   private <E extends Exception> boolean acquire(Strand strand, Mode mode, Attempt<E> attempt)
       throws E {
-    if (gate == null || mode == Mode.READ) {
+    if (gate != null && mode == Mode.READ && strand.isAtomic() && !UNLESS_USED.equals(attempt)) {
+      return new WritersGate(gate, handle).awaitPassedWriter(attempt)
+          && attempt.take(node, strand, handle, mode);
+    } else if (gate == null || mode == Mode.READ) {
       return attempt.take(node, strand, handle, mode);
     } else if (isOnlyReading()) {
       node.requireUnbroken(); // An unlock that was cut short leaves what looks like a read hold.

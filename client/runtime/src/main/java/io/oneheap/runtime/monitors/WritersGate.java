@@ -9,6 +9,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.HeapLock.Attempt;
 import io.oneheap.runtime.sharing.Shared;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a read-write lock for writing: first its gate, and then the lock.
@@ -24,6 +25,7 @@ final class WritersGate {
   private final Handle gate;
   private final Handle lock;
   private boolean givesWay;
+  private @Nullable Strand claimant;
 
   WritersGate(Handle gate, Handle lock) {
     this.gate = gate;
@@ -34,13 +36,27 @@ final class WritersGate {
     if (!tradeKeptReadLock(attempt)) {
       return false;
     }
-    do {
-      givesWay = false;
-      if (attempt.take(node, strand, gate, Mode.WRITE) && takeLockOrLeaveGate(attempt)) {
-        return true;
+    try {
+      do {
+        givesWay = false;
+        if (attempt.take(node, strand, gate, Mode.WRITE) && takeLockOrLeaveGate(attempt)) {
+          return true;
+        }
+      } while (givesWay && Apart.pass(rightOfWay(), Mode.READ, attempt));
+      return false;
+    } finally {
+      if (claimant != null) {
+        Apart.leave(claimant, nextTurn());
       }
-    } while (givesWay && Apart.pass(rightOfWay(), Mode.READ, attempt));
-    return false;
+    }
+  }
+
+  /** Keeps a further body from reading ahead of a writer that has given way, which might starve. */
+  <E extends Exception> boolean awaitPassedWriter(Attempt<E> attempt) throws E {
+    return strand.holds(lock)
+        || strand.holds(gate)
+        || strand.isInSnapshot()
+        || Apart.pass(nextTurn(), Mode.READ, attempt);
   }
 
   private <E extends Exception> boolean takeLockOrLeaveGate(Attempt<E> attempt) throws E {
@@ -62,6 +78,10 @@ final class WritersGate {
         !strand.holds.kept.contains(gate)
             && !node.lookUps.hasUncontestedGrant(gate, Mode.WRITE)
             && !Apart.<RuntimeException>pass(rightOfWay(), Mode.READ, HeapLock.unlessUsed());
+    if (givesWay && (claimant == null || !claimant.holds(nextTurn()))) {
+      claimant = node.newStrand();
+      Apart.run(claimant, other -> node.acquireUnlessUsed(other, nextTurn(), Mode.WRITE));
+    }
     return givesWay;
   }
 
@@ -104,6 +124,11 @@ final class WritersGate {
   private boolean mayGiveUp() {
     Patience patience = strand.stall.patience;
     return patience != null && patience.hasLimit();
+  }
+
+  /** Returns the lock that a writer holds from when it has given way until it is served. */
+  private Handle nextTurn() {
+    return node.handle(Ids.waits(rightOfWay().id()));
   }
 
   /** It lies in the lock's partition, so it needs no other stripe. */

@@ -35,6 +35,7 @@ class WritesUnderReadLocksIT {
   static final class Till {
     final ReadWriteLock gate;
     int paid;
+    int counts;
 
     Till() {
       this(false);
@@ -51,6 +52,21 @@ class WritesUnderReadLocksIT {
       } finally {
         gate.readLock().unlock();
       }
+    }
+
+    int countAndNote() {
+      gate.writeLock().lock();
+      try {
+        counts++;
+        return paid;
+      } finally {
+        gate.writeLock().unlock();
+      }
+    }
+
+    void payAndCount() {
+      pay();
+      count();
     }
 
     int count() {
@@ -148,6 +164,97 @@ class WritesUnderReadLocksIT {
           assertThat(heap.root("first", Till::new).paid + heap.root("second", Till::new).paid)
               .isOne();
         });
+  }
+
+  /** The clerks' sections are hot, and may be shipped. */
+  @Test
+  void noBodyIsRefusedAmongBusyWriters() {
+    var all =
+        IntStream.range(0, 8)
+            .mapToObj(
+                i ->
+                    (i % 2 == 0 ? one : other)
+                        .start(
+                            i < 2
+                                ? WritesUnderReadLocksIT::buy
+                                : WritesUnderReadLocksIT::keepCounting))
+            .toList();
+    all.forEach(Pending::get);
+  }
+
+  private static void buy(Heap heap) {
+    Till till = heap.root("busy", Till::new);
+    for (int round = 0; round < 20; round++) {
+      int enough = till.counts + 30;
+      Await.within(Duration.ofMinutes(1), () -> till.counts >= enough);
+      heap.atomically(List.of(till), till::payAndCount);
+    }
+  }
+
+  private static void keepCounting(Heap heap) {
+    Till till = heap.root("busy", Till::new);
+    int seen = 0;
+    while (seen < 40) {
+      seen = till.countAndNote();
+    }
+  }
+
+  @Test
+  void aBodyWhoseTryHasFailedStillPassesAFairLocksWriter() {
+    one.run(
+        heap -> {
+          Till till = heap.root("retry", () -> new Till(true));
+          Runnable body =
+              () -> {
+                till.pay();
+                assertThat(till.gate.writeLock().tryLock()).isFalse();
+                PAID.release();
+                MAY_END.acquireUninterruptibly();
+                till.count();
+              };
+          var buyer = new FutureTask<>(() -> heap.atomically(List.of(till), body), true);
+          var clerk = new FutureTask<>(till::count);
+          till.gate.readLock().lock();
+          new Thread(buyer).start();
+          PAID.acquire();
+          till.gate.readLock().unlock();
+          new Thread(clerk).start();
+          awaitQueuedClerk();
+          MAY_END.release();
+
+          assertThat(clerk.get()).isOne();
+          buyer.get();
+        });
+  }
+
+  @Test
+  void aWriterGivesWayToFewBodies() {
+    one.run(heap -> heap.root("starved", Till::new).count());
+    var buyers =
+        IntStream.range(0, 2)
+            .mapToObj(i -> one.start(WritesUnderReadLocksIT::buyUntilCounted))
+            .toList();
+    other.run(
+        heap -> {
+          Till till = heap.root("starved", Till::new);
+          int[] passed = new int[9];
+          for (int round = 0; round < passed.length; round++) {
+            int enough = till.paid + 5;
+            Await.within(Duration.ofMinutes(1), () -> till.paid >= enough);
+            int before = till.paid;
+            passed[round] = till.countAndNote() - before;
+          }
+          Arrays.sort(passed);
+          assertThat(passed[4]).as("the median of %s", Arrays.toString(passed)).isLessThan(20);
+        });
+    buyers.forEach(Pending::get);
+  }
+
+  private static void buyUntilCounted(Heap heap) {
+    Till till = heap.root("starved", Till::new);
+    while (till.counts < 9) {
+      heap.atomically(List.of(till), till::payAndCount);
+    }
   }
 
   /** Pays into one till under the read lock of another, or the same. Returns false if refused. */
