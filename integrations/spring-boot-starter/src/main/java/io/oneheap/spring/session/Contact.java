@@ -74,8 +74,7 @@ final class Contact {
     Look last = look;
     Loan loan = watcher.loan();
     return last != null
-        && last.watch.hasChangedBeside(
-            object -> last.named.contains(object) || watcher.store.hooks().isShared(object))
+        && last.watch.hasChangedBeside(watcher.store.hooks()::isShared)
         && (loan == null || loan.differs());
   }
 
