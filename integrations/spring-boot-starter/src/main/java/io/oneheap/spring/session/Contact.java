@@ -74,7 +74,8 @@ final class Contact {
     Look last = look;
     Loan loan = watcher.loan();
     return last != null
-        && last.watch.hasChangedBeside(watcher.store.hooks()::isShared)
+        && last.watch.hasChangedBeside(
+            object -> last.named.contains(object) || watcher.store.hooks().isShared(object))
         && (loan == null || loan.differs());
   }
 

@@ -121,7 +121,7 @@ final class CopyWatcher implements Watcher {
     }
     store.lateChanges().expect(store, session, left);
     Lock lock = store.locks().of(session);
-    if (SessionLocks.isTakenWithin(store.locks().limit(), lock)) {
+    if (SessionLocks.isTakenWithin(BlockCopies.PATIENCE, lock)) {
       try {
         if (hasNewerVersion()) {
           return true;
@@ -129,8 +129,6 @@ final class CopyWatcher implements Watcher {
       } finally {
         lock.unlock();
       }
-    } else {
-      throw new SessionBusyException("A request holds the session. Use withLock for this change.");
     }
     recallsAtFetch =
         recalls; // Also after a wait in vain, since the holder may wait for this thread.
