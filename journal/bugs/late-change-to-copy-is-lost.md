@@ -71,3 +71,6 @@ Now the first write since the lock has left takes that lock, for up to 2 s, and 
 - **Tests:** `CopiesIT.oneAfterTheSessionHasMovedIsThereForTheNextRequest`. The two tests of the refusal again write straight after the other node's request.
 - **Left:** a rival request that holds the session for over 2 s, a recall between a hook and its write, a write by another request's own thread, an object that the program made, and a crash.
   Refusing every write outside a request would end "get, change, `setAttribute`", which the manual teaches. `oneThatRacesWithAnotherNodesRequestIsSavedOrRefused` is expected to fail.
+
+Commit 55db88d6 tried waiting for the whole lock timeout, and then throwing. It failed a right program, `aRequestOnAnotherNodeMayWaitForOne`, after a stall of 30 s, and was removed.
+The expected failure did not pass in that one run either. Its page does not catch that exception.

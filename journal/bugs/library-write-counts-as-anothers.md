@@ -6,3 +6,5 @@
 - **Fix:** each call on a buffer or a `Formatter` hands its array or text over again, so a change from then on is the block's.
 - **Test:** `HandedCopiesIT.soIsTheJdksChangeToAnObjectThatAnotherThreadHasJustWritten`.
 - **Left:** another thread writes the object during the library's call, or between two calls on a library's own wrapper. `soIsOneByACallDuringWhichAnotherThreadWritesTheObject` is expected to fail.
+- **Tried, and removed:** commit 55db88d6 counted every change after a hand-over as the block's. That test then passed. But of the class's other 35, one right program was refused:
+  `aBlockThatOnlyLetsTheJdkReadACopyHoldsUpNoSave`. Telling the two apart takes a hook at the end of each library call, which is left to try.
