@@ -136,6 +136,7 @@ class SkipListCallsIT {
           set.removeAll(List.of(0, 1, 2, 9));
           assertThat(heap.statistics().batches() - before).isEqualTo(2);
           assertThat(set).containsExactly(3, 4);
+          assertThat(heap.<Boolean>snapshot(() -> set.addAll(List.of(3)))).isFalse();
         });
   }
 

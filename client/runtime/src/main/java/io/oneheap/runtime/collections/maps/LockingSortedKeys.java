@@ -72,7 +72,10 @@ public final class LockingSortedKeys<E> extends SkipListView.Distinct<E>
 
   @Override
   public boolean addAll(Collection<? extends E> elements) {
-    return addable ? map.putPairs(SharedSet.pairs(elements)) : super.addAll(elements);
+    if (!addable) {
+      return super.addAll(elements);
+    }
+    return (Places.areNoted() || !containsAll(elements)) && map.putPairs(SharedSet.pairs(elements));
   }
 
   @Override
