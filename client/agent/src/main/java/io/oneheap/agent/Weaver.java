@@ -175,7 +175,7 @@ final class Weaver {
 
   private static boolean weaveSignals(ClassNode node, MethodNode method, Hierarchy hierarchy) {
     int size = method.instructions.size();
-    SignalWeaver.weave(node, method, hierarchy);
+    SignalWeaver.weave(method, hierarchy);
     SynchronizingWeaver.weave(node, method, hierarchy);
     return method.instructions.size() != size;
   }

@@ -108,7 +108,7 @@ public final class ClassWeaver {
       NumberWeaver.weave(method);
       SwapWeaver.weave(method);
       PauseWeaver.weaveApplication(method, hierarchy);
-      SignalWeaver.weave(node, method, hierarchy);
+      SignalWeaver.weave(method, hierarchy);
       SynchronizingWeaver.weave(node, method, hierarchy);
       weaveCode(node, method);
       if (outline.reach() != Reach.INSTANCES && method.name.equals("<clinit>")) {

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -61,32 +60,15 @@ public final class SignalWeaver {
 
   private static final Set<String> NOTIFYING = Set.of("notify", "notifyAll");
 
-  private static final Map<String, String> RUNS =
-      Map.of("java/lang/Runnable", "run", CONCURRENT + "Callable", "call");
-
   private SignalWeaver() {}
 
-  public static void weave(ClassNode node, MethodNode method, Hierarchy hierarchy) {
+  public static void weave(MethodNode method, Hierarchy hierarchy) {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction instanceof MethodInsnNode call
           && (call.getOpcode() == INVOKEVIRTUAL || call.getOpcode() == INVOKEINTERFACE)) {
         weave(method, call, hierarchy);
-        if (call.name.equals(RUNS.get(call.owner)) && usesQueue(node)) {
-          Type task = Type.getObjectType(call.owner);
-          method.instructions.insertBefore(call, Code.hook(TaskHooks.class, "toRun", task, task));
-        }
       }
     }
-  }
-
-  /** The hook on a run would only cost other classes the variable's name in a null's exception. */
-  private static boolean usesQueue(ClassNode node) {
-    return node.methods.stream()
-        .flatMap(method -> Stream.of(method.instructions.toArray()))
-        .anyMatch(
-            each ->
-                each instanceof MethodInsnNode call
-                    && (call.owner.endsWith("Queue") || call.owner.endsWith("Deque")));
   }
 
   private static void weave(MethodNode method, MethodInsnNode call, Hierarchy hierarchy) {

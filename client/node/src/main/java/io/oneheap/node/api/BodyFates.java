@@ -4,7 +4,6 @@ import io.oneheap.node.section.Parents;
 import io.oneheap.node.section.Parents.Link;
 import io.oneheap.node.section.TaskTable;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import java.util.concurrent.Executor;
@@ -41,12 +40,8 @@ final class BodyFates {
     }
   }
 
-  /**
-   * The links for one run of a task, which may be due to run more than once.
-   *
-   * @param isOnlyQueued whether no executor, future or thread has it
-   */
-  private record DueRun(List<Link> bodies, boolean isOnlyQueued, @Nullable DueRun other) {}
+  /** The links for one run of a task, which may be due to run more than once. */
+  private record DueRun(List<Link> bodies, @Nullable DueRun other) {}
 
   private final TaskTable<DueRun> ofRuns = new TaskTable<>();
 
@@ -67,9 +62,6 @@ final class BodyFates {
 
   /** One run may come here several times: as it is made, as it is submitted and as it is queued. */
   void handedOver(Object taker, Object task, List<Link> links) {
-    if (isOnlyQueued(task) && taker instanceof Queue) {
-      ofRuns.remove(task); // Nothing shows whether the earlier run was taken back out.
-    }
     List<Link> bodies = ofBodies(links);
     if (bodies.isEmpty()) {
       return;
@@ -80,16 +72,11 @@ final class BodyFates {
     boolean isAnotherRun = taker instanceof Executor && !(task instanceof Future);
     ofRuns.merge(
         task,
-        new DueRun(bodies, taker instanceof Queue, null),
+        new DueRun(bodies, null),
         (earlier, later) ->
             isAnotherRun
-                ? new DueRun(bodies, false, earlier)
-                : new DueRun(Parents.union(earlier.bodies, bodies), false, earlier.other));
-  }
-
-  boolean isOnlyQueued(Object task) {
-    DueRun run = ofRuns.get(task);
-    return run != null && run.isOnlyQueued;
+                ? new DueRun(bodies, earlier)
+                : new DueRun(Parents.union(earlier.bodies, bodies), earlier.other));
   }
 
   /**

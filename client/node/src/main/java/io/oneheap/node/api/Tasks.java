@@ -237,23 +237,6 @@ public final class Tasks {
     }
   }
 
-  /** Tells whether an atomic body has left a run of this task for a hand-written worker. */
-  public boolean isQueuedByBody(Object task) {
-    return fates.isOnlyQueued(task) && current.get().shipped == null;
-  }
-
-  /** Has that run share the body's fate. Returns what to run when it ends. */
-  public Runnable beginQueued(Object task) {
-    // While the body goes on, taking the task has done that.
-    List<Link> failed =
-        fates.takeForRun(task).stream().filter(link -> !link.isOpen() && link.matters()).toList();
-    if (failed.isEmpty()) {
-      return () -> {};
-    }
-    StackRoom.forLock();
-    return begin(current.get(), failed, null);
-  }
-
   /** Gives a thread's new strand what the thread inherited when it was started. */
   Strand forStartedThread(Strand strand) {
     strand.holds.endWithThread = true;

@@ -5,7 +5,6 @@ import io.oneheap.node.object.NodeThread;
 import io.oneheap.runtime.sharing.PendingElements;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadLocks;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
@@ -243,37 +242,6 @@ public final class TaskHooks {
     Tasks tasks = joined;
     Runnable end = tasks == null ? null : tasks.begin(task);
     return RequestContext.begin(task, end == null ? TaskHooks::nothing : end);
-  }
-
-  /** Returns what a hand-written worker runs in place of a task: as a rule, that task. */
-  public static @Nullable Runnable toRun(@Nullable Runnable task) {
-    Tasks tasks = joined;
-    if (tasks == null || task == null || !tasks.isQueuedByBody(task)) {
-      return task;
-    }
-    return () -> {
-      Runnable end = tasks.beginQueued(task);
-      try {
-        task.run();
-      } finally {
-        end.run();
-      }
-    };
-  }
-
-  public static @Nullable Callable<?> toRun(@Nullable Callable<?> task) {
-    Tasks tasks = joined;
-    if (tasks == null || task == null || !tasks.isQueuedByBody(task)) {
-      return task;
-    }
-    return () -> {
-      Runnable end = tasks.beginQueued(task);
-      try {
-        return task.call();
-      } finally {
-        end.run();
-      }
-    };
   }
 
   private static void nothing() {}

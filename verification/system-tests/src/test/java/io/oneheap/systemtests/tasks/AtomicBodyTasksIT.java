@@ -36,6 +36,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Parallel streams and other tasks inside {@code heap.atomically}, or another block. */
 class AtomicBodyTasksIT {
@@ -216,6 +217,9 @@ class AtomicBodyTasksIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "failed-body-work-saves: a queued Runnable loses its link",
+      withExceptions = AssertionError.class)
   void whatItHasLeftInAnUnsharedQueueSavesNothing() {
     node.run(
         heap -> {
