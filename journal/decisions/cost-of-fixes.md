@@ -40,3 +40,16 @@ Every run that ended passed its audit. Caches, tasks, the agent's start, and com
 | `web` | 20,379; 24,151; 22,267 | 21,645; 19,556; 21,840 |
 
 The medians are within 9%. The one slow run of `hot` is unexplained. 74d8b656 still had the check of 3f549f89. Caches and JSON renderings were not timed by themselves.
+
+## Paused moments, guarded fields, slow requests and the walk of renderings
+
+The same command, with the two commits run in turn.
+
+| Workload | a344584b | 4fc822ab |
+|---|---|---|
+| `booking` | 54,939; 65,931; 62,042 | 55,692; 58,807; 58,212 |
+| `hot` | 34,450; 38,833; 20,464 | 32,272; 34,202; 34,634 |
+| `web` | 20,340; 20,750; 21,229 | 20,785; 21,752; 19,601 |
+
+The median of `booking` is 6% lower, and its nodes spent 5% more time on a request. The ranges overlap. The others are level.
+A miss of a Spring cache takes two more lock round trips, which no workload times. Nor were read-write locks or walks timed.

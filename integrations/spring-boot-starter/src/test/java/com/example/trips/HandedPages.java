@@ -213,7 +213,7 @@ class HandedPages {
 
   /** The request changes the trip, and then three workers do, each under a lock of its own. */
   @GetMapping("/handed/crowd")
-  void crowd(HttpSession session, String gate) {
+  void crowd(HttpSession session, String gate, int workMillis) throws InterruptedException {
     Trip trip = Trip.of(session);
     trip.seats.append("r");
     for (int i = 0; i < 3; i++) {
@@ -226,6 +226,7 @@ class HandedPages {
             }
           });
     }
+    Thread.sleep(workMillis);
   }
 
   /** The worker's block changes a part that the request has added, and has yet to save. */

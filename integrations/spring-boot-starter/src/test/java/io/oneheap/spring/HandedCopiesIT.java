@@ -164,9 +164,10 @@ class HandedCopiesIT extends OnTripSite {
     assertThat(a.get("/handed/saved?id=" + id)).isEqualTo("10 0[2, 1][a, b]{k=v}0 0");
   }
 
-  @Test
-  void aRequestAndBlocksUnderSeveralLocksTakeTurns() {
-    user.get(a, "/handed/crowd?gate=" + gate);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700})
+  void aRequestAndBlocksUnderSeveralLocksTakeTurns(int workMillis) {
+    user.get(a, "/handed/crowd?gate=" + gate + "&workMillis=" + workMillis);
     await(() -> a.events("saved " + gate) + a.events("refused " + gate) == 3);
     assertThat(a.events("saved " + gate)).isEqualTo(3);
     assertThat(a.get("/saved?id=" + id)).isEqualTo("10 rwww");

@@ -176,7 +176,7 @@ final class BlockCopies {
     Claim claim = unsaved.get(0);
     CopyWatcher copy = claim.watcher;
     Lock lock = copy.store.locks().of(copy.session);
-    if (!SessionLocks.isSoonTaken(lock)) {
+    if (!SessionLocks.isTakenWithin(PATIENCE, lock)) {
       throw refusal("a request holds the session");
     }
     try {
