@@ -82,3 +82,5 @@ It also missed a field that was read by reflection.
 **Still open** for an increment straight after a test through a getter or in a helper, and for a write that rests on another collection, array or atomic. Those have no name under which to mark them as guarded or to list them, so a check would refuse every service that reads a changing table of settings.
 
 **Tests.** `PremisesIT`. Its last two are expected to fail.
+
+An independent, model-run test of that check found three more misses, which [conflicts.md](../../docs/reference/conflicts.md) lists: a test of two fields that have both changed, an increment by a call's result, and a log line that reads the field again. It refused 29 other pairs of a read and a write. It also found [unused-read-breaks-transfer](unused-read-breaks-transfer.md).

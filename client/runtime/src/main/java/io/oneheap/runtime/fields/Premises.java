@@ -55,8 +55,8 @@ public final class Premises {
   private final Map<Place, Read> sinceLastWrite = new LinkedHashMap<>();
   private final Map<Place, Read> reliedOn = new LinkedHashMap<>();
 
-  /** The innermost shared lock at the thread's last write to each field. */
-  private final Map<Place, WeakReference<Hold>> written = new LinkedHashMap<>();
+  /** The innermost shared lock at the thread's last write to each object, by id. */
+  private final Map<Long, WeakReference<Hold>> written = new LinkedHashMap<>();
 
   /** The stripes and the fields that were asked about under one hold, whose writes are a batch. */
   private final Set<Object> asked = new HashSet<>();
@@ -110,8 +110,8 @@ public final class Premises {
     }
     Seen seen = strand.reads.early.values.getOwn(object.id(), layout.slot(number));
     Place place = new Place(object.id(), number);
-    // To read back its own write, as for a ticket's number, is right beside any other node's.
-    if (seen != null && !isStillHeld(strand, own.written.get(place))) {
+    // The outcome of its own change, such as a ticket's number, is right beside any other node's.
+    if (seen != null && !isStillHeld(strand, own.written.get(object.id()))) {
       strand.reads.early.values.beforeWrite = Premises::beforeWrite;
       Read relied = own.reliedOn.remove(place);
       Read last = own.sinceLastWrite.getOrDefault(place, relied);
@@ -149,7 +149,7 @@ public final class Premises {
     return hold != null && strand.holds.all().contains(hold);
   }
 
-  private static <T> void add(Map<Place, T> latest, Place place, T entry) {
+  private static <K, T> void add(Map<K, T> latest, K place, T entry) {
     latest.remove(place);
     latest.put(place, entry);
     if (latest.size() > MAX) {
@@ -169,7 +169,7 @@ public final class Premises {
     }
     GuardedFields.mark(object, layout.label(number));
     Place place = new Place(object.id(), number);
-    add(own.written, place, innermost(strand));
+    add(own.written, object.id(), innermost(strand));
     own.reliedOn.remove(place);
     Read last = own.sinceLastWrite.remove(place); // The node judges the write by the last read.
     Earlier test = last == null ? null : last.earlier;

@@ -112,7 +112,8 @@ final class BlockCopies {
   }
 
   private Claim claim(CopyWatcher copy) {
-    copy.store.locks().letDispatchEnd(copy.session); // So that it can save its own changes.
+    // So that it can save its own changes.
+    copy.store.locks().letDispatchEnd(copy.session, PATIENCE);
     while (true) {
       if (!holdsWithin(PATIENCE, () -> copy.origin.claim.get() == null)) {
         throw new UnshareableException(

@@ -135,6 +135,38 @@ class PremisesIT extends RivalSales {
   }
 
   @Test
+  void norTheRestOfAnObjectThatItHasChanged() {
+    assertThat(hitAndThenQueue(true)).isEqualTo(SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unused-read-breaks-transfer: nothing shows that a result is dropped",
+      withExceptions = AssertionError.class)
+  void norAReadWhoseResultIsDropped() {
+    assertThat(hitAndThenQueue(false)).isEqualTo(SAVED);
+  }
+
+  private static Object hitAndThenQueue(boolean counts) {
+    Sale sale =
+        (show, between) -> {
+          hit(show, counts);
+          between.run();
+          show.queue.add(1);
+        };
+    return stage(other, sale, inService(show -> show.setSold(2)));
+  }
+
+  private static double hit(Show show, boolean counts) {
+    synchronized (show) {
+      if (counts) {
+        show.held++;
+      }
+      return show.sold / 100.0;
+    }
+  }
+
+  @Test
   void norADoubleCheckAroundAnotherWrite() {
     Sale sale =
         (show, between) -> {
