@@ -1,3 +1,3 @@
 # getter-in-loop-costs-round-trip
 
-An independent, model-run test of 3f549f89 found this. It is fixed: [singleton-monitor-two-nodes](singleton-monitor-two-nodes.md) has the program, its counts and the fix. The test is `PremisesIT.aBatchAsksItsStripeOnce`.
+An independent, model-run test of 3f549f89 found this. That change is removed: [singleton-monitor-two-nodes](singleton-monitor-two-nodes.md) has the program and its counts. No test was added.

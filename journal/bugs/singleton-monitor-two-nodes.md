@@ -69,7 +69,7 @@ That refused an oversell that rested on another field, though not `if (sold < 9)
 
 It also missed a field that was read by reflection.
 
-## The third attempt, mended and kept
+## The third attempt, mended (44777fa8 and b3bdb4bf, removed)
 
 - A read of the thread's own write is no premise, while the shared lock of that write is held.
 - A new read replaces the earlier one. The read in `sold++` must not, and at run time it looks like a double check's. So when the two reads differ, the node looks at the writing method's code (`Increments`). That also refuses `if (sold < 9) sold++`, if the first read is known to be a test. To refuse after any read failed `UnseenChangeIT.dataMayPassToAThreadThatKeepsAnUnsharedLock`. Marking such reads in the weaver would have cost every `i++` on a field.
@@ -84,3 +84,6 @@ It also missed a field that was read by reflection.
 **Tests.** `PremisesIT`. Its last two are expected to fail.
 
 An independent, model-run test of that check found three more misses, which [conflicts.md](../../docs/reference/conflicts.md) lists: a test of two fields that have both changed, an increment by a call's result, and a log line that reads the field again. It refused 29 other pairs of a read and a write. It also found [unused-read-breaks-transfer](unused-read-breaks-transfer.md).
+
+**Why it was removed.** The same test found [start-up-log-fails-spring-node](start-up-log-fails-spring-node.md): an ordinary application could not start under traffic, three times of three. That is no rare refusal. Each of the two tests of this check has found right programs that it fails, since nothing shows whether a write rests on a read.
+Left to try: count only the application's own unshared locks, and only reads that reach a branch in the method that took the lock.

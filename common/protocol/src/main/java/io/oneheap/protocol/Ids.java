@@ -42,9 +42,6 @@ public final class Ids {
   /** Owns the marks of the classes whose keys two versions of a program place differently. */
   public static final long DISPUTED_KEYS = of(6, 0);
 
-  /** Owns the marks of the fields that have been written under an unshared lock. */
-  public static final long GUARDED_FIELDS = of(9, 0);
-
   private Ids() {}
 
   /** Returns the id of an ordinary object. Serial numbers start at 1. */

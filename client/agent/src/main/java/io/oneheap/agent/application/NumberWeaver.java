@@ -4,12 +4,9 @@ import static io.oneheap.runtime.sharing.UsedNumbers.ABOVE;
 import static io.oneheap.runtime.sharing.UsedNumbers.BELOW;
 import static io.oneheap.runtime.sharing.UsedNumbers.EQUAL;
 import static org.objectweb.asm.Opcodes.AASTORE;
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
-import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.DREM;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
-import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.I2L;
 import static org.objectweb.asm.Opcodes.I2S;
 import static org.objectweb.asm.Opcodes.IADD;
@@ -21,14 +18,12 @@ import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.LCMP;
 import static org.objectweb.asm.Opcodes.LCONST_0;
-import static org.objectweb.asm.Opcodes.MONITORENTER;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Flow;
 import io.oneheap.agent.classfile.Uses;
 import io.oneheap.agent.classfile.Uses.Use;
-import io.oneheap.runtime.fields.TestedFields;
 import io.oneheap.runtime.sharing.UsedNumbers;
 import io.oneheap.runtime.types.Loggers;
 import java.util.ArrayList;
@@ -37,21 +32,16 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Tells {@link UsedNumbers} of a collection's size or an atomic's number that a method only logs or
  * compares. That only spares needless refusals: any use that it cannot follow is checked in full.
- *
- * <p>So it does for {@link TestedFields}. Fields are compared everywhere, so that is only for
- * another object's, in a method that takes a lock.
  */
 final class NumberWeaver {
   private static final Set<String> GETS =
@@ -59,7 +49,6 @@ final class NumberWeaver {
           "java/util/concurrent/atomic/AtomicInteger.get",
           "java/util/concurrent/atomic/AtomicLong.get",
           "java/util/concurrent/atomic/LongAdder.sum");
-  private static final Set<String> NUMBERS = Set.of("I", "J");
   private static final Set<String> VIEWS = Set.of("keySet", "values", "entrySet");
 
   /** What a view may be made for, with no walk that the program sees. */
@@ -80,7 +69,7 @@ final class NumberWeaver {
   /** A comparison, and the sides of its other operand on which the number makes it hold. */
   private record Test(AbstractInsnNode at, boolean isLeft, int holds) {}
 
-  private record Site(AbstractInsnNode read, Class<?> hooks, String hook, List<Test> tests) {}
+  private record Site(MethodInsnNode call, String hook, List<Test> tests) {}
 
   private final Flow flow;
   private final Uses uses;
@@ -94,40 +83,16 @@ final class NumberWeaver {
   static void weave(MethodNode method) {
     List<Site> sites = new ArrayList<>();
     NumberWeaver finder = null;
-    boolean takesLock = takesLock(method);
     for (AbstractInsnNode step : method.instructions) {
-      if (step instanceof MethodInsnNode call
-          ? isGet(call) || isSize(call) || isView(call)
-          : takesLock && readsAnothersNumber(step, method)) {
+      if (step instanceof MethodInsnNode call && (isGet(call) || isSize(call) || isView(call))) {
         finder = finder == null ? new NumberWeaver(method) : finder;
-        Site site =
-            step instanceof MethodInsnNode call ? finder.siteOf(call) : finder.siteOfField(step);
+        Site site = finder.siteOf(call);
         if (site != null) {
           sites.add(site);
         }
       }
     }
     sites.forEach(site -> weave(method, site));
-  }
-
-  private static boolean takesLock(MethodNode method) {
-    for (AbstractInsnNode step : method.instructions) {
-      if (step.getOpcode() == MONITORENTER
-          || (step instanceof MethodInsnNode call && call.name.equals("unlock"))) {
-        return true;
-      }
-    }
-    return (method.access & ACC_SYNCHRONIZED) != 0;
-  }
-
-  private static boolean readsAnothersNumber(AbstractInsnNode step, MethodNode method) {
-    boolean isOfThis =
-        (method.access & ACC_STATIC) == 0
-            && step.getPrevious() instanceof VarInsnNode load
-            && load.var == 0;
-    return step.getOpcode() == GETFIELD
-        && !isOfThis
-        && NUMBERS.contains(((FieldInsnNode) step).desc);
   }
 
   private static boolean isGet(MethodInsnNode call) {
@@ -161,20 +126,7 @@ final class NumberWeaver {
         return null;
       }
     }
-    return new Site(call, UsedNumbers.class, isGet(call) ? "beforeGet" : "beforeSize", tests);
-  }
-
-  private @Nullable Site siteOfField(AbstractInsnNode read) {
-    List<Test> tests = new ArrayList<>();
-    for (Use use : uses.of(read)) {
-      Test test = testAt(use);
-      if (test != null) {
-        tests.add(test);
-      } else if (!isLogged(use, MOST_STEPS)) {
-        return null;
-      }
-    }
-    return new Site(read, TestedFields.class, "beforeField", tests);
+    return new Site(call, isGet(call) ? "beforeGet" : "beforeSize", tests);
   }
 
   private static boolean isRemovedFrom(Use use) {
@@ -227,20 +179,16 @@ final class NumberWeaver {
 
   private static void weave(MethodNode method, Site site) {
     Temporary token = Temporary.everywhereIn(method);
-    InsnList first =
-        Code.listOf(Code.hook(site.hooks, site.hook, Code.OBJECT, Code.OBJECT), token.store());
-    InsnList after;
-    if (site.read instanceof MethodInsnNode call) {
-      Code.withReceiver(method, call, first);
-      after = topAsLong(Type.getReturnType(call.desc));
-    } else {
-      first.insert(new InsnNode(DUP));
-      method.instructions.insertBefore(site.read, first);
-      after = topAsLong(Type.getType(((FieldInsnNode) site.read).desc));
-    }
+    Code.withReceiver(
+        method,
+        site.call,
+        Code.listOf(
+            Code.hook(UsedNumbers.class, site.hook, Code.OBJECT, Code.OBJECT), token.store()));
+    InsnList after = topAsLong(Type.getReturnType(site.call.desc));
     after.add(token.load());
-    after.add(Code.hook(site.hooks, "answered", Type.VOID_TYPE, Type.LONG_TYPE, Code.OBJECT));
-    method.instructions.insert(site.read, after);
+    after.add(
+        Code.hook(UsedNumbers.class, "answered", Type.VOID_TYPE, Type.LONG_TYPE, Code.OBJECT));
+    method.instructions.insert(site.call, after);
     for (Test test : site.tests) {
       int opcode = test.at.getOpcode();
       Type type =
@@ -250,7 +198,12 @@ final class NumberWeaver {
       before.add(token.load());
       before.add(
           Code.hook(
-              site.hooks, "compared", Type.VOID_TYPE, Type.LONG_TYPE, Type.INT_TYPE, Code.OBJECT));
+              UsedNumbers.class,
+              "compared",
+              Type.VOID_TYPE,
+              Type.LONG_TYPE,
+              Type.INT_TYPE,
+              Code.OBJECT));
       if (!test.isLeft) { // The bound lies beneath the number.
         Temporary number = Temporary.in(method, type);
         before.insert(number.store());

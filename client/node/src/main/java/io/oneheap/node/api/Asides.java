@@ -13,14 +13,12 @@ import java.util.function.Function;
  * shows that as if it were older than itself, and so goes on.
  */
 public final class Asides {
-  public final FreshReads freshReads;
   private final Node node;
   private final CoreRunner runner;
 
   Asides(Node node, CoreRunner runner) {
     this.node = node;
     this.runner = runner;
-    freshReads = new FreshReads(node, runner);
   }
 
   /**

@@ -61,16 +61,6 @@ public final class Patience {
     return part;
   }
 
-  /**
-   * Returns the patience of work that the call cannot leave out. No interrupt ends that, and an
-   * outage of the {@code needed} set of stripes makes it fail at the call's limit.
-   */
-  public Patience forNeededWork(Strand worker, long needed) {
-    Patience part = new Patience(worker, needed, startNanos, limitNanos, false);
-    part.needsAnswer = true;
-    return part;
-  }
-
   public void interrupt() {
     interrupted = interruptible;
   }

@@ -6,7 +6,6 @@ import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,9 +71,6 @@ public final class SeenValues {
 
   /** Likewise. */
   public @Nullable Pin pin;
-
-  /** Checks the other fields that a write may rest on, once there have been any. Likewise. */
-  public @Nullable Consumer<Strand> beforeWrite;
 
   public boolean isPinned(long id, long place) {
     return pin != null && pin.id == id && pin.place == place;

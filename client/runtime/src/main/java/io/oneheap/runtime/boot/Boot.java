@@ -9,10 +9,8 @@ import io.oneheap.runtime.atomics.AtomicCatalog;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.CollectionCatalog;
-import io.oneheap.runtime.collections.buckets.FieldMarks;
 import io.oneheap.runtime.coordination.CoordinationCatalog;
 import io.oneheap.runtime.fields.Comparisons;
-import io.oneheap.runtime.fields.GuardedFields;
 import io.oneheap.runtime.fields.LayoutCatalog;
 import io.oneheap.runtime.fields.StoredNull;
 import io.oneheap.runtime.jvm.Installation;
@@ -106,7 +104,6 @@ public final class Boot {
     ThreadIds.readWith(JdkInternals::idOf);
     DroppedFrames.prepare();
     node.names(new HeapNames());
-    GuardedFields.keepIn(new FieldMarks());
     Heap started = new ConnectedHeap(node);
     node.serveCalls(ExecutorThread::new, Serving::serve);
     TaskHooks.connect(node.tasks());

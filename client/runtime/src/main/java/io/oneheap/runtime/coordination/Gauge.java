@@ -77,7 +77,7 @@ final class Gauge implements Assembly {
       localChanges++;
       changed.signalAll();
     } else {
-      Shared.node().set(Shared.coordinator("a latch, semaphore or queue"), shared, 0, old + amount);
+      Shared.node().set(Shared.writer("a latch, semaphore or queue"), shared, 0, old + amount);
     }
     return old;
   }

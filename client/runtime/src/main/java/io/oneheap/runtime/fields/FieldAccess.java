@@ -83,7 +83,6 @@ public final class FieldAccess {
   public static void set(Handle handle, int number, @Nullable Object value) {
     Layout layout = layoutOf(handle);
     layout.requireUncached(number);
-    Premises.beforeWriteTo(handle, layout, number);
     if (layout.isVolatile(number)) {
       Guard.change(
           handle,
@@ -116,15 +115,9 @@ public final class FieldAccess {
 
   /** Returns the latest value of a volatile field, boxed. */
   public static @Nullable Object getVolatile(Handle handle, int number) {
-    return valueIn(handle, Guard.read(handle), number);
-  }
-
-  /** Returns a field's value in a version that the program has just read. */
-  static @Nullable Object valueIn(Handle handle, Slots version, int number) {
     Layout layout = layoutOf(handle);
-    Places.sawSlot(handle, version, layout.slot(number));
-    Premises.read(handle, layout, number);
-    return layout.value(handle, version, number);
+    return layout.value(
+        handle, Places.sawSlot(handle, Guard.read(handle), layout.slot(number)), number);
   }
 
   /**
@@ -220,9 +213,7 @@ public final class FieldAccess {
     if (inOutage != null && !Shared.node().lookUps.isServing(strand, handle)) {
       return inOutage.get(slot);
     }
-    Object value = Shared.node().readSlot(strand, handle, slot, inOutage);
-    Premises.read(handle, layout, number);
-    return value;
+    return Shared.node().readSlot(strand, handle, slot, inOutage);
   }
 
   public static boolean getBoolean(Handle handle, int number) {

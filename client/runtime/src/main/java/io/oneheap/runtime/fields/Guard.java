@@ -66,7 +66,6 @@ public final class Guard extends Hold {
   }
 
   public void setEncoded(int slot, @Nullable Object slotValue) {
-    Premises.beforeWrite(strand);
     node.set(strand, object, slot, slotValue);
     written(true);
   }

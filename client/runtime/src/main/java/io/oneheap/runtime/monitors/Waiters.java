@@ -73,7 +73,7 @@ public final class Waiters {
 
   /** Counts this thread in, and returns its generation. Needs the lock. */
   public Handle join() {
-    Strand strand = Shared.coordinator("a wait set");
+    Strand strand = Shared.writer("a wait set");
     Slots version = node.read(strand, bucket);
     int entry = find(version);
     if (entry != ABSENT) {
@@ -132,7 +132,7 @@ public final class Waiters {
     if (others == 0) {
       remove(entry);
     } else {
-      node.set(Shared.coordinator("a wait set"), bucket, entry + COUNT, others);
+      node.set(Shared.writer("a wait set"), bucket, entry + COUNT, others);
     }
     return false;
   }
@@ -147,7 +147,7 @@ public final class Waiters {
   }
 
   private void remove(int entry) {
-    node.splice(Shared.coordinator("a wait set"), bucket, entry, ENTRY_SLOTS, 0);
+    node.splice(Shared.writer("a wait set"), bucket, entry, ENTRY_SLOTS, 0);
   }
 
   private int find(Slots version, Handle generation) {

@@ -22,7 +22,6 @@ import io.oneheap.runtime.types.SessionValues;
 import io.oneheap.runtime.types.StableHash;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -192,16 +191,6 @@ public final class Shared {
    * @throws UnlockedWriteException unless this thread holds a shared write lock
    */
   public static Strand writer(String what) {
-    Strand strand = coordinator(what);
-    Consumer<Strand> check = strand.reads.early.values.beforeWrite;
-    if (check != null) {
-      check.accept(strand);
-    }
-    return strand;
-  }
-
-  /** Does {@link #writer} for a write that only coordinates threads, and so rests on no read. */
-  public static Strand coordinator(String what) {
     Strand strand = node().strand();
     if (strand.isInSnapshot()) {
       throw new UnlockedWriteException(

@@ -71,7 +71,7 @@ public final class ThreadReads {
   }
 
   /** Returns false if the thread is known to hold no unshared lock. */
-  public static boolean mayHoldUnsharedLock() {
+  static boolean mayHoldUnsharedLock() {
     NotedReads noted = current();
     return noted == null || noted.holdsUnsharedLock();
   }

@@ -30,30 +30,6 @@ public final class UsedNumbers {
     long value;
   }
 
-  /** The numbers from one to another, both included. */
-  public record Range(long least, long most) {
-    /** Returns those around a value for which a comparison has the same outcome. */
-    public static Range alike(long value, long bound, int comparison) {
-      int side = value < bound ? BELOW : value == bound ? EQUAL : ABOVE;
-      boolean holds = (comparison & side) != 0;
-      int alike = holds ? comparison : ~comparison;
-      if ((alike & EQUAL) == 0) {
-        alike = side; // Only the values that are next to this one count.
-      }
-      long least = (alike & BELOW) != 0 ? Long.MIN_VALUE : bound + ((alike & EQUAL) != 0 ? 0 : 1);
-      long most = (alike & ABOVE) != 0 ? Long.MAX_VALUE : bound - ((alike & EQUAL) != 0 ? 0 : 1);
-      return new Range(least, most);
-    }
-
-    public Range and(Range other) {
-      return new Range(Math.max(least, other.least), Math.min(most, other.most));
-    }
-
-    public boolean contains(long number) {
-      return number >= least && number <= most;
-    }
-  }
-
   private UsedNumbers() {}
 
   /** Precedes a question about a whole collection. Returns null if its answer is not noted. */
@@ -100,11 +76,17 @@ public final class UsedNumbers {
   /** Precedes a comparison. */
   public static void compared(long bound, int comparison, @Nullable Object token) {
     if (token instanceof Answer answer && answer.read != null && Places.areNoted()) {
-      Range alike = Range.alike(answer.value, bound, comparison);
+      int side = answer.value < bound ? BELOW : answer.value == bound ? EQUAL : ABOVE;
+      boolean holds = (comparison & side) != 0;
+      int alike = holds ? comparison : ~comparison;
+      if ((alike & EQUAL) == 0) {
+        alike = side; // Only the values that are next to this one count.
+      }
+      long least = (alike & BELOW) != 0 ? Long.MIN_VALUE : bound + ((alike & EQUAL) != 0 ? 0 : 1);
+      long most = (alike & ABOVE) != 0 ? Long.MAX_VALUE : bound - ((alike & EQUAL) != 0 ? 0 : 1);
       Count count = answer.count;
       if (count != null) {
-        Seen needed =
-            answer.read.between(lengthAt(count, alike.least), lengthAt(count, alike.most));
+        Seen needed = answer.read.between(lengthAt(count, least), lengthAt(count, most));
         require(count.id(), lengthAt(count, answer.value), needed);
       }
     }

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service reads thread-safe state under its own monitor, and a rival acts before its write. */
 class LocalLockIT extends RivalSales {
@@ -468,6 +469,33 @@ class LocalLockIT extends RivalSales {
           show.concurrent.compute("a", (key, ignored) -> seen + 1);
         };
     assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).contains(REFUSED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "singleton-monitor-two-nodes: only written objects are checked",
+      withExceptions = AssertionError.class)
+  void aWriteThatRestsOnOtherDataIsRefusedIfItOutlastsTheKeptGrant() {
+    Sale sale =
+        (show, between) -> {
+          if (show.getSold() < 1) {
+            between.run();
+            show.queue.add(1);
+          }
+        };
+    assertThat(stage(other, sale, show -> show.setSold(1))).contains(REFUSED);
+  }
+
+  @Test
+  void aWriteThatRestsOnASettingIsNotRefusedAsThatChanges() {
+    Sale sale =
+        (show, between) -> {
+          if (show.visits < 1) { // Sales are open.
+            between.run();
+            show.queue.add(1);
+          }
+        };
+    assertThat(stage(other, sale, show -> show.visits = 5)).isEqualTo(SAVED);
   }
 
   @Test

@@ -57,8 +57,6 @@ abstract class RivalSales {
     int sold;
     int held;
     volatile int visits;
-    volatile boolean isClosed;
-    volatile int gauge;
     final Object session = new Object();
     final Seat seat = new Seat();
     final int[] rows = new int[2];

@@ -123,16 +123,6 @@ public final class LocalLockCheck {
     return () -> seen == null ? presumed(what) : missed(what);
   }
 
-  /** Refuses a write because of another field than the one that it writes. */
-  public static HeapException outdated(String write, String field) {
-    return refusal(
-        ("%s may rest on %s, which has a change that this thread never saw: another node made it"
-                + " after this thread's read under an unshared lock. If an old value does no harm,"
-                + " as with a gauge, add the line Class#field = unguarded to"
-                + " META-INF/oneheap-fields.properties.")
-            .formatted(write, field));
-  }
-
   public static HeapException missed(String what) {
     return refusal(
         "It would overwrite a change to %s that this thread never saw: another node made it after this thread's read under an unshared lock."

@@ -11,7 +11,6 @@ import io.oneheap.node.object.KeptVersion;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.ChangeClock;
 import io.oneheap.node.section.EarlyReads;
-import io.oneheap.node.section.SeenValues.Seen;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
@@ -305,19 +304,6 @@ public final class RecentChanges {
             ? entry.changedElsewhereAt
             : last != null && last.batch() == null ? last.time() : 0;
     return time > after || gaps(handle, slot).stream().anyMatch(gap -> gap.time() > after);
-  }
-
-  /** Tells whether another node may have changed a slot since a thread saw it. */
-  public boolean mayBeChangedElsewhere(Handle handle, int slot, Seen seen) {
-    return isChangedElsewhere(handle, slot, seen.time())
-        || awaitsCopy(handle)
-        || (seen.mayBeOld() && !isChangedHere(handle, slot));
-  }
-
-  /** Returns whether an object's copy was given up, and only the next will show what changed. */
-  private boolean awaitsCopy(Handle handle) {
-    ObjectChanges entry = entry(handle.id());
-    return entry != null && entry.expected != null;
   }
 
   /** Returns whether this node has made the last dated change to a slot, or to any. */

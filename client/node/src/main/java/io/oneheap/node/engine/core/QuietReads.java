@@ -6,11 +6,8 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.SectionChecks;
-import io.oneheap.node.section.SeenValues;
-import io.oneheap.node.section.SeenValues.Seen;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,31 +38,6 @@ public final class QuietReads {
   public boolean hasSounded(Strand strand, Handle lock) {
     boolean done = checks.mayGoOn(strand, lock) && node.moments.sound(strand, lock);
     return checks.finish(strand, done);
-  }
-
-  /** Does {@link #hasSounded}, and asks no other stripe. */
-  public boolean hasSoundedOnly(Strand strand, Handle object) {
-    boolean done = checks.mayGoOn(strand, object) && node.moments.soundOnly(strand, object);
-    return checks.finish(strand, done);
-  }
-
-  /** Returns false if {@link #isOutdated} is sure to. It needs no copy. */
-  public boolean mayBeOutdated(Handle object, int slot, Seen seen) {
-    return node.recent.mayBeChangedElsewhere(object, slot, seen);
-  }
-
-  /** Returns whether another node has changed a slot since it was seen, or null to wait. */
-  public @Nullable Boolean isOutdated(
-      Strand strand, Handle object, int slot, Seen seen, LongPredicate isAlike) {
-    Slots saved = checks.mayRead(strand, object) ? node.moments.read(strand, object) : null;
-    checks.finish(strand, saved != null);
-    if (saved == null) {
-      return null;
-    }
-    return saved != Slots.COLLECTED
-        && !seen.admits(SeenValues.digest(saved, slot))
-        && !(saved.boxed(slot) instanceof Number number && isAlike.test(number.longValue()))
-        && mayBeOutdated(object, slot, seen);
   }
 
   /**

@@ -55,11 +55,6 @@ final class LatestStampQueries {
    * ReadView#sounding}.
    */
   boolean sound(Strand strand, long needed) {
-    return sound(strand, needed, memberships.leasedOrFailingOver());
-  }
-
-  /** Asks only the {@code needed} stripes and the {@code others}. */
-  boolean sound(Strand strand, long needed, long others) {
     ReadView view = strand.readView();
     Moment question = view.sounding;
     if (question == null || question.isVoid || (needed & ~question.needed) != 0) {
@@ -67,7 +62,7 @@ final class LatestStampQueries {
       question.needed = needed;
       question.askedAt = memberships.nowMicros();
       question.answeredAt = new StripeTime.Reading[memberships.count()];
-      question.unheard = others | needed;
+      question.unheard = memberships.leasedOrFailingOver() | needed;
       view.sounding = question;
       unanswered.put(question.number, question);
       for (Membership member : memberships.all()) {

@@ -77,11 +77,6 @@ public final class Moments {
     return latestStampQueries.sound(strand, memberships.of(lock.id()).bit());
   }
 
-  /** Does {@link #sound}, and asks no other stripe. */
-  public boolean soundOnly(Strand strand, Handle object) {
-    return latestStampQueries.sound(strand, memberships.of(object.id()).bit(), 0);
-  }
-
   /** Returns whether the strand's snapshot is open, after asking for its stamp if need be. */
   public boolean openSnapshot(Strand strand) {
     ReadView view = strand.readView();

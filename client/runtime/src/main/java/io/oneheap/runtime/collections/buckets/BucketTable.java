@@ -16,7 +16,6 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.collections.contents.ReadAhead;
-import io.oneheap.runtime.fields.Premises;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.types.StableHash;
@@ -259,7 +258,6 @@ public final class BucketTable {
   }
 
   void append(Strand strand, Handle bucket, @Nullable Object key, @Nullable Object value) {
-    Premises.beforeWrite(strand);
     int entry = node.read(strand, bucket).length();
     node.set(strand, bucket, entry + OWNER, map);
     node.set(strand, bucket, entry + KEY, key);
@@ -267,12 +265,10 @@ public final class BucketTable {
   }
 
   void replace(Strand strand, Handle bucket, int entry, @Nullable Object value) {
-    Premises.beforeWrite(strand);
     node.set(strand, bucket, entry + VALUE, value);
   }
 
   void remove(Strand strand, Handle bucket, int entry) {
-    Premises.beforeWrite(strand);
     node.splice(strand, bucket, entry, ENTRY_SLOTS, 0);
   }
 }
