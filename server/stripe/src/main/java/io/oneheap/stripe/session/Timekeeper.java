@@ -12,7 +12,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -21,11 +23,14 @@ import java.util.function.Supplier;
  * the time, a new timeline starts.
  */
 public final class Timekeeper {
-  /** A mirror read its clock at some time since the ping, so an older answer is of no use. */
+  /** A mirror read its clock at some time since the ping, so an older answer only votes. */
   private static final long FRESH_MILLIS = 500;
 
   /** A clock that has drifted this far from its record is logged again. */
   private static final long DRIFT_MILLIS = 2 * FRESH_MILLIS;
+
+  /** How long nodes are turned away for want of the third server's date. */
+  private static final long TIE_MILLIS = 10_000;
 
   private final Timeline saved;
   private final Appender log;
@@ -36,6 +41,10 @@ public final class Timekeeper {
   /** The leads that this view has logged, by boot. They may not be saved yet. */
   private final Long2LongMap logged = new Long2LongArrayMap();
 
+  /** Each mirror's last answer with a date, by its clock's name. It votes even if it has gone. */
+  private final Map<Long, Pong> voters = new TreeMap<>();
+
+  private final long startMillis;
   private boolean knowsTime;
   private long timeline;
   private long ownLeadMillis;
@@ -51,6 +60,16 @@ public final class Timekeeper {
     this.uptime = uptime;
     this.pongs = pongs;
     this.calendar = calendar;
+    this.startMillis = uptime.get().millis();
+  }
+
+  /** Returns whether nodes must wait, since the first welcome would end a vote that is tied. */
+  public boolean awaitsVote() {
+    if (knowsTime) {
+      return false;
+    }
+    Uptime now = uptime.get();
+    return now.millis() - startMillis < TIE_MILLIS && DateVote.isTied(saved, votesAt(now));
   }
 
   /** Only this starts a timeline. Until a node asks, a server that knows the old one may return. */
@@ -58,7 +77,7 @@ public final class Timekeeper {
     tick();
     Uptime now = uptime.get();
     if (!knowsTime) {
-      DateVote.millis(saved, datesOf(clocksAt(now)))
+      DateVote.millis(saved, votesAt(now))
           .ifPresentOrElse(
               millis -> follow(saved.name(), millis - now.millis()),
               () -> follow(HashCommon.mix(now.boot()) + now.millis(), -now.millis()));
@@ -71,6 +90,7 @@ public final class Timekeeper {
     Uptime now = uptime.get();
     List<Uptime> clocks = clocksAt(now);
     if (!knowsTime) {
+      noteVoters();
       // A suspended machine's clock falls behind, so the latest time is the true one.
       clocks.stream()
           .flatMapToLong(clock -> saved.millisAt(clock).stream())
@@ -85,6 +105,24 @@ public final class Timekeeper {
         note(DateVote.asActives(now.date()), elapsedMillis);
       }
     }
+  }
+
+  private void noteVoters() {
+    for (Pong pong : pongs.get()) {
+      Uptime date = pong.uptime().date();
+      if (date != null) {
+        voters.put(date.boot(), pong);
+      }
+    }
+  }
+
+  private List<Uptime> votesAt(Uptime now) {
+    noteVoters();
+    List<Uptime> clocks = new ArrayList<>(List.of(now));
+    for (Pong pong : voters.values()) {
+      clocks.add(pong.uptime().after(now.millis() - pong.pingSentMillis()));
+    }
+    return datesOf(clocks);
   }
 
   private static List<Uptime> datesOf(List<Uptime> clocks) {

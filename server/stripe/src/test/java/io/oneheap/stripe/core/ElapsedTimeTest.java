@@ -91,6 +91,50 @@ class ElapsedTimeTest {
   }
 
   @Test
+  void aMirrorThatHasGoneAgainStillVotes() {
+    TestStripe stripe = new TestStripe(3);
+    int wrong = stripe.active().settings.self();
+    setDates(stripe, 100, wrong, -1);
+    ActiveClock then = clockOf(stripe);
+
+    List.copyOf(stripe.servers).forEach(stripe::reboot);
+    setDates(stripe, 105, wrong, 0);
+    stripe.awaitServing();
+    stripe.pass(100);
+    int next = (wrong + 1) % 3;
+    stripe.servers.get(next == stripe.active().settings.self() ? (next + 1) % 3 : next).kill();
+    stripe.pass(1000);
+
+    assertHoursBetween(then, stripe.node().welcomeClock, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoServersWhoseDatesDisagreeWaitAWhileForTheThird(boolean returns) {
+    TestStripe stripe = new TestStripe(3);
+    int wrong = stripe.active().settings.self();
+    setDates(stripe, 100, wrong, -1);
+    ActiveClock then = clockOf(stripe);
+
+    List.copyOf(stripe.servers).forEach(stripe::reboot);
+    MemoryServer late = stripe.servers.get((wrong + 1) % 3);
+    late.kill();
+    setDates(stripe, 105, wrong, 0);
+    stripe.pass(5000);
+    TestNode early = stripe.stranger();
+    early.checkIn(nothing -> {});
+    early.frozen = true;
+
+    if (returns) {
+      stripe.reboot(late);
+      assertHoursSince(then, stripe, 5);
+    } else {
+      stripe.pass(10_000);
+      assertThat(stripe.node().welcomeClock.timeline()).isNotEqualTo(then.timeline());
+    }
+  }
+
+  @Test
   void twoMirrorsThatBootWithTheSameWrongDateDecideNothing() {
     TestStripe stripe = new TestStripe(3);
     setDates(stripe, 100, 0, 0);
@@ -110,7 +154,10 @@ class ElapsedTimeTest {
   }
 
   private static void assertHoursSince(ActiveClock before, TestStripe stripe, long hours) {
-    ActiveClock now = clockOf(stripe);
+    assertHoursBetween(before, clockOf(stripe), hours);
+  }
+
+  private static void assertHoursBetween(ActiveClock before, ActiveClock now, long hours) {
     assertThat(now.timeline()).isEqualTo(before.timeline());
     assertThat(Duration.ofMillis(now.elapsedMillis() - before.elapsedMillis()).toMinutes())
         .isEqualTo(60 * hours);
