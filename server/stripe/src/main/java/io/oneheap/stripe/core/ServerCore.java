@@ -427,7 +427,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   private @Nullable ActiveView forNodes() {
-    return active != null && peers.isTrusted(placement.witnesses()) && active.inUse.mayServe() && !active.time.awaitsVote()
+    return active != null && peers.isTrusted(placement.witnesses()) && active.inUse.mayServe()
         ? active
         : null;
   }

@@ -74,7 +74,7 @@ public final class ActiveView implements StateObserver {
   final Meters meters;
   final Ownership own;
   final Clock clock;
-  public final Timekeeper time;
+  final Timekeeper time;
   final NodeStreams streams;
   final BatchLogger batches;
   final Resolver resolver;

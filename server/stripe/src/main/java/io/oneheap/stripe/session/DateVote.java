@@ -52,12 +52,6 @@ public final class DateVote {
     return OptionalLong.empty();
   }
 
-  /** Returns whether just two servers have voted, and for different times. */
-  static boolean isTied(Timeline saved, List<Uptime> dates) {
-    long[] times = dates.stream().flatMapToLong(date -> saved.millisAt(date).stream()).toArray();
-    return dates.size() == 2 && times.length == 2 && !agree(times[0], times[1]);
-  }
-
   private static boolean agree(OptionalLong one, OptionalLong other) {
     return one.isPresent() && other.isPresent() && agree(one.getAsLong(), other.getAsLong());
   }

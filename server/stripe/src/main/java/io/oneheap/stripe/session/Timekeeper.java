@@ -29,9 +29,6 @@ public final class Timekeeper {
   /** A clock that has drifted this far from its record is logged again. */
   private static final long DRIFT_MILLIS = 2 * FRESH_MILLIS;
 
-  /** How long nodes are turned away for want of the third server's date. */
-  private static final long TIE_MILLIS = 10_000;
-
   private final Timeline saved;
   private final Appender log;
   private final Supplier<Uptime> uptime;
@@ -44,7 +41,6 @@ public final class Timekeeper {
   /** Each mirror's last answer with a date, by its clock's name. It votes even if it has gone. */
   private final Map<Long, Pong> voters = new TreeMap<>();
 
-  private final long startMillis;
   private boolean knowsTime;
   private long timeline;
   private long ownLeadMillis;
@@ -60,16 +56,6 @@ public final class Timekeeper {
     this.uptime = uptime;
     this.pongs = pongs;
     this.calendar = calendar;
-    this.startMillis = uptime.get().millis();
-  }
-
-  /** Returns whether nodes must wait, since the first welcome would end a vote that is tied. */
-  public boolean awaitsVote() {
-    if (knowsTime) {
-      return false;
-    }
-    Uptime now = uptime.get();
-    return now.millis() - startMillis < TIE_MILLIS && DateVote.isTied(saved, votesAt(now));
   }
 
   /** Only this starts a timeline. Until a node asks, a server that knows the old one may return. */

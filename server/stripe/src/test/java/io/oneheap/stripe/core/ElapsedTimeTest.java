@@ -108,32 +108,6 @@ class ElapsedTimeTest {
     assertHoursBetween(then, stripe.node().welcomeClock, 5);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void twoServersWhoseDatesDisagreeWaitAWhileForTheThird(boolean returns) {
-    TestStripe stripe = new TestStripe(3);
-    int wrong = stripe.active().settings.self();
-    setDates(stripe, 100, wrong, -1);
-    ActiveClock then = clockOf(stripe);
-
-    List.copyOf(stripe.servers).forEach(stripe::reboot);
-    MemoryServer late = stripe.servers.get((wrong + 1) % 3);
-    late.kill();
-    setDates(stripe, 105, wrong, 0);
-    stripe.pass(5000);
-    TestNode early = stripe.stranger();
-    early.checkIn(nothing -> {});
-    early.frozen = true;
-
-    if (returns) {
-      stripe.reboot(late);
-      assertHoursSince(then, stripe, 5);
-    } else {
-      stripe.pass(10_000);
-      assertThat(stripe.node().welcomeClock.timeline()).isNotEqualTo(then.timeline());
-    }
-  }
-
   @Test
   void twoMirrorsThatBootWithTheSameWrongDateDecideNothing() {
     TestStripe stripe = new TestStripe(3);

@@ -63,6 +63,7 @@ public final class Census {
           "KnownStripes.removed",
           "Timeline.leadsByBoot",
           "Timekeeper.logged",
+          "Timekeeper.voters",
           "Incarnation.unconfirmed",
           "UnconfirmedBatches.stamps");
 
