@@ -22,4 +22,10 @@ class RandomMovesTest {
     }
     assertThat(moves).isGreaterThan(SEEDS / 3);
   }
+
+  /** In this run a node agrees to one move, and misses another stripe's with the same tenure. */
+  @Test
+  void twoSourcesMayUseTheSameTenure() {
+    assertThat(RandomRun.run(5_310_900_000_646L, 3, null)).containsKey("partitions move");
+  }
 }

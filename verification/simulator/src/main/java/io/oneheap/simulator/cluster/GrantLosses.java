@@ -12,8 +12,11 @@ import java.util.Set;
  * expiry, and at a move that it had no part in.
  */
 final class GrantLosses {
+  /** Each source numbers its own moves, so two may use the same tenure. */
+  private record Move(int source, long tenure) {}
+
   private final int[] losses = new int[Ids.PARTITIONS];
-  private final Set<Long> agreedTenures = new HashSet<>();
+  private final Set<Move> agreed = new HashSet<>();
 
   /** The stripes that have welcomed the node, and not expired it since. */
   private final BitSet joined = new BitSet();
@@ -38,8 +41,8 @@ final class GrantLosses {
     joined.set(stripe);
   }
 
-  void agreedTo(long tenure) {
-    agreedTenures.add(tenure);
+  void agreedTo(int source, long tenure) {
+    agreed.add(new Move(source, tenure));
   }
 
   void expired(int stripe) {
@@ -53,12 +56,13 @@ final class GrantLosses {
       return Partitions.NONE;
     }
     Partitions news = known.newsIn(believed);
-    known = believed;
     Partitions lost =
         Partitions.where(
             each ->
                 news.contains(each)
-                    && !(agreedTenures.contains(known.of(each)) && joined.get(ownerOf(each))));
+                    && !(agreed.contains(new Move(ownerOf(each), believed.of(each)))
+                        && joined.get(believed.movedTo(each))));
+    known = believed;
     lost.stream().forEach(each -> losses[each]++);
     missedMoves += lost.isEmpty() ? 0 : 1;
     return lost;

@@ -285,7 +285,7 @@ public final class SimulatedNode {
         views[wire.stripe] = view;
         forgetGrants(wire.stripe);
       }
-      case "batchesEnded" -> losses.agreedTo(message.id());
+      case "batchesEnded" -> losses.agreedTo(wire.stripe, message.id());
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
       case "batch" -> batchListener.accept(message.arguments());
       case "giveBack" -> grants.put(message.id(), (Mode) message.arguments().get(2));
