@@ -18,6 +18,9 @@ public interface ResultCache {
   /** Keys with one {@code stored} form share an entry, but find only their own variant's result. */
   record Key(Object stored, String variant) {}
 
+  /** Returns a view for one call of a cached method. It links the miss to a put on any thread. */
+  ResultCache forCall();
+
   @Nullable Object get(Key key);
 
   /** Of the threads that miss at once outside atomic bodies, one loads. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.URL;
 import java.net.URLConnection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Date;
 import java.util.IdentityHashMap;
@@ -24,12 +25,15 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.assertj.core.util.Throwables;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
+import org.springframework.cache.annotation.Cacheable;
 import org.springframework.cache.interceptor.SimpleKey;
+import org.springframework.stereotype.Component;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
@@ -40,8 +44,26 @@ import org.springframework.web.servlet.support.ServletUriComponentsBuilder;
 class CacheChecks {
   private final CacheManager caches;
   private final Heap heap;
+  private final Methods methods;
 
-  CacheChecks(CacheManager caches, Heap heap) {
+  @Component
+  static class Methods {
+    @Cacheable(cacheNames = "outdatedMissEndsOnOtherThread", key = "'York'")
+    public CompletableFuture<String> later(CompletableFuture<String> load) {
+      return load;
+    }
+
+    @Cacheable(
+        cacheNames = "outdatedMissWithManyInnerMisses",
+        key = "#p0",
+        unless = "#result == null")
+    public String now(String key, Supplier<String> load) {
+      return load.get();
+    }
+  }
+
+  CacheChecks(CacheManager caches, Heap heap, Methods methods) {
+    this.methods = methods;
     this.caches = caches;
     this.heap = heap;
   }
@@ -211,6 +233,7 @@ class CacheChecks {
     int limit;
     final List<Search> related = new ArrayList<>(List.of(this));
     final int[] pages = {0};
+    Object notes;
 
     @Override
     public boolean equals(Object other) {
@@ -314,6 +337,20 @@ class CacheChecks {
     assertThat(cache.get(new Search(), Integer.class)).isOne();
   }
 
+  void futureWritesUncopiedPart(Cache cache) {
+    BitSet seen = new BitSet();
+    Form form = new Form();
+    Search search = new Search();
+    search.notes = List.of(seen, Collections.synchronizedList(new ArrayList<>(List.of(form))));
+    Supplier<CompletableFuture<Integer>> loader =
+        () -> {
+          seen.set(1);
+          return completedFuture(++form.limit);
+        };
+    assertThat(cache.retrieve(search, loader).join()).isOne();
+    assertThat(cache.get(new Search(), Integer.class)).isOne();
+  }
+
   void evictionByChangeableKey(Cache cache) {
     for (boolean clears : List.of(false, true)) {
       for (Object key : List.of(new Search(), new Form())) {
@@ -403,6 +440,62 @@ class CacheChecks {
     }
     cache.put("York", "new");
     assertThat(cache.get("York", String.class)).isEqualTo("new");
+  }
+
+  void outdatedMissEndsOnOtherThread(Cache cache) {
+    List<Consumer<Runnable>> settings =
+        List.of(
+            call -> duringBody(() -> cache.evict("York"), call),
+            call ->
+                heap.snapshot(
+                    () -> {
+                      call.run();
+                      return true;
+                    }));
+    for (Consumer<Runnable> setting : settings) {
+      CompletableFuture<String> load = new CompletableFuture<>();
+      setting.accept(() -> assertThat(methods.later(load)).isNotDone());
+      onOtherThread(() -> load.complete("old")).run();
+      assertThat(cache.get("York")).isNull();
+    }
+    CompletableFuture<String> load = new CompletableFuture<>();
+    assertThat(methods.later(load)).isNotDone();
+    onOtherThread(() -> load.complete("new")).run();
+    assertThat(cache.get("York", String.class)).isEqualTo("new");
+  }
+
+  void outdatedMissWithManyInnerMisses(Cache cache) {
+    Supplier<String> load =
+        () -> {
+          for (int i = 0; i < 40; i++) {
+            assertThat(methods.now("town " + i, () -> null)).isNull();
+          }
+          return "old";
+        };
+    assertThat(heap.snapshot(() -> methods.now("York", load))).isEqualTo("old");
+    duringBody(
+        () -> cache.evict("York"),
+        () -> {
+          assertThat(methods.now("York", load)).isEqualTo("old");
+          assertThat(cache.get("York")).isNull();
+        });
+  }
+
+  void missInSecondBodyThatEvicted(Cache cache) throws Exception {
+    CyclicBarrier inStep = new CyclicBarrier(2);
+    Runnable meet = () -> assertDoesNotThrow(() -> inStep.await(30, SECONDS));
+    Runnable evict = () -> cache.evict("York");
+    Runnable miss = () -> assertThat(cache.get("York")).isNull();
+    Runnable put = () -> cache.put("York", "loaded");
+    Runnable body = () -> List.of(meet, evict, miss, meet, meet, put).forEach(Runnable::run);
+    var second = new FutureTask<>(() -> heap.atomically(List.of(heap.lock("second")), body), true);
+    new Thread(second).start();
+    duringBody(evict, () -> List.of(meet, meet).forEach(Runnable::run));
+    meet.run();
+    second.get(30, SECONDS);
+    assertThat(cache.get("York")).isNull();
+    atomically(() -> List.of(evict, miss, put).forEach(Runnable::run));
+    assertThat(cache.get("York", String.class)).isEqualTo("loaded");
   }
 
   /** The thread's earlier miss stored nothing, as when its method threw. */

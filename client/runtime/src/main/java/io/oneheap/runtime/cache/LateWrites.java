@@ -153,7 +153,7 @@ final class LateWrites {
   }
 
   /** Does {@link #holdPlace} outside the thread's body. Null unless it is wanted. */
-  private @Nullable Cached<Object> placeApart(Object key, Predicate<Cached<Object>> isWanted) {
+  @Nullable Cached<Object> placeApart(Object key, Predicate<Cached<Object>> isWanted) {
     Place place = holdPlaceApart(key, isWanted);
     return place.matches ? place.entry : null;
   }

@@ -11,6 +11,7 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.Cached;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,14 @@ final class Results implements ResultCache {
   /** The keys that the thread has lately missed, and not put since. */
   private static final ThreadLocal<Deque<Miss>> MISSES = ThreadLocal.withInitial(ArrayDeque::new);
 
-  /** A miss {@code isOutdated} if its method cannot see the change behind an earlier eviction. */
-  private record Miss(int hash, boolean isOutdated) {}
+  /**
+   * A miss {@code isOutdated} if its method cannot see the change behind an earlier eviction. One
+   * with a {@code place} is also outdated once that entry has gone.
+   */
+  private record Miss(int hash, boolean isOutdated, @Nullable Cached<Object> place) {}
+
+  /** This view's latest miss that may be outdated, which a put may not find among its thread's. */
+  private final AtomicReference<@Nullable Miss> doubtful = new AtomicReference<>();
 
   private final SharedCache<Object, Object> cache;
   private final BucketMap<Object, Cached<Object>> entries;
@@ -36,6 +43,18 @@ final class Results implements ResultCache {
     this.entries = entries;
     rules = cache.applyRules(true);
     late = new LateWrites(entries);
+  }
+
+  private Results(Results other) {
+    cache = other.cache;
+    entries = other.entries;
+    rules = other.rules;
+    late = other.late;
+  }
+
+  @Override
+  public ResultCache forCall() {
+    return new Results(this);
   }
 
   private static @Nullable Object resultIn(@Nullable Cached<Object> entry, Key key) {
@@ -50,14 +69,39 @@ final class Results implements ResultCache {
   public @Nullable Object get(Key key) {
     Object result = resultIn(late.entryOf(key.stored()), key);
     if (result == null) {
-      Deque<Miss> misses = MISSES.get();
-      takeMiss(key);
-      misses.add(new Miss(hashOf(key), isInSnapshot() || rules.isBeingRemoved(key.stored())));
-      if (misses.size() > MOST_MISSES) {
-        misses.remove();
-      }
+      noteMiss(key);
     }
     return result;
+  }
+
+  private void noteMiss(Key key) {
+    takeMiss(key);
+    boolean isOutdated = isInSnapshot() || rules.isBeingRemoved(key.stored());
+    Miss miss = new Miss(hashOf(key), isOutdated, null);
+    Deque<Miss> misses = MISSES.get();
+    misses.add(miss);
+    if (misses.size() > MOST_MISSES) {
+      misses.remove();
+    }
+    if (isOutdated) {
+      doubtful.set(miss);
+    } else if (hidesEvictions(key)) {
+      Cached<Object> place = placeOf(key);
+      doubtful.set(new Miss(miss.hash, place == null, place));
+    }
+  }
+
+  /** A body that holds the key's own lock is saved before any other that evicts it. */
+  private boolean hidesEvictions(Key key) {
+    return rules.isEvictingHere(key.stored()) && late.mustWait(key.stored());
+  }
+
+  private @Nullable Cached<Object> placeOf(Key key) {
+    return late.placeApart(key.stored(), any -> true);
+  }
+
+  private boolean hasLostPlace(Miss miss, Key key) {
+    return miss.place != null && !(hidesEvictions(key) && miss.place.equals(placeOf(key)));
   }
 
   @Override
@@ -90,17 +134,18 @@ final class Results implements ResultCache {
     int hash = hashOf(key);
     Miss last = MISSES.get().stream().filter(miss -> miss.hash == hash).findAny().orElse(null);
     MISSES.get().remove(last);
-    return last;
+    Miss own = doubtful.get();
+    return own != null && own.hash == hash && doubtful.compareAndSet(own, null) ? own : last;
   }
 
   private int hashOf(Key key) {
-    return hashCode() + key.hashCode();
+    return late.hashCode() + key.hashCode();
   }
 
   @Override
   public Consumer<Object> expect(Key key) {
     boolean isAtomic = Shared.node().strand().isAtomic();
-    return expect(key, isAtomic ? key.stored() : StandIns.forLoad(key.stored()));
+    return expect(key, isAtomic ? key.stored() : StandIns.forUnlockedLoad(key.stored()));
   }
 
   private Consumer<Object> expect(Key key, Object standIn) {
@@ -184,8 +229,9 @@ final class Results implements ResultCache {
     Miss miss = takeMiss(key);
     if (miss == null) {
       outdate(key);
-    } else if (miss.isOutdated) {
+    } else if (miss.isOutdated || hasLostPlace(miss, key)) {
       if (!isInSnapshot()) {
+        outdate(key);
         remove(key.stored()); // That miss may have thrown, and this result be newer than the entry.
       }
       return;

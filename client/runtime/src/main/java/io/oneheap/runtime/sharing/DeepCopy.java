@@ -22,6 +22,7 @@ public final class DeepCopy {
 
   private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
   private int depth;
+  private boolean isWhole = true;
 
   private DeepCopy() {}
 
@@ -29,11 +30,25 @@ public final class DeepCopy {
     return requireNonNull(new DeepCopy().copy(value));
   }
 
+  /** Returns null if an unshared part would be common to both. */
+  public static @Nullable Object ofWhole(Object value) {
+    DeepCopy copier = new DeepCopy();
+    Object copy = copier.copy(value);
+    return copier.isWhole ? copy : null;
+  }
+
+  private Object leaveCommon(Object part) {
+    isWhole = false;
+    return part;
+  }
+
   private @Nullable Object copy(@Nullable Object part) {
     if (part == null || Shared.isSlotValue(part) || Shared.handleOf(part) != null) {
       return part;
-    } else if (copies.containsKey(part) || depth == MOST_DEPTH) {
-      return copies.getOrDefault(part, part);
+    } else if (copies.containsKey(part)) {
+      return copies.get(part);
+    } else if (depth == MOST_DEPTH) {
+      return leaveCommon(part);
     }
     depth++;
     Object copy = begin(part, copyUnshared(part));
@@ -68,7 +83,7 @@ public final class DeepCopy {
       entries.forEach((key, value) -> copy.put(copy(key), copy(value)));
       return copy;
     }
-    return part;
+    return leaveCommon(part);
   }
 
   private Object copyValue(Object value, ValueKind kind) {

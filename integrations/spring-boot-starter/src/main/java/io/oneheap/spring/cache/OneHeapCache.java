@@ -20,10 +20,30 @@ final class OneHeapCache extends AbstractValueAdaptingCache {
   private final ResultCache results;
 
   OneHeapCache(String name, ConcurrentMap<Object, Object> store) {
+    this(name, store, ((ResultCache.Source) store).results());
+  }
+
+  private OneHeapCache(String name, ConcurrentMap<Object, Object> store, ResultCache results) {
     super(true);
     this.name = name;
     this.store = store;
-    results = ((ResultCache.Source) store).results();
+    this.results = results;
+  }
+
+  /** See {@link ResultCache#forCall}. */
+  OneHeapCache forCall() {
+    return new OneHeapCache(name, store, results.forCall());
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean equals(@Nullable Object other) {
+    return other instanceof OneHeapCache cache && store == cache.store;
+  }
+
+  @Override
+  public int hashCode() {
+    return System.identityHashCode(store);
   }
 
   @Override

@@ -13,7 +13,7 @@ final class OneHeapCacheManager implements CacheManager {
   private final Heap heap;
   private final String namespace;
   private final OneHeapCachingProperties settings;
-  private final Map<String, Cache> caches = new ConcurrentHashMap<>();
+  private final Map<String, OneHeapCache> caches = new ConcurrentHashMap<>();
 
   OneHeapCacheManager(Heap heap, String namespace, OneHeapCachingProperties settings) {
     this.heap = heap;
@@ -24,7 +24,7 @@ final class OneHeapCacheManager implements CacheManager {
 
   @Override
   public Cache getCache(String name) {
-    Cache cache = caches.get(name);
+    OneHeapCache cache = caches.get(name);
     if (cache == null) {
       String inHeap = "spring/" + namespace + "/" + name;
       cache =
@@ -32,7 +32,7 @@ final class OneHeapCacheManager implements CacheManager {
               name, heap.cache(inHeap, settings.lifeOf(name), settings.maxEntriesOf(name)));
       caches.put(name, cache);
     }
-    return cache;
+    return cache.forCall(); // Spring asks anew for each call of a cached method.
   }
 
   @Override

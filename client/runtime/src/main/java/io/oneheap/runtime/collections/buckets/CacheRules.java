@@ -87,6 +87,12 @@ public final class CacheRules<V> {
     }
   }
 
+  /** Tells whether the thread's body has evicted, which hides another body's eviction from it. */
+  public boolean isEvictingHere(Object key) {
+    Strand strand = map.contents.node().strand();
+    return strand.isAtomic() && strand.holds(evictionLockOf(bucketOf(key)));
+  }
+
   /** Tells whether another thread's body has cleared or evicted, and is not saved yet. */
   public boolean isBeingRemoved(Object key) {
     Handle bucket = bucketOf(key);

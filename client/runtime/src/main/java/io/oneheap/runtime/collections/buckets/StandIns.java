@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections.buckets;
 
 import io.oneheap.runtime.sharing.DeepCopy;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +24,22 @@ public final class StandIns {
    * earlier release's eviction finds it. No copy is equal if it rests on an unshared identity.
    */
   public static Object forLoad(Object key) {
+    return copyOrHash(key, DeepCopy::of);
+  }
+
+  /** A loader that holds no lock could not write to any part that the mark had shared. */
+  public static Object forUnlockedLoad(Object key) {
+    return copyOrHash(key, DeepCopy::ofWhole);
+  }
+
+  private static Object copyOrHash(Object key, Function<Object, @Nullable Object> copier) {
     Object byHash = of(key);
     if (byHash == null) {
       return key;
     }
     try {
-      Object copy = DeepCopy.of(key);
-      return key.equals(copy) && byHash.equals(of(copy)) ? copy : byHash;
+      Object copy = copier.apply(key);
+      return copy != null && key.equals(copy) && byHash.equals(of(copy)) ? copy : byHash;
     } catch (RuntimeException needsUncopiedPart) {
       return byHash;
     }

@@ -1,0 +1,9 @@
+# Three kinds of miss stored a result from before an eviction
+
+- **Found by:** an independent, model-run test of the fixes to the Spring starter. The fix of [miss-outlasts-task-that-evicted](miss-outlasts-task-that-evicted.md) was incomplete.
+- **Showed:** a miss with no `sync`, in a snapshot or beside a body that had evicted, stored its old result. It took a future that ended on another thread, 16 inner misses that stored nothing, or a second body that had evicted the key too. 45bfa442 does the same.
+- **Cause:** a put looked for its miss only among its thread's last 16. And a body that holds an eviction's read lock cannot tell whether another does.
+- **Fix:** Spring asks its manager for the cache at each call, and puts into the one that it got. So the manager returns a new view, which keeps the call's miss if that may be outdated. A miss in a body that has evicted the key saves a mark, and its result is stored only if no other eviction has removed that.
+- **Not chosen:** one list of misses for the node, since any other put of the key would use the miss up.
+- **Cost:** three small objects for each cached call, and a save for a miss after the same body's eviction. Two results of `getCache` for one name are equal, but not the same object. Code that keeps one `Cache`, and puts on another thread than it missed on, is covered only for its latest outdated miss.
+- **Test:** `CachingIT`, with `outdatedMissEndsOnOtherThread`, `outdatedMissWithManyInnerMisses` and `missInSecondBodyThatEvicted` of `CacheChecks`.
