@@ -1,7 +1,11 @@
-# Two simulated runs got an exception that the checker cannot explain (open)
+# A resize threw two needless exceptions (fixed)
 
-- **Found** by the simulator at 4b3f036f, in 2 of 6,000 fresh seeds (`--stripes 1,2,3,4 --from 5310900010000`). Both broke `NO_FAILURE_WITHOUT_CAUSE`.
-- **5310900010084,** on one stripe: `OutcomeUnknownException`, since the lease had expired too long ago.
-- **5310900010656:** `HeapUnavailableException`, since the call's moment had opened while a stripe was away.
-- **Cause:** not examined yet. The product or the checker may be wrong.
-- **Test:** none yet, but for replaying those seeds.
+**Found** by the simulator at 4b3f036f, in 2 of 6,000 fresh seeds. Both broke `NO_FAILURE_WITHOUT_CAUSE`, and the checker was right both times.
+
+| Seed, on one stripe | Showed | Cause | Fix |
+|---|---|---|---|
+| 5310900010084 | A delegated call threw `OutcomeUnknownException`, and blamed a lease that had not expired | The last stripe let itself be removed 30 ms after its last move, before the caller had its answer | It waits until no live caller has an answer to hear. The message names a removal too |
+| 5310900010656 | A read threw `HeapUnavailableException`, since its moment "opened while a stripe was away" | A stripe had just been added, and had yet to welcome the node. It owned nothing then, but counted as absent | Only a stripe with partitions can be absent |
+
+- **Cost:** a removal can take 0.25 s longer, or a lease if a caller is paused.
+- **Tests:** `RandomMovesTest` replays both seeds, which failed before.

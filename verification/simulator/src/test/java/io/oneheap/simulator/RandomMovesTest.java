@@ -28,4 +28,19 @@ class RandomMovesTest {
   void twoSourcesMayUseTheSameTenure() {
     assertThat(RandomRun.run(5_310_900_000_646L, 3, null)).containsKey("partitions move");
   }
+
+  /** In this run the last stripe has given all away while a delegated call there is still open. */
+  @Test
+  void aStripeIsNotRemovedBeforeACallerHasItsAnswer() {
+    assertThat(RandomRun.run(5_310_900_010_084L, 1, null)).containsKey("partitions move");
+  }
+
+  /**
+   * In this run a call begins before a new stripe has welcomed the node, and reads what moves
+   * there.
+   */
+  @Test
+  void aNewStripeThatOwnsNothingCostsNoMoment() {
+    assertThat(RandomRun.run(5_310_900_010_656L, 1, null)).containsKey("partitions move");
+  }
 }

@@ -47,8 +47,8 @@ public final class Failures {
   public static final Supplier<HeapException> FORGOTTEN =
       () ->
           new OutcomeUnknownException(
-              "This node's lease expired so long ago that the stripe no longer knows whether the"
-                  + " batch was saved."
+              "No stripe knows any longer whether the batch was saved: this node's lease expired"
+                  + " long ago, or the stripe was removed meanwhile."
                   + LOOK);
 
   private static final String WHY_COLLECTED =

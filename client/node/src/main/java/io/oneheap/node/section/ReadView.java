@@ -49,7 +49,10 @@ public final class ReadView {
   /** The set of the stripes whose leases were found good in this moment. */
   long leased;
 
-  /** The set of the stripes that had no lease as the moment opened, and when that was. */
+  /**
+   * The set of the stripes that had partitions and no lease as the moment opened, and when that
+   * was.
+   */
   public long absent;
 
   public long absentAtNanos;
@@ -403,7 +406,7 @@ public final class ReadView {
     long wallNanos = memberships.wallNanos();
     // The leases come before the stamp, which a renewal raises first.
     leased = memberships.leasedAt(openedNanos, wallNanos);
-    absent = memberships.everyStripe() & ~leased;
+    absent = memberships.owners() & ~leased;
     absentAtNanos = openedNanos;
     long recent =
         absent == 0

@@ -209,6 +209,14 @@ public final class SavedAnswers {
     return accounts.containsKey(caller);
   }
 
+  /** Returns whether a live caller may have yet to hear of a call that is answered or claimed. */
+  public boolean anyIsUnheard() {
+    return accounts.long2ObjectEntrySet().stream()
+        .filter(each -> roster.isLive(each.getLongKey()))
+        .map(each -> each.getValue())
+        .anyMatch(account -> !account.unconfirmed.isEmpty() || !account.claimed.isEmpty());
+  }
+
   public long[] expiredCallers() {
     return accounts.keySet().longStream().filter(id -> !roster.isLive(id)).toArray();
   }

@@ -15,8 +15,8 @@ import java.util.Optional;
  * and any stripe from another that has saved one.
  *
  * <p>An operator only marks the list as shrinking. The last stripe <i>releases</i> itself once it
- * owns nothing. After that, each other stripe releases it once no undecided part names it. When all
- * have, stripe 0 removes it.
+ * owns nothing, and live callers have heard its answers. After that, each other stripe releases it
+ * once no undecided part names it. When all have, stripe 0 removes it.
  */
 public final class StripeEdits {
   private static final int EDITOR = 0;
@@ -126,7 +126,10 @@ public final class StripeEdits {
 
   private boolean isDoneWithLast() {
     int last = saved.stripes().count() - 1;
-    boolean isEmpty = self == last ? moves.haveLeftNothing() : others.releasesLast(last);
+    boolean isEmpty =
+        self == last
+            ? moves.haveLeftNothing() && !saved.answers().anyIsUnheard()
+            : others.releasesLast(last);
     return isEmpty && !saved.parts().anyNeeds(last);
   }
 

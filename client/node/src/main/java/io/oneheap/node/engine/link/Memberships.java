@@ -77,6 +77,7 @@ public final class Memberships {
   private volatile int places = 1;
   private volatile int founders = 1;
   private volatile Tenures tenures = Tenures.FIRST;
+  private volatile long owners = 1;
   private long heap;
   private @Nullable Function<Membership, ToNode> receivers;
 
@@ -164,6 +165,16 @@ public final class Memberships {
     Tenures known = tenures;
     news.stream().forEach(each -> countUpTo(heard.movedTo(each)));
     tenures = known.merge(heard, news);
+    findOwners();
+  }
+
+  private void findOwners() {
+    owners = ownersOf(Partitions.where(each -> true));
+  }
+
+  /** Returns the set of the stripes that own any partition. Any thread may ask. */
+  public long owners() {
+    return owners & everyStripe();
   }
 
   /**
@@ -256,6 +267,7 @@ public final class Memberships {
     }
     founders = list.founders();
     places = list.places();
+    findOwners();
     if (becomesStriped) {
       // Until now, threads have kept their floors to themselves.
       stamps.raiseFloor(stamps.highest());
