@@ -173,7 +173,9 @@ public final class Run {
       Cluster.command(command);
     }
     signal("QUIT", Node.all.stream().map(node -> node.process).toList());
-    return false;
+    // That stays broken. But if it was only slow, the other faults can still be judged.
+    System.out.println("Over a minute to recover from " + fault);
+    return Cluster.settle() && within(120, () -> Node.allUnserved(over).isEmpty());
   }
 
   private static void finish() throws Exception {
