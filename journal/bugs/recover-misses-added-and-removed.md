@@ -5,4 +5,10 @@
 - **Cause:** its own list of stripes was compared only with the newest, and the two were alike.
 - **Fix:** every list in between counts, and so does a rise in the most stripes that the heap has had.
 - **Test:** `ServerDisksTest.aSurvivorThatMissedAStripesWholeLifeIsRefused`.
-- **Left:** nothing tells of that stripe if the heap was as large once before, and snapshots have replaced those lists. It is then like any lost move, which `recover` accepts with that warning.
+
+That fix missed a heap which was as large once before, after snapshots had replaced those lists.
+
+- **Second fix:** every snapshot keeps the table of moves. `recover` refuses a survivor that lacks a move to its own stripe which another survivor has saved, if it has also missed enough editions of the list for a stripe to have come and gone. No format changes.
+- **Not chosen:** the ids of removed stripes, which only snapshots of level 2 have. Refusing every lost move would leave a heap with no backup no way on after a plain `rebalance`. That loss is still accepted, and `recover` now names it beforehand.
+- **Cost:** a survivor that lost a move and missed two changes of address is refused too.
+- **Test:** `ServerDisksTest.aSurvivorThatLacksWhatCameFromAForgottenStripeIsRefused`, and the case of this name.

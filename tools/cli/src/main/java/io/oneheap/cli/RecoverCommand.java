@@ -26,6 +26,7 @@ final class RecoverCommand extends Subcommand {
       some.
       Whatever the other two saved without it is lost for good, and it cannot tell how much that is.
       With several stripes, one change may be kept on some of them and lost on others.
+      What was moved to a stripe in the lost time is lost, however old it is.
       A field that was first shared in the lost time loses its values on every stripe.
       The heap gets a new identity, so every node must be restarted.
       If either of the other disks can be brought back, do that instead.

@@ -1,10 +1,13 @@
 package io.oneheap.cluster;
 
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.StripeList;
 import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.replication.storage.StripeDirectories;
+import io.oneheap.stripe.commit.SnapshotChunks;
 import io.oneheap.stripe.log.Records;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,7 @@ final class GatheredStripes {
   private final long heap;
   private final Map<Path, StripeList> lastLists = new HashMap<>();
   private final List<StripeList> ourLists = new ArrayList<>();
+  private final Map<Path, Tenures> tables = new HashMap<>();
   private @Nullable StripeList newest;
 
   /** {@code heap} is the id that any of the directories gives the heap. */
@@ -52,7 +57,36 @@ final class GatheredStripes {
       }
       paths.add(path);
     }
+    requireMovedData(paths);
     return paths;
+  }
+
+  /** Once snapshots have replaced the lists that had a stripe, only the moves tell of its loss. */
+  private void requireMovedData(List<Path> paths) {
+    Tenures latest = paths.stream().map(this::tableOf).reduce(Tenures.FIRST, Tenures::merge);
+    for (Path path : paths) {
+      int stripe = paths.indexOf(path);
+      if (mayHaveMissedRemoval(path)
+          && tableOf(path).newsIn(latest).stream()
+              .anyMatch(each -> latest.movedTo(each) == stripe)) {
+        throw new ClusterException(
+            "Nothing was changed: the stripes changed while the server of %s was away, and it lacks what was moved to its own. Use the directory of a server that saw those moves, or restore a backup."
+                .formatted(path));
+      }
+    }
+  }
+
+  /** Returns whether a survivor has missed enough lists for a stripe to have come and gone. */
+  private boolean mayHaveMissedRemoval(Path path) {
+    StripeList own = lastLists.get(path);
+    long edition = own == null ? 0 : own.edition();
+    return newest != null
+        && newest.edition() - edition
+            >= newest.count() - (own == null ? newest.founders() : own.count()) + 2;
+  }
+
+  private Tenures tableOf(Path path) {
+    return tables.getOrDefault(path, Tenures.FIRST);
   }
 
   /** Returns the newest list of stripes, if this survivor was away when that was made. */
@@ -83,11 +117,13 @@ final class GatheredStripes {
 
   private void readLists(Path path) throws IOException {
     List<StripeList> lists = new ArrayList<>();
+    Consumer<Input> noteList = in -> Stream.ofNullable(Records.stripesIn(in)).forEach(lists::add);
     try (FileDirectory directory = FileDirectory.open(path)) {
       DataDirectory.forEachRecord(
           directory,
           DataDirectory.requireFitToSurvive(directory),
-          record -> Stream.ofNullable(Records.stripesIn(record)).forEach(lists::add));
+          noteList.andThen(chunk -> noteTable(path, SnapshotChunks.tenuresIn(chunk))),
+          noteList.andThen(record -> noteTable(path, Records.tenuresIn(record))));
     }
     long id = StripeDirectories.idIn(path);
     for (StripeList list : lists) {
@@ -98,6 +134,12 @@ final class GatheredStripes {
         ourLists.add(list);
         newest = newest == null || list.edition() > newest.edition() ? list : newest;
       }
+    }
+  }
+
+  private void noteTable(Path path, @Nullable Tenures table) {
+    if (table != null) {
+      tables.put(path, table);
     }
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Partitions;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.StripeList;
@@ -29,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -116,6 +119,32 @@ class ServerDisksTest {
     assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(2);
   }
 
+  @Test
+  void aSurvivorThatLacksWhatCameFromAForgottenStripeIsRefused() throws IOException {
+    StripeList known = add(found(2)).withoutLast();
+    StripeList newest = add(known).withoutLast();
+    Tenures returned = Tenures.FIRST.after(Partitions.where(each -> each == 1), 0, 7, 7);
+    save(0, known);
+    save(1, newest);
+    save(1, newest, out -> Records.tenures(out, 1, 0, returned));
+
+    assertThatThrownBy(() -> ServerDisks.restartFrom(data, LostTokens.UNKNOWN))
+        .hasMessageContainingAll("stripe-0", "lacks what was moved", "restore a backup");
+
+    save(0, known, out -> Records.tenures(out, 0, 7, returned));
+    assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(2);
+  }
+
+  @Test
+  void aSurvivorThatMissedAMoveAndNoRemovalIsRecovered() throws IOException {
+    StripeList longer = add(add(found(2)));
+    Tenures moved = Tenures.FIRST.after(Partitions.where(each -> each == 1), 0, 7, 7);
+    save(1, longer);
+    save(1, longer, out -> Records.tenures(out, 1, 7, moved));
+
+    assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(4);
+  }
+
   private StripeList found(int stripes) {
     var servers = IntStream.range(0, stripes).mapToObj(i -> List.of(serverOf(i))).toList();
     return StripeList.founding(ServerDisks.init(data, stripes), new Topology(servers));
@@ -133,8 +162,12 @@ class ServerDisksTest {
 
   /** Puts a list in one stripe's log. */
   private void save(int stripe, StripeList list) throws IOException {
+    save(stripe, list, out -> Records.stripes(out, list));
+  }
+
+  private void save(int stripe, StripeList list, Consumer<Output> writer) throws IOException {
     Output record = new Output();
-    Records.stripes(record, list);
+    writer.accept(record);
     try (FileDirectory directory = FileDirectory.open(data.resolve("stripe-" + stripe))) {
       DataDirectory.restartFromSurvivor(directory, 1); // Each restart must change the id.
       DataDirectory.restartFromSurvivor(directory, list.id(stripe), record.toInput());

@@ -120,21 +120,30 @@ public final class DataDirectory {
   public static boolean holdsAny(
       Directory directory, DirectoryContents contents, Predicate<Input> test) throws IOException {
     boolean[] found = {false};
-    forEachRecord(directory, contents, record -> found[0] |= test.test(record));
+    Consumer<Input> look = record -> found[0] |= test.test(record);
+    forEachRecord(directory, contents, look, look);
     return found[0];
   }
 
   /** Reports each chunk of a survivor's snapshot, and then each record of its log. */
   public static void forEachRecord(
-      Directory directory, DirectoryContents contents, Consumer<Input> to) throws IOException {
-    RecordReader reader = new RecordReader(coming -> {}, (position, record) -> to.accept(record));
-    read(directory, contents.snapshot(), reader::read);
+      Directory directory,
+      DirectoryContents contents,
+      Consumer<Input> chunks,
+      Consumer<Input> records)
+      throws IOException {
+    read(directory, contents.snapshot(), readerFor(chunks)::read);
+    RecordReader reader = readerFor(records);
     long end = contents.history().end().position();
     for (long at = contents.snapshot().point().position(); at < end; ) {
       List<Block> blocks = contents.segments().readBlocks(directory, at, end, Block.MAX_BYTES);
       blocks.forEach(reader::read);
       at = blocks.get(blocks.size() - 1).end();
     }
+  }
+
+  private static RecordReader readerFor(Consumer<Input> to) {
+    return new RecordReader(coming -> {}, (position, record) -> to.accept(record));
   }
 
   /** Returns the id of the stripe that the directory belongs to, or 0. */

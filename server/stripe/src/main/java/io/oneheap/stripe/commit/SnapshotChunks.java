@@ -2,6 +2,7 @@ package io.oneheap.stripe.commit;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Records;
@@ -66,6 +67,12 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   public static @Nullable Input objectsIn(Input chunk) {
     Input rest = chunk.duplicate();
     return Records.readKind(rest) == OBJECTS ? rest : null;
+  }
+
+  /** Returns the table of moved partitions in the chunk that has it, without consuming that. */
+  public static @Nullable Tenures tenuresIn(Input chunk) {
+    Input rest = chunk.duplicate();
+    return Records.readKind(rest) == PARTITIONS ? Tenures.read(rest) : null;
   }
 
   Output begin(int kind) {

@@ -367,6 +367,17 @@ public final class Records {
     table.write(begin(out, TENURES).writeByte(self).writeVar(stamp));
   }
 
+  /** Returns the table in a record that is one, without consuming it. */
+  public static @Nullable Tenures tenuresIn(Input record) {
+    Input in = record.duplicate();
+    if (readKind(in) != TENURES) {
+      return null;
+    }
+    in.readByte();
+    in.readVar();
+    return Tenures.read(in);
+  }
+
   /** Starts a record that {@code SavedPartitions} writes and reads. */
   public static Output move(Output out) {
     return begin(out, MOVE);
