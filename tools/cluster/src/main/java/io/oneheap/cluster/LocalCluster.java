@@ -115,6 +115,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new ClusterException(
           directory + " already holds a cluster. Restore into a new directory.");
     }
+    ServerDisks.clearKilledRestore(servers.get(0).data(), true); // The layout is written last.
     ServerDisks.restore(servers.get(0).data(), layout.stripes(), backup, tokens, gauge);
     try {
       layout.write(directory);

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.StripeList;
 import io.oneheap.replication.backup.BackupFile;
+import io.oneheap.replication.backup.RestoreRemains;
 import io.oneheap.replication.backup.RestoredDirectory;
 import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DataDirectory;
@@ -216,12 +217,21 @@ public final class ServerDisks {
     }
   }
 
-  /** Throws if a directory holds a heap or a local cluster. */
+  /** Throws if a directory holds a heap or a local cluster. Clears what a killed restore left. */
   public static void requireUnused(Path data) {
     if (LocalCluster.existsIn(data)) {
       throw new ClusterException(data + " already holds a cluster. Restore into a new directory.");
     }
+    clearKilledRestore(data, false);
     requireNoHeap(data);
+  }
+
+  static void clearKilledRestore(Path data, boolean isUnfinished) {
+    try {
+      RestoreRemains.clear(data, isUnfinished);
+    } catch (IOException e) {
+      throw new ClusterException("Could not restore into " + data, e);
+    }
   }
 
   /** Opens one more stripe's directory with each call, and fills them once all are open. */

@@ -24,8 +24,8 @@ public final class RestoredDirectory implements Closeable {
   /** The new log starts here. Any point past the origin would do. */
   private static final Point POINT = new Point(1, Block.MIN_BYTES);
 
-  private static final String NAME = FileNames.snapshot(POINT.position(), 1);
-  private static final String DRAFT = NAME + FileNames.DRAFT_SUFFIX;
+  static final String NAME = FileNames.snapshot(POINT.position(), 1);
+  static final String DRAFT = NAME + FileNames.DRAFT_SUFFIX;
 
   private final Directory directory;
   private final BlockBuilder blocks =

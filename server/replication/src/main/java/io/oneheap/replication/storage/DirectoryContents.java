@@ -53,7 +53,7 @@ public record DirectoryContents(
   }
 
   /** Returns whether a file holds part of a heap's log or state. */
-  static boolean isData(String name) {
+  public static boolean isData(String name) {
     return FileNames.isSegment(name) || FileNames.isSnapshot(name);
   }
 

@@ -33,7 +33,7 @@ import java.util.stream.LongStream;
  */
 public record Identity(
     long edition, long heap, long view, DiskTrust trust, int servers, Notes notes) {
-  static final String FILE = "identity";
+  public static final String FILE = "identity";
   static final Identity NONE = new Identity(0, 0, 0, DiskTrust.PARTIAL, 0, Notes.NONE);
 
   private static final String DRAFT = FILE + FileNames.DRAFT_SUFFIX;

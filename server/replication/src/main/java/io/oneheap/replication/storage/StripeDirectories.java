@@ -37,10 +37,15 @@ public final class StripeDirectories {
 
   /** Returns every directory that holds a stripe of any heap, from the data directory itself on. */
   public static List<Path> within(Path data) {
+    return places(data).filter(StripeDirectories::holdsHeap).toList();
+  }
+
+  /** Returns every path at which a stripe may lie. */
+  public static Stream<Path> places(Path data) {
     Stream<Path> below =
         IntStream.range(0, Topology.MAX_STRIPES)
             .mapToObj(stripe -> of(data, stripe, Topology.MAX_STRIPES));
-    return Stream.concat(Stream.of(data), below).filter(StripeDirectories::holdsHeap).toList();
+    return Stream.concat(Stream.of(data), below);
   }
 
   /**
