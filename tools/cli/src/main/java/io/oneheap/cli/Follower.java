@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an archive up with a running heap: it finds a moment, copies the logs that far, and adds
@@ -70,6 +71,12 @@ final class Follower {
   private long progressNanos = System.nanoTime();
   private int connections;
 
+  /** The archive's lack of room, until the copy has begun again. */
+  private ArchiveException.@Nullable Full full;
+
+  /** Whether there has been a move or a new moment since it last began. */
+  private boolean mayFitAgain;
+
   Follower(ArchiveWriter archive, RunningHeap heap, Listener listener) {
     this.archive = archive;
     this.heap = heap;
@@ -82,6 +89,9 @@ final class Follower {
 
   /** Returns only by throwing. */
   void run() throws IOException {
+    for (String damage : archive.damage()) {
+      listener.remark("Warning: " + damage + " Some older times cannot be restored.");
+    }
     CompletableFuture<Boolean> check = Aside.run(this::checkLatestMoment);
     MomentFinder finder = null;
     while (true) {
@@ -90,7 +100,13 @@ final class Follower {
       }
       try {
         finder = finder == null ? connect() : finder;
+        if (full != null) {
+          awaitRoom(full);
+        }
         addMoment(finder);
+      } catch (ArchiveException.Full e) {
+        full = e;
+        finder = null;
       } catch (ClusterException e) {
         if (copied.isEmpty() && sinceProgress().compareTo(FIRST_ANSWER_LIMIT) > 0) {
           throw e;
@@ -100,6 +116,20 @@ final class Follower {
         Await.sleep(Collections.min(List.of(patience().dividedBy(5), LONGEST_RETRY_PAUSE)));
       }
     }
+  }
+
+  /** During a move two stripes hold the same data, so snapshots are smaller once it has ended. */
+  private void awaitRoom(ArchiveException.Full lack) throws IOException {
+    while (askAll(feeds, StripeFeed::holdings).stream().anyMatch(one -> !one.delay().isEmpty())) {
+      mayFitAgain = true;
+      listener.interrupted(
+          "A move does not fit within --max-size, so there is no new moment until it ends.");
+      Await.sleep(MOMENT_EVERY);
+    }
+    if (!mayFitAgain) {
+      throw lack;
+    }
+    snapshots.awaitAll();
   }
 
   /** New moments rest on the same files, so they would be no good if those are damaged. */
@@ -173,6 +203,7 @@ final class Follower {
     copyLogs(ends);
     progressNanos = System.nanoTime();
     if (archive.add(rounds)) {
+      mayFitAgain = true;
       listener.added(archive.latest().orElseThrow());
     }
     snapshots.advance(stripeIds());
@@ -205,7 +236,9 @@ final class Follower {
         snapshots.areUnderWay()
             ? archive.hasRoomBesideSnapshots(dueBytes)
             : archive.hasRoomForLog(dueBytes);
-    if (!fits) {
+    if (!fits || full != null) {
+      mayFitAgain &= full == null;
+      full = null;
       listener.interrupted("The log does not fit within --max-size, so the heap is copied again.");
       for (Map.Entry<StripeFeed, Point> end : ends.entrySet()) {
         archive.startAt(end.getKey().id, end.getValue());

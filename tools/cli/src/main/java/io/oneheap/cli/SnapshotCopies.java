@@ -5,6 +5,7 @@ import io.oneheap.cli.RunningHeap.Server;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.StripeId;
+import io.oneheap.replication.archive.ArchiveException;
 import io.oneheap.replication.archive.ArchiveWriter;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.BackupFile;
@@ -63,6 +64,18 @@ final class SnapshotCopies {
         underWay.put(stripe, Aside.run(() -> tryToCopy(own, stripe)));
       }
     }
+  }
+
+  /** Waits for the copies that are under way, whether or not they find room. */
+  void awaitAll() throws IOException {
+    for (CompletableFuture<Boolean> copy : underWay.values()) {
+      try {
+        result(copy);
+      } catch (ArchiveException.Full e) {
+        // It has written nothing.
+      }
+    }
+    underWay.clear();
   }
 
   /** Returns the result of work on the archive, or throws its failure. */

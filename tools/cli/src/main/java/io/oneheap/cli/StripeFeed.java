@@ -5,6 +5,7 @@ import io.oneheap.cli.RunningHeap.Server;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.message.Progress;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.protocol.operator.Reply;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.replication.backup.LogExport.Piece;
@@ -41,6 +42,10 @@ final class StripeFeed implements Closeable {
 
   Supplier<Reply.Reach> reach(long stamp, Progress copied) {
     return send(active, Request.reach(stamp, copied));
+  }
+
+  Supplier<Holdings> holdings() {
+    return send(active, Request.holdings());
   }
 
   /** A mirror that has restarted has less of the log than its active. */

@@ -101,6 +101,11 @@ public final class ArchiveWriter implements Closeable {
     return chapters.latest();
   }
 
+  /** Says what was wrong with each older chapter that could not be read at the start. */
+  public synchronized List<String> damage() {
+    return chapters.damage();
+  }
+
   public synchronized long bytes() {
     return directory.bytesOf(file -> true);
   }
@@ -256,7 +261,7 @@ public final class ArchiveWriter implements Closeable {
   private void requireRoom(long bytes) throws ArchiveException {
     long neededBytes = directory.bytesOf(neededFrom(head.lastChapter())) + bytes;
     if (head.maxBytes() != 0 && neededBytes > head.maxBytes()) {
-      throw new ArchiveException(
+      throw new ArchiveException.Full(
           String.format(
               Locale.ROOT,
               "%s needs at least %,d bytes to go on, and may take %,d. Give a larger --max-size,"

@@ -3,6 +3,7 @@ package io.oneheap.replication.archive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
 /** The last moment of each of an archive's chapters, which tell what files are still needed. */
 final class Chapters {
   private final NavigableMap<Long, Moment> lastMoments = new TreeMap<>();
-  private long lastDamaged = -1;
+  private final NavigableMap<Long, String> damage = new TreeMap<>();
 
   Chapters(Path directory, Head head) throws IOException {
     try (Archive archive = Archive.open(directory)) {
@@ -23,10 +24,14 @@ final class Chapters {
           if (chapter == head.lastChapter()) {
             throw damaged;
           }
-          lastDamaged = chapter;
+          damage.put(chapter, String.valueOf(damaged.getMessage()));
         }
       }
     }
+  }
+
+  List<String> damage() {
+    return List.copyOf(damage.values());
   }
 
   Optional<Moment> latest() {
@@ -56,7 +61,7 @@ final class Chapters {
 
   /** Returns whether it is known what a chapter and the later ones need. */
   boolean areKnownFrom(long chapter) {
-    return chapter > lastDamaged;
+    return damage.ceilingKey(chapter) == null;
   }
 
   /** Returns, by id, each stripe's share of the last moment that has it. */
