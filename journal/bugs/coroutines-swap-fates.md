@@ -48,7 +48,7 @@ Reading for the same kind found more. Each has a test that fails on the old code
 | Clear a pool's thread only if its first task has links | That was the old code. Once steps had none of their own, the thread that a body had started kept its link, in one run of two |
 
 **What is left.** After the first refusal among a task and its subtasks, what they hand over from then on is free, except forks. A loop that is still submitting
-the body's work makes the same calls as a repeat or a dispatcher. It is in [limits.md](../../docs/reference/limits.md).
+the body's work makes the same calls as a repeat or a dispatcher. It is in [known-issues.md](../../docs/reference/known-issues.md#threads-and-blocks).
 
 **Cost.** Each step of a coroutine looks up its `Job`. Each hand-over by a body's task makes a link. Taking a lock does nothing new. None of this was timed.
 

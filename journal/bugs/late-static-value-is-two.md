@@ -11,7 +11,7 @@
 
 One JVM runs an initializer once, so what that leaves exists once. Nothing of the kind is known for later code.
 Take `if (fee == null) fee = new BigDecimal(text)` and `fee = new BigDecimal(text)`, each run once on two nodes. The nodes make the same objects and the same calls to the heap in both programs.
-One JVM has one decimal in the first and two in the second. So no answer to `==` suits both, and it is a [limit](../../docs/reference/limits.md#identity-and-stored-classes), as it always was for objects of the program's own classes.
+One JVM has one decimal in the first and two in the second. So no answer to `==` suits both, and it is a [known issue](../../docs/reference/known-issues.md#identity-and-stored-classes), as it always was for objects of the program's own classes.
 
 The harm was in `compareAndSet`, which the last release decided by content. It now throws if it finds an equal value from another JVM, and a static field of the named packages leads to the expected one.
 That takes a search of those fields, but only after all the other tests have passed. A new equal decimal still just fails, as in one JVM.

@@ -85,5 +85,5 @@ An acquisition gains one store to a flag of the thread's own. Each hooked call, 
 
 **An inner lock** that is owed a block starts a new moment if the outer lock has not changed. If it has, the old moment is wrong for one and the new for the other, so the rendering throws.
 
-**What is left** is in [limits.md](../../docs/reference/limits.md). A rendering that begins while an exposed block is inside can still split, and a writer that logs in its block is now such a one.
+**What is left** is in [limits.md](../../docs/reference/limits.md) and [known-issues.md](../../docs/reference/known-issues.md#threads-and-blocks). A rendering that begins while an exposed block is inside can still split, and a writer that logs in its block is now such a one.
 The judge of the promises counts those, and has not been run since. A block that writes nothing, and hears of another node's change only through a socket, passes that on only if its node has heard of a later stamp.

@@ -67,5 +67,5 @@ Only the first was built.
 ## What it costs
 
 - The mark rests on HotSpot's layout of a string. Ten million strings kept theirs on JDK 17 with deduplication and without compressed pointers, and on JDK 25 with compact headers and with ZGC. A second trial, with no agent, found the byte zero in new and archived strings and kept through collections, on JDK 17, 21 and 25: with G1, Serial, Parallel, ZGC and Shenandoah, asking for deduplication, without compressed class pointers, and on 25 with compact headers. A later JVM interns as it decodes, and no test runs that path.
-- The JDK's other comparisons and native code now tell a string from its literal, which they did not before. A scan of JDK 17 found 57 comparisons with a constant string in `java.base`, in 19 methods that, by their names, compare strings of their own or have a fallback. It found 778 in `java.desktop` and 271 in `java.xml`, which were not examined. It is a [limit](../../docs/reference/limits.md#identity-and-stored-classes).
+- The JDK's other comparisons and native code now tell a string from its literal, which they did not before. A scan of JDK 17 found 57 comparisons with a constant string in `java.base`, in 19 methods that, by their names, compare strings of their own or have a fallback. It found 778 in `java.desktop` and 271 in `java.xml`, which were not examined. It is a [known issue](../../docs/reference/known-issues.md#identity-and-stored-classes).
 - A `BigDecimal` or a `UUID` still takes two weak entries at its first read, and an `Optional` or a `List.of` one. A number of 64 bits has no place in the instance, and the 31 bits of a hash would take some equal decimals for one.
