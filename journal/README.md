@@ -152,6 +152,7 @@ The second column names the part of an entry that later work has replaced.
 | [Making the Spin model small enough to search](decisions/view-model.md) | |
 | [Checking the promises on real processes](decisions/chaos.md) | |
 | [Checking a record of calls against each promise](decisions/checking-the-promises.md) | |
+| [What the manual promises](decisions/what-the-manual-promises.md) | |
 | [Tests of real threads that can fail](decisions/real-thread-tests.md) | |
 | [Tests that can fail by chance](decisions/flaky-tests.md) | |
 | [One queue for all tests](decisions/one-test-queue.md) | |
