@@ -73,6 +73,15 @@ final class ArchiveDirectory implements Closeable {
     return sizes.keySet().stream().filter(which).mapToLong(this::bytes).sum();
   }
 
+  /** Throws if something else has deleted or shortened a file. */
+  void requireWhole(ArchiveFile file) throws ArchiveException {
+    if (file.in(path).toFile().length() < bytes(file)) {
+      throw new ArchiveException(
+          file.in(path)
+              + " is missing or cut off, and new moments need it. Follow the heap into a new directory.");
+    }
+  }
+
   /** Counts a file that the caller writes. */
   void reserve(ArchiveFile file, long bytes) {
     sizes.put(file, bytes);

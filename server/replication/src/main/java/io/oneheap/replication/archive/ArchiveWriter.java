@@ -174,8 +174,7 @@ public final class ArchiveWriter implements Closeable {
    */
   public synchronized boolean hasRoomBesideSnapshots(long bytes) {
     Budget budget = budget();
-    long keptBytes =
-        directory.bytesOf(neededFrom(head.lastChapter()).and(file -> file.kind() != Kind.DRAFT));
+    long keptBytes = directory.bytesOf(keptForLastChapter());
     long leftBytes = budget.limitBytes() - keptBytes - budget.heapBytes();
     return bytes <= Math.max(budget.logFileBytes(), leftBytes / 2);
   }
@@ -241,6 +240,9 @@ public final class ArchiveWriter implements Closeable {
     directory.append(chapter, ByteBuffer.wrap(moment.encode()));
     commit(head.endingAt(chapter.number(), directory.bytes(chapter)));
     chapters.add(moment);
+    for (ArchiveFile file : directory.files().stream().filter(keptForLastChapter()).toList()) {
+      directory.requireWhole(file);
+    }
     return true;
   }
 
@@ -270,6 +272,10 @@ public final class ArchiveWriter implements Closeable {
               neededBytes,
               head.maxBytes()));
     }
+  }
+
+  private Predicate<ArchiveFile> keptForLastChapter() {
+    return neededFrom(head.lastChapter()).and(file -> file.kind() != Kind.DRAFT);
   }
 
   private Predicate<ArchiveFile> neededFrom(long chapter) {
