@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +45,15 @@ public final class NewClusterFile {
   static void relist(Path file, Topology topology) throws IOException {
     List<String> lines =
         new ArrayList<>(SavedText.decode(Files.readAllBytes(file)).lines().toList());
-    lines.removeIf(line -> line.matches("\\s*(stripe\\.\\d+\\.)?servers\\s*[=:].*"));
+    lines.removeIf(NewClusterFile::listsServers);
     lines.addAll(serverLines(topology));
     Directories.replace(file, lines);
+  }
+
+  /** Case and separators make no difference to a setting's name. */
+  private static boolean listsServers(String line) {
+    String bare = line.toLowerCase(Locale.ROOT).replaceAll("[-._\\h]", "");
+    return bare.matches("(export)?(oneheap)?(stripes?\\d+)?servers[=:].*");
   }
 
   public static List<String> serverLines(Topology topology) {
