@@ -6,3 +6,4 @@
 - **Fix:** a store that can get no slab gives up its snapshot, which frees the old versions. It does so whether an old version or a live object needs the slab. The file gives back what it could not use, and is tried afresh each time.
 - **Cost:** a backup fails then, as on any full disk. A server still ends if its live objects alone fit neither its memory nor its disk, which takes a `--capacity` far below its data.
 - **Test:** `SnapshotRoomTest`.
+- **Tried since:** whether the log then stays uncut. With 200 MB in a store of 256 MB, all of it changing, a snapshot failed only once the disk was full, and `status` warned. With room again, the next one finished within 6 s. The overflow file was not shown to be in use in that run.

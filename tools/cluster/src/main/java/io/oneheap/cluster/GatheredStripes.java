@@ -150,8 +150,9 @@ final class GatheredStripes {
         || StripeId.isAdded(id) != StripeId.isAdded(listed)) {
       return false;
     }
-    return id == listed
-        || isOurs(StripeId.isAdded(id) ? StripeId.renewed(heap, id) : StripeId.heap(id));
+    // Only a recovery since the list was made can have given the stripe another id.
+    long itsHeap = StripeId.isAdded(id) ? StripeId.renewed(heap, id) : StripeId.heap(id);
+    return id == listed || (isOurs(itsHeap) && (newest == null || newest.heap() != itsHeap));
   }
 
   private boolean isOurs(long otherHeap) throws IOException {

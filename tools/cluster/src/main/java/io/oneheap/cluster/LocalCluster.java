@@ -314,17 +314,28 @@ public final class LocalCluster implements AutoCloseable {
     }
     requireDirectoriesFree();
     List<Survivor> survivors = ServerDisks.restartFrom(server(index).data(), tokens);
-    for (LocalServer other : servers(0)) {
-      Path disk = other.data();
-      if (other.index() != index && Files.exists(disk)) {
-        try {
-          Files.move(disk, Path.of("%s.before-%016x".formatted(disk, survivors.get(0).newHeap())));
-        } catch (IOException e) {
-          throw new ClusterException("Could not move " + disk + " aside", e);
-        }
+    long heap = survivors.get(0).newHeap();
+    servers(0).stream()
+        .filter(one -> one.index() != index)
+        .forEach(one -> moveAside(one.data(), heap));
+    if (survivors.size() < stripes()) {
+      // A resize was cut short, or the survivor missed it. Those stripes could never start.
+      for (int stripe = survivors.size(); stripe < stripes(); stripe++) {
+        moveAside(StripeDirectories.of(server(index).data(), stripe, stripes()), heap);
       }
+      new LocalCluster(directory, layout.withStripes(survivors.size()), spec).remember();
     }
     return survivors;
+  }
+
+  private static void moveAside(Path disk, long newHeap) {
+    try {
+      if (Files.exists(disk)) {
+        Files.move(disk, Path.of("%s.before-%016x".formatted(disk, newHeap)));
+      }
+    } catch (IOException e) {
+      throw new ClusterException("Could not move " + disk + " aside", e);
+    }
   }
 
   /** The first stripe's active, if it has one now. */

@@ -145,6 +145,44 @@ class ServerDisksTest {
     assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(4);
   }
 
+  @Test
+  void aRemovedStripeIsNotTakenForItsSuccessor_afterAnEarlierRecovery() throws IOException {
+    StripeList first = add(found(2));
+    for (int stripe = 0; stripe < 3; stripe++) {
+      save(stripe, first);
+    }
+    long heap = ServerDisks.restartFrom(data, LostTokens.UNKNOWN).get(0).newHeap();
+    Path removed = Files.move(data.resolve("stripe-2"), data.resolve("removed"));
+    StripeList second = add(first.recovered(heap).withoutLast());
+    save(0, second);
+    save(1, second);
+    Path successor = Files.move(data.resolve("stripe-2"), data.resolve("successor"));
+    Files.move(removed, data.resolve("stripe-2"));
+
+    assertThatThrownBy(() -> ServerDisks.restartFrom(data, LostTokens.UNKNOWN))
+        .hasMessageContaining("does not hold stripe 2");
+
+    Directories.delete(data.resolve("stripe-2"));
+    Files.move(successor, data.resolve("stripe-2"));
+    assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(3);
+  }
+
+  @Test
+  void aRecoveredClusterLosesTheStripeThatItsHeapNeverAdded() throws IOException {
+    ClusterProperties layout = ClusterProperties.choose(ClusterSpec.defaults()).withStripes(2);
+    layout.write(data);
+    LocalCluster cluster = LocalCluster.open(data, ClusterSpec.defaults());
+    NewClusterFile.write(cluster.file(), layout.topology(), null, null);
+    ServerDisks.init(cluster.server(2).data(), 1);
+    Path unadded = ServerDisks.initAdded(cluster.server(2).data(), 1);
+
+    cluster.restartFrom(2);
+
+    assertThat(LocalCluster.open(data, ClusterSpec.defaults()).stripes()).isOne();
+    assertThat(cluster.file()).content().doesNotContain("stripe.1");
+    assertThat(unadded).doesNotExist();
+  }
+
   private StripeList found(int stripes) {
     var servers = IntStream.range(0, stripes).mapToObj(i -> List.of(serverOf(i))).toList();
     return StripeList.founding(ServerDisks.init(data, stripes), new Topology(servers));
