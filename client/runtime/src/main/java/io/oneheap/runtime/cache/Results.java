@@ -6,6 +6,7 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.buckets.BucketMap;
 import io.oneheap.runtime.collections.buckets.CacheRules;
 import io.oneheap.runtime.collections.buckets.StandIns;
+import io.oneheap.runtime.collections.buckets.UnsavedEvictions;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.Cached;
@@ -37,10 +38,15 @@ final class Results implements ResultCache {
   private final BucketMap<Object, Cached<Object>> entries;
   private final CacheRules<Cached<Object>> rules;
   private final LateWrites late;
+  private final UnsavedEvictions evictions;
 
-  Results(SharedCache<Object, Object> cache, BucketMap<Object, Cached<Object>> entries) {
+  Results(
+      SharedCache<Object, Object> cache,
+      BucketMap<Object, Cached<Object>> entries,
+      UnsavedEvictions evictions) {
     this.cache = cache;
     this.entries = entries;
+    this.evictions = evictions;
     rules = cache.applyRules(true);
     late = new LateWrites(entries);
   }
@@ -50,6 +56,7 @@ final class Results implements ResultCache {
     entries = other.entries;
     rules = other.rules;
     late = other.late;
+    evictions = other.evictions;
   }
 
   @Override
@@ -76,7 +83,10 @@ final class Results implements ResultCache {
 
   private void noteMiss(Key key) {
     takeMiss(key);
-    boolean isOutdated = isInSnapshot() || rules.isBeingRemoved(key.stored());
+    boolean isOutdated =
+        isInSnapshot()
+            || rules.isKeyBeingCleared(key.stored())
+            || evictions.hasAnothers(key.stored());
     Miss miss = new Miss(hashOf(key), isOutdated, null);
     Deque<Miss> misses = MISSES.get();
     misses.add(miss);
@@ -93,7 +103,7 @@ final class Results implements ResultCache {
 
   /** A body that holds the key's own lock is saved before any other that evicts it. */
   private boolean hidesEvictions(Key key) {
-    return rules.isEvictingHere(key.stored()) && late.mustWait(key.stored());
+    return evictions.hasOwn(key.stored()) && late.mustWait(key.stored());
   }
 
   private @Nullable Cached<Object> placeOf(Key key) {
@@ -207,7 +217,7 @@ final class Results implements ResultCache {
 
   /** Warns later misses, and removes what stands for the key elsewhere in the map. */
   private void outdate(Key key) {
-    rules.beginEviction(key.stored());
+    evictions.begin(key.stored());
     rules.removeStraysLike(key.stored());
     StandIns.allOf(key.stored()).forEach(this::remove);
   }

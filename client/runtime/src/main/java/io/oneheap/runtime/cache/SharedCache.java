@@ -9,6 +9,7 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.buckets.BucketMap;
 import io.oneheap.runtime.collections.buckets.CacheRules;
+import io.oneheap.runtime.collections.buckets.UnsavedEvictions;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.collections.contents.Shell;
@@ -84,7 +85,7 @@ final class SharedCache<K, V> extends AbstractMap<K, V>
   @SuppressWarnings("unchecked")
   public ResultCache results() {
     SharedCache<Object, Object> self = (SharedCache<Object, Object>) this;
-    return new Results(self, self.entries);
+    return new Results(self, self.entries, new UnsavedEvictions(entries, stateHandle));
   }
 
   static <V> @Nullable V live(@Nullable Cached<V> entry) {

@@ -77,53 +77,9 @@ public final class CacheRules<V> {
     return !node.strand().holds(lock) && isHeld(lock);
   }
 
-  /** Does {@link #beginClear} for one key. Bodies share this lock, so they cannot deadlock. */
-  public void beginEviction(Object key) {
-    Node node = map.contents.node();
-    if (node.strand().isAtomic()) {
-      Handle lock = evictionLockOf(map.lockOf(key));
-      node.acquire(node.strand(), lock, Mode.READ);
-      node.releaseBehindWrites(node.strand(), lock);
-    }
-  }
-
-  /** Tells whether the thread's body has evicted, which hides another body's eviction from it. */
-  public boolean isEvictingHere(Object key) {
-    Strand strand = map.contents.node().strand();
-    return strand.isAtomic() && strand.holds(evictionLockOf(bucketOf(key)));
-  }
-
-  /** Tells whether another thread's body has cleared or evicted, and is not saved yet. */
-  public boolean isBeingRemoved(Object key) {
-    Handle bucket = bucketOf(key);
-    Handle lock = evictionLockOf(bucket);
-    return isBeingCleared(bucket) || (!map.contents.node().strand().holds(lock) && hasReader(lock));
-  }
-
-  /** Those that ask take turns, or each could take another for a reader. */
-  private boolean hasReader(Handle lock) {
-    Node node = map.contents.node();
-    Strand probe = node.newStrand();
-    return map.table.write(
-        probe,
-        map.table.bucketOn(node.stripeOf(lock.id()), "the turn to try " + lock.id()),
-        unused -> {
-          boolean isFree = node.acquireUnlessUsed(probe, lock, Mode.WRITE);
-          if (isFree) {
-            node.releaseUnchanged(probe, lock);
-          }
-          return !isFree;
-        });
-  }
-
-  /** Unlike {@link BucketMap#lockOf}, it shares no key. */
-  private Handle bucketOf(Object key) {
-    return map.contents.node().handle(map.table.bucketId(KeyHash.of(key)));
-  }
-
-  private Handle evictionLockOf(Handle bucket) {
-    int stripe = map.contents.node().stripeOf(bucket.id());
-    return map.table.bucketOn(stripe, "the unsaved eviction of " + bucket.id());
+  /** Does {@link #isBeingCleared} for a key, and does not share it. */
+  public boolean isKeyBeingCleared(Object key) {
+    return isBeingCleared(map.contents.node().handle(map.table.bucketId(KeyHash.of(key))));
   }
 
   private Handle clearLockOn(int stripe) {
