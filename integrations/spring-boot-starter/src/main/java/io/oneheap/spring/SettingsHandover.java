@@ -1,5 +1,6 @@
 package io.oneheap.spring;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.HeapSetupException;
 import io.oneheap.SettingsHooks;
 import java.util.List;
@@ -22,6 +23,12 @@ final class SettingsHandover
 
   @Override
   public Object postProcessBeforeInitialization(Object bean, String name) {
+    if (bean instanceof FrameworkHooks && !(bean instanceof SettingsHooks)) {
+      throw new HeapSetupException(
+          "The OneHeap agent is older than oneheap-spring-boot-starter, and lacks calls that the"
+              + " starter needs. Give -javaagent the agent jar of the starter's release; that"
+              + " release's `oneheap agent-path` prints it.");
+    }
     List<String> missed = bean instanceof SettingsHooks node ? node.missedSettings() : List.of();
     if (!missed.isEmpty()) {
       throw new HeapSetupException(
