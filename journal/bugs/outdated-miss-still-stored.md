@@ -6,5 +6,5 @@
 - **Fix:** Spring asks its manager for the cache at each call, and puts into the one that it got. So the manager returns a new view, which keeps the call's miss if that may be outdated. A miss in a body that has evicted the key saves a mark, and its result is stored only if no other eviction has removed that.
 - **Not chosen:** one list of misses for the node, since any other put of the key would use the miss up.
 - **Cost:** three small objects for each cached call, and a save for a miss after the same body's eviction. Two results of `getCache` for one name are equal, but not the same object. Code that keeps one `Cache`, and puts on another thread than it missed on, is covered only for its latest outdated miss.
-- **Still open,** with no test: that last gap, and an eviction by 45bfa442 during a future's load whose key has a part that cannot be copied.
+- **Still open:** that last gap, and an eviction by 45bfa442 during a future's load whose key has a part that cannot be copied. Each has a test in `CachingIT` that is expected to fail. No further fix was tried.
 - **Test:** `CachingIT`, with `outdatedMissEndsOnOtherThread`, `outdatedMissWithManyInnerMisses` and `missInSecondBodyThatEvicted` of `CacheChecks`.

@@ -5,7 +5,7 @@
 - **Cause:** OneHeap's own stored classes had changed, and they counted as the program's code when two nodes compared theirs.
 - **Fix:** each of those two packages adds a fixed number to the digest. An old node checks the digest too, so that is the hash of its files in 45bfa442.
   A section in those classes, or a call on a cache, still needs the same release, since its inputs differ.
-- **Test:** `OtherVersionIT.oneHeapsOwnClassesMayDiffer`. Only the runs below check the two numbers.
+- **Test:** `OtherVersionIT.oneHeapsOwnClassesMayDiffer`. Only the runs below check the two numbers. For caches and web sessions, it has two tests that are expected to fail. Both shipped once the nodes were of one release.
 
 One node of the real 45bfa442 and one new node shared a hot lock for 8 s, on overloaded cores. Every total was exact, and each line came once.
 

@@ -481,6 +481,24 @@ class CacheChecks {
         });
   }
 
+  void outdatedMissesOfKeptCache(Cache cache) {
+    List<String> keys = List.of("York", "Hull");
+    duringBody(() -> keys.forEach(cache::evict), () -> keys.forEach(cache::get));
+    onOtherThread(() -> keys.forEach(key -> cache.put(key, "old"))).run();
+    keys.forEach(key -> assertThat(cache.get(key, String.class)).isNull());
+  }
+
+  void evictionByEarlierReleaseDuringFuture(Cache cache) {
+    Search search = new Search();
+    search.notes = new BitSet();
+    CompletableFuture<String> load = new CompletableFuture<>();
+    CompletableFuture<String> result = cache.retrieve(search, () -> load);
+    ((Map<?, ?>) cache.getNativeCache()).remove(new Search());
+    load.complete("old");
+    assertThat(result).isCompleted();
+    assertThat(cache.get(new Search(), String.class)).isNull();
+  }
+
   void missInSecondBodyThatEvicted(Cache cache) throws Exception {
     CyclicBarrier inStep = new CyclicBarrier(2);
     Runnable meet = () -> assertDoesNotThrow(() -> inStep.await(30, SECONDS));

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Spring's caching annotations on several nodes. */
 @Timeout(240)
@@ -95,6 +96,27 @@ class CachingIT {
               .map(
                   name ->
                       () -> assertThat(node.get("/check/" + name)).as(name).isEqualTo("passed")));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "outdated-miss-still-stored", withExceptions = AssertionError.class)
+  void aKeptCacheStoresNoOutdatedResultFromAnotherThread(@TempDir Path directory)
+      throws IOException {
+    assertPasses("outdatedMissesOfKeptCache", directory);
+  }
+
+  @Test
+  @ExpectedToFail(value = "outdated-miss-still-stored", withExceptions = AssertionError.class)
+  void anEarlierReleasesEvictionStopsAFutureWhoseKeyCannotBeCopied(@TempDir Path directory)
+      throws IOException {
+    assertPasses("evictionByEarlierReleaseDuringFuture", directory);
+  }
+
+  private static void assertPasses(String check, Path directory) throws IOException {
+    try (LocalCluster servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1));
+        SiteNode node = launch(servers)) {
+      assertThat(node.awaitServing().get("/check/" + check)).isEqualTo("passed");
     }
   }
 

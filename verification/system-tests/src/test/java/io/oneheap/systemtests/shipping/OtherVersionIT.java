@@ -2,6 +2,7 @@ package io.oneheap.systemtests.shipping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -11,11 +12,13 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.BiFunction;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A section runs no version of a class that the holder's listing of its files has missed. */
 class OtherVersionIT {
@@ -45,20 +48,25 @@ class OtherVersionIT {
     }
   }
 
-  private static void compile(Path classes, int price) throws IOException {
-    Path source = Files.writeString(classes.resolve("Sale.java"), SOURCE.formatted(PACKAGE, price));
+  private static void compile(Path classes, String inPackage, int price) throws IOException {
+    Path source =
+        Files.writeString(classes.resolve("Sale.java"), SOURCE.formatted(inPackage, price));
     String[] arguments = {"--release", "17", "-proc:none", "-d", "" + classes, "" + source};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }
 
-  @SuppressWarnings("unchecked")
   private static TestNode nodeWith(Path classes) throws IOException {
-    compile(classes, 10);
+    return nodeWith(classes, PACKAGE);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static TestNode nodeWith(Path classes, String inPackage) throws IOException {
+    compile(classes, inPackage, 10);
     URL[] path = {classes.toUri().toURL()};
     TestNode node = cluster.node();
     node.run(
         heap -> {
-          Class<?> type = new URLClassLoader(path).loadClass(PACKAGE + ".Sale");
+          Class<?> type = new URLClassLoader(path).loadClass(inPackage + ".Sale");
           sale = (BiFunction<Object, Boolean, Integer>) type.getConstructor().newInstance();
         });
     return node;
@@ -71,7 +79,7 @@ class OtherVersionIT {
     TestNode caller = nodeWith(callers);
     assertShips(holder, caller);
 
-    compile(holders, 12);
+    compile(holders, PACKAGE, 12);
     assertThat(
             Await.within(
                 Duration.ofMinutes(1),
@@ -86,10 +94,55 @@ class OtherVersionIT {
 
   @Test
   void oneHeapsOwnClassesMayDiffer(@TempDir Path holders, @TempDir Path callers) throws Exception {
-    Path stored = Files.createDirectories(holders.resolve("io/oneheap/runtime/stored"));
-    Files.writeString(stored.resolve("Later.class"), "of another release");
+    makeAnotherRelease(holders);
 
     assertShips(nodeWith(holders), nodeWith(callers));
+  }
+
+  private static void makeAnotherRelease(Path classes) throws IOException {
+    Path stored = Files.createDirectories(classes.resolve("io/oneheap/runtime/stored"));
+    Files.writeString(stored.resolve("Later.class"), "of another release");
+  }
+
+  @Test
+  @ExpectedToFail(value = "upgrade-stops-shipping", withExceptions = AssertionError.class)
+  void anotherReleaseRunsACachesMerge(@TempDir Path holders, @TempDir Path callers)
+      throws Exception {
+    makeAnotherRelease(holders);
+    TestNode holder = nodeWith(holders);
+    TestNode caller = nodeWith(callers);
+    assertShipsSoon(
+        caller,
+        () -> {
+          for (int use = 0; use < 3; use++) {
+            holder.run(heap -> counts(heap).merge("key", 1, (old, more) -> ++Till.localCount));
+          }
+          caller.run(heap -> counts(heap).merge("key", 1, Integer::sum));
+        });
+  }
+
+  private static Map<String, Integer> counts(Heap heap) {
+    return heap.cache("counts", Duration.ofHours(1), 10);
+  }
+
+  /** The sale stands in for a section of the starter, which is known only by its package. */
+  @Test
+  @ExpectedToFail(value = "upgrade-stops-shipping", withExceptions = AssertionError.class)
+  void anotherReleaseRunsASectionOfWebSessions(@TempDir Path holders, @TempDir Path callers)
+      throws Exception {
+    makeAnotherRelease(holders);
+    TestNode holder = nodeWith(holders, "io.oneheap.spring.stored");
+    TestNode caller = nodeWith(callers, "io.oneheap.spring.stored");
+    assertShipsSoon(caller, () -> sell(holder, caller, false));
+  }
+
+  private static void assertShipsSoon(TestNode caller, Runnable round) {
+    for (int i = 0; i < 100; i++) {
+      round.run();
+    }
+    assertThat(caller.<Long>call(heap -> heap.statistics().sectionsShipped()))
+        .as(caller.<String>call(heap -> ShippingIT.takeCauses()))
+        .isPositive();
   }
 
   private static void assertShips(TestNode holder, TestNode caller) {
