@@ -15,6 +15,7 @@ import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 
 import io.oneheap.agent.classfile.ArrayCallees;
 import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.shipping.TimedCallWeaver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,7 @@ public final class MethodReferences {
         || MonitorWeaver.hooks(call)
         || ReflectionWeaver.hooks(call)
         || ListingWeaver.hooks(call)
+        || (hierarchy.isNamed(node.name) && TimedCallWeaver.hooks(call))
         || guarded.test(call)) {
       MethodNode lambda = lambda("oneheap$lambda$" + node.methods.size(), site, call);
       node.methods.add(lambda);

@@ -17,7 +17,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Tells {@link TimedAdditions} of the limit of each timed call on a queue, a lock or the like. */
-final class TimedCallWeaver {
+public final class TimedCallWeaver {
   private static final Pattern TIMED =
       Pattern.compile(
           "java/util/concurrent/.*\\.((poll|offer)(First|Last)?|tryAcquire|tryLock|await)"
@@ -25,12 +25,15 @@ final class TimedCallWeaver {
 
   private TimedCallWeaver() {}
 
+  public static boolean hooks(MethodInsnNode call) {
+    return call.getOpcode() != INVOKESTATIC
+        && TIMED.matcher(call.owner + "." + call.name + call.desc).matches();
+  }
+
   /** Comes before the {@link AdditionWeaver}, whose hook would save with no limit. */
   static void weave(MethodNode method) {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
-      if (instruction instanceof MethodInsnNode call
-          && call.getOpcode() != INVOKESTATIC
-          && TIMED.matcher(call.owner + "." + call.name + call.desc).matches()) {
+      if (instruction instanceof MethodInsnNode call && hooks(call)) {
         weave(method, call);
       }
     }
