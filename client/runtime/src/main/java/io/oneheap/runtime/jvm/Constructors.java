@@ -63,7 +63,7 @@ public final class Constructors {
       }
     }
     code = new OwnCode(lineage);
-    callees = new Callees(type);
+    callees = new Callees(type, code);
   }
 
   /** Returns anything but an {@link Argument}. */

@@ -8,6 +8,7 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which first value a class's constructors give a new field, and when that cannot be known. */
 class FirstValuesIT extends MoreFields {
@@ -308,6 +309,115 @@ class FirstValuesIT extends MoreFields {
         """);
     assertRefusesOnly(
         "byBuilder", "byHolder", "byGeneric", "byClass", "inList", "byStatic", "byRule");
+  }
+
+  @Test
+  void aReflectiveStoreRefusesTheFieldThatItNames() throws Exception {
+    release(
+        "Named",
+        """
+        {
+          static final java.lang.invoke.MethodHandle HANDLE;
+          static {
+            try {
+              HANDLE = java.lang.invoke.MethodHandles.lookup().findSetter(Named.class, "byHandle", int.class);
+            } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
+          }
+          public int byHandle, byField, limit = 5;
+          public List<String> tags = new ArrayList<>();
+          public Named() throws Throwable {
+            HANDLE.invokeExact(this, 2);
+            java.lang.reflect.Field field = getClass().getDeclaredField("byField");
+            field.setAccessible(true);
+            field.setInt(this, 3);
+          }
+        }
+        """);
+    assertRefusesOnly("byHandle", "byField");
+  }
+
+  @Test
+  void oneThatNamesNoneRefusesAll() throws Exception {
+    release(
+        "Injected",
+        """
+        {
+          public int rate, limit = 5;
+          public Injected() throws Exception { Injector.fill(this); }
+        }
+        class Injector {
+          static void fill(Object made) throws Exception {
+            for (var field : made.getClass().getFields()) field.set(made, 1);
+          }
+        }
+        """);
+    assertRefusesOnly("rate", "limit");
+  }
+
+  @Test
+  void aReflectiveCallMayRunAnyOfTheObjectsMethods_unlessItNamesOne() throws Exception {
+    String calling =
+        """
+        {
+          public int rate, other, limit = 5;
+          public %s() throws Exception { getClass().getMethod(%s).invoke(this); }
+          static String name() { return "init"; }
+          public void init() { rate = 7; }
+          public void later() { other = 8; }
+        }
+        """;
+    release("Invoked", calling.formatted("Invoked", "name()"));
+    assertRefusesOnly("rate", "other");
+    release("Picked", calling.formatted("Picked", "\"init\""));
+    assertRefusesOnly("rate");
+  }
+
+  @Test
+  void aFunctionOfUnknownOriginMayBeAnyThatTakesTheClass() throws Exception {
+    release(
+        "Hooked",
+        """
+        {
+          public int byFactory, byClass, byReference, limit = 5;
+          public List<String> tags = new ArrayList<>();
+          public Hooked() { this(Hooks.MADE); }
+          private Hooked(java.util.function.Consumer<Hooked> given) {
+            given.accept(this);
+            Hooks.ALL.forEach(hook -> hook.test(this));
+            Optional.of(this).map(Hooks.late);
+          }
+          int refer() { return byReference = 3; }
+          void later() { limit = 0; tags.clear(); }
+        }
+        class Hooks implements java.util.function.Predicate<Hooked> {
+          static final java.util.function.Consumer<Hooked> MADE = make();
+          static final List<java.util.function.Predicate<Hooked>> ALL = new ArrayList<>();
+          static java.util.function.Function<Hooked, Integer> late;
+          static { register(); }
+          static void register() { ALL.add(new Hooks()); late = Hooked::refer; }
+          static java.util.function.Consumer<Hooked> make() { return it -> it.byFactory = 1; }
+          public boolean test(Hooked made) { made.byClass = 2; return true; }
+        }
+        """);
+    assertRefusesOnly("byFactory", "byClass", "byReference");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "added-field-skips-fluent-helper: a library's code is not searched",
+      withExceptions = AssertionError.class)
+  void aLibrarysStoreIsRefusedToo() throws Exception {
+    release(
+        "Bound",
+        """
+        {
+          public int rate;
+          public Bound() throws Exception {
+            new com.fasterxml.jackson.databind.ObjectMapper().updateValue(this, Map.of("rate", 7));
+          }
+        }
+        """);
+    assertRefusesOnly("rate");
   }
 
   @Test
