@@ -9,6 +9,7 @@
 
 - **Causes:** a string was weighed at one byte for each character. And the cache weighs an object's stored form, with a fixed sum for its Java instance. An array's instance is as large as its copy, and a value's may be of any size.
 - **Fix:** a string that is not Latin-1 weighs two bytes for each character. That costs a pass over each string that is weighed.
-- **Still open** for arrays, values and copied attributes.
-- **Left to try:** have the runtime add an instance's size to its handle as it makes one. To weigh every array twice would overrate those that are only indexed, which have no instance, and one of half the cache would be fetched at each use.
-- **Test:** `CacheBoundIT`. Its test of arrays is expected to fail.
+- **Arrays:** one of primitives is weighed again once it has an instance, and then counts twice. One that is only indexed has none. The instance counts only until the two fill half of the cache, or an array whose copy fits would be fetched at each use.
+- **Cost:** a cache of one size holds half as many such arrays.
+- **Still open** for values, copied attributes and arrays of over a quarter of the cache. The cache does not know a value's class, and a value does not know the copies that hold it. To weigh all values twice would halve the cache for enums, dates and decimals too.
+- **Test:** `CacheBoundIT`. Its test of URIs is expected to fail.

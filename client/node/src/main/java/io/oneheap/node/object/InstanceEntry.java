@@ -19,6 +19,11 @@ public interface InstanceEntry {
   /** Returns whether the program may still have the instance. */
   boolean isAlive();
 
+  /** Returns whether the instance is an array of primitives, which is as large as its copy. */
+  default boolean repeatsCopy() {
+    return false;
+  }
+
   /** Holds the handle again or, if it has been collected, a new one for the same id. */
   void hold(Handle handle);
 }

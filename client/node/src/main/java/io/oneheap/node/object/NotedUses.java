@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NotedUses {
   private final Queue<Handle> used = new ConcurrentLinkedQueue<>();
+  private final Queue<Handle> grown = new ConcurrentLinkedQueue<>();
 
   /** Any thread may call this. */
   public void note(Handle handle) {
@@ -24,5 +25,14 @@ public final class NotedUses {
 
   public @Nullable Handle next() {
     return used.poll();
+  }
+
+  /** Has the cache weigh a handle again, now that it has an instance. Any thread may call this. */
+  public void noteGrowth(Handle handle) {
+    grown.add(handle);
+  }
+
+  public @Nullable Handle nextGrown() {
+    return grown.poll();
   }
 }

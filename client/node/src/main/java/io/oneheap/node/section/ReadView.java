@@ -296,6 +296,11 @@ public final class ReadView {
     uses.note(handle);
   }
 
+  /** See {@link NotedUses#noteGrowth}. */
+  public void noteGrowth(Handle handle) {
+    uses.noteGrowth(handle);
+  }
+
   /** Does {@link #cleanSource} for a plain strand whose own drafts, if any, are the only ones. */
   public @Nullable SlotSource beneathDrafts(Handle handle, int ownDrafts) {
     return source(handle, false, ownDrafts);

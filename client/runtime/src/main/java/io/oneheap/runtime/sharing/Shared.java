@@ -4,6 +4,7 @@ import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.InstanceEntry;
 import io.oneheap.node.object.PieceRef;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
@@ -271,7 +272,12 @@ public final class Shared {
     handle.identityHash = hash;
     HashHeaders.giveToNew(shell, hash);
     if (!(shell instanceof Shareable shareable)) {
-      return Identities.attach(handle, shell, version);
+      Object attached = Identities.attach(handle, shell, version);
+      InstanceEntry entry = handle.entry;
+      if (entry != null && entry.repeatsCopy()) {
+        node().strand().readView().noteGrowth(handle);
+      }
+      return attached;
     }
     shareable.oneheapHandle(handle);
     return handle.attach(shell);

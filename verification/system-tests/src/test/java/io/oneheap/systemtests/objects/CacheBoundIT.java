@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.junit.TestNode;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,11 +26,17 @@ class CacheBoundIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cache-passes-its-bound: the Java instance of an array is not weighed",
-      withExceptions = AssertionError.class)
   void soDoArrays() {
     assertThat(growthOver(() -> new byte[LENGTH])).isLessThan(MOST_GROWTH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cache-passes-its-bound: the Java instance of a value has a fixed weight",
+      withExceptions = AssertionError.class)
+  void soDoUris() {
+    assertThat(growthOver(() -> URI.create("file:/" + UUID.randomUUID() + "a".repeat(LENGTH))))
+        .isLessThan(MOST_GROWTH);
   }
 
   private interface Maker extends Supplier<Object>, Serializable {}

@@ -1,6 +1,7 @@
 package io.oneheap.node.engine.cache;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.InstanceEntry;
 import io.oneheap.node.object.NotedUses;
 import io.oneheap.node.object.RecentVersions;
 import io.oneheap.node.object.SlotSource;
@@ -263,10 +264,16 @@ public final class Cache {
     return handle.uses < (isInMain ? MainQueue.MAX_ROUNDS : AdmissionBudget.MANY_USES);
   }
 
-  /** Recounts a cached handle whose copy has changed. */
+  /** Recounts a cached handle whose copy or instance has changed. */
   private void reweigh(Handle handle) {
     SlotSource copy = handle.source();
-    long weight = Handle.WEIGHT_BYTES + (copy == null ? 0 : copy.weightBytes());
+    long copyBytes = copy == null ? 0 : copy.weightBytes();
+    long weight = Handle.WEIGHT_BYTES + copyBytes;
+    InstanceEntry entry = handle.entry;
+    if (entry != null && entry.repeatsCopy()) {
+      // Only up to half of the cache, or an array whose copy fits would be fetched at each use.
+      weight += Math.max(0, Math.min(copyBytes, capacityBytes / 2 - copyBytes));
+    }
     bytes += weight - handle.cachedBytes;
     handle.cachedBytes = weight;
   }
@@ -296,6 +303,11 @@ public final class Cache {
     for (Handle used; (used = noted.next()) != null; ) {
       if (used.isCached()) {
         countUse(used);
+      }
+    }
+    for (Handle grown; (grown = noted.nextGrown()) != null; ) {
+      if (grown.isCached()) {
+        reweigh(grown);
       }
     }
     handles.tidy();
