@@ -14,7 +14,10 @@ public final class Composite {
   /** Keeps {@code parts}, each of which is a {@linkplain Values value}. */
   public Composite(int type, @Nullable Object... parts) {
     this.type = type;
-    this.parts = Collections.unmodifiableList(Arrays.asList(parts));
+    this.parts =
+        parts.length == 0
+            ? Collections.emptyList()
+            : Collections.unmodifiableList(Arrays.asList(parts));
   }
 
   public int type() {

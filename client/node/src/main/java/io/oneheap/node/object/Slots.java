@@ -543,7 +543,10 @@ public final class Slots extends SlotSource {
     } else if (value instanceof Ref) {
       return Handle.WEIGHT_BYTES;
     } else if (value instanceof Composite composite) {
-      return 192 + composite.parts().stream().mapToLong(Slots::weigh).sum();
+      // One with no parts, such as a null's marker, has no instance of its own.
+      return composite.parts().isEmpty()
+          ? BOX_BYTES
+          : 192 + composite.parts().stream().mapToLong(Slots::weigh).sum();
     }
     return value == null ? 0 : BOX_BYTES;
   }

@@ -2,8 +2,6 @@ package io.oneheap.runtime.fields;
 
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.TypeTableFormat;
-import io.oneheap.runtime.jvm.Constructors;
-import io.oneheap.runtime.jvm.Initializer;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
 import java.lang.reflect.Field;
@@ -53,31 +51,21 @@ public final class AddedFields {
   }
 
   /**
-   * Marks those of the wanted fields that are to be always filled, if the heap lacks them. That
-   * costs a primitive nothing, and a reference that has an initializer is seldom null. Any field
-   * that is added to a class may get an initializer later.
+   * Marks those of the wanted fields that are to be always filled, if the heap lacks them. Any
+   * field may get an initializer later, and meet objects of a version that lacked it.
    */
   static List<TypeTableFormat.Field> mark(
-      Class<?> type,
-      Field[] fields,
-      List<TypeTableFormat.Field> wanted,
-      List<TypeTableFormat.Field> stored) {
+      Class<?> type, Field[] fields, List<TypeTableFormat.Field> wanted) {
     if (Packages.isOwnStored(type)) {
       return wanted; // These test for what an earlier release left out.
     }
     List<TypeTableFormat.Field> marked = new ArrayList<>(wanted);
-    Constructors constructors = null;
     for (int number = 0; number < fields.length; number++) {
       if (Modifier.isTransient(fields[number].getModifiers())) {
         continue; // An older object may have had it, with another value that was not stored.
       }
       TypeTableFormat.Field field = wanted.get(number);
-      boolean isFilled = fields[number].getType().isPrimitive() || !stored.isEmpty();
-      if (!isFilled) {
-        constructors = constructors == null ? new Constructors(type) : constructors;
-        isFilled = !(constructors.initializerOf(fields[number]) instanceof Initializer.None);
-      }
-      marked.set(number, new TypeTableFormat.Field(field.name(), field.type(), isFilled));
+      marked.set(number, new TypeTableFormat.Field(field.name(), field.type(), true));
     }
     return marked;
   }

@@ -140,7 +140,7 @@ public final class FieldAccess {
 
   private static @Nullable Object load(Handle handle, int number, @Nullable Object slotValue) {
     if (slotValue != null) {
-      return StoredNull.unmask(Shared.load(slotValue));
+      return StoredNull.load(slotValue);
     }
     Layout layout = layoutOf(handle);
     return layout.added().isAlwaysFilled(number) ? layout.load(handle, number, null) : null;

@@ -62,7 +62,7 @@ public final class LateObjects {
     if (!stored.equals(own) && strand.readView().isOpen()) {
       showAnothers(place, own, stored);
     }
-    return StoredNull.unmask(Shared.load(stored));
+    return StoredNull.load(stored);
   }
 
   /** Another thread was first. Its objects began as this thread's own, so the moment shows that. */

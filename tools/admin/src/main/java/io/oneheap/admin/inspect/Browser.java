@@ -236,6 +236,9 @@ public final class Browser {
         parts.add(showValue(part));
       }
       String type = types.name(composite.type());
+      if (type.equals("stored null")) {
+        return null;
+      }
       // A value with an identity begins with its number and its own type.
       return type.equals("instance") && parts.get(1) instanceof Integer own
           ? new Value(types.name(own), parts.subList(2, parts.size()))

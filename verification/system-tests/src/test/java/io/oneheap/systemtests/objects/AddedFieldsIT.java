@@ -361,9 +361,6 @@ class AddedFieldsIT extends MoreFields {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "added-field-reads-zero: such a field's null is stored as no value",
-      withExceptions = AssertionError.class)
   void soMayOneThatTheHeapMetBeforeTheOldVersion() throws Exception {
     release("Ahead", WITH_NOTE);
     madeBy(bob);
