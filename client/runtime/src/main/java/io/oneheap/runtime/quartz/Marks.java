@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.Heap;
 import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.CollectionHooks;
@@ -14,11 +17,14 @@ import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +62,13 @@ public final class Marks {
   /** The keys that this node's scheduler is still to come back for. */
   private final Set<Object> pending = ConcurrentHashMap.newKeySet();
 
-  /** The latest of those on this node, by its job's key. */
+  /** This node's latest blocking firing of each job, until its completion is saved. */
   private final Map<Object, Object> latestBlockers = new ConcurrentHashMap<>();
+
+  private record Completion(MethodHandle original, List<Object> arguments) {}
+
+  /** The completions that an outage has failed. Quartz does not repeat them. */
+  private final Queue<Completion> unsaved = new ConcurrentLinkedQueue<>();
 
   private volatile boolean stopped;
 
@@ -85,7 +96,40 @@ public final class Marks {
         Background.start(() -> made.watch(handle)).setName("oneheap-quartz-marks");
       }
     }
+    if (method.equals("triggeredJobComplete")) {
+      marks.complete(new Completion(original.bindTo(store), Arrays.asList(arguments)));
+      return null;
+    }
     return marks.call(method, original.bindTo(store), arguments);
+  }
+
+  /** If an earlier try was saved after all, this one finds its block gone, and spares the job. */
+  private void complete(Completion completion) throws Throwable {
+    Object job = completion.arguments.get(1);
+    boolean isOver = true;
+    try {
+      call("triggeredJobComplete", completion.original, completion.arguments.toArray());
+    } catch (HeapUnavailableException | LeaseExpiredException | OutcomeUnknownException outage) {
+      isOver = false;
+      unsaved.add(completion);
+      throw outage;
+    } finally {
+      if (isOver) {
+        latestBlockers.computeIfPresent(
+            get(job, "getKey"), (key, latest) -> latest == job ? null : latest);
+      }
+    }
+  }
+
+  private void repeatCompletions() {
+    for (int left = unsaved.size(); left > 0; left--) {
+      try {
+        complete(unsaved.remove());
+      } catch (Throwable e) {
+        System.getLogger(Marks.class.getName())
+            .log(System.Logger.Level.WARNING, "Could not save the end of a Quartz job: " + e);
+      }
+    }
   }
 
   private @Nullable Object call(String method, MethodHandle original, Object[] arguments)
@@ -107,8 +151,6 @@ public final class Marks {
           && BLOCKERS.get(arguments[1]) != null) {
         // Its block was taken back, so the job's data and any new block are a later firing's.
         arguments[1] = store.unknownJob();
-      } else if (method.equals("triggeredJobComplete")) {
-        own.forEach(latestBlockers::remove);
       } else if (method.equals("shutdown")) {
         own.forEach(store::free);
       }
@@ -121,6 +163,7 @@ public final class Marks {
       // Quartz does not repeat the call, so these are left for watch.
       ending.forEach(pending::remove);
       made.forEach(pending::remove);
+      made.forEach(latestBlockers::remove);
       throw e;
     }
   }
@@ -196,7 +239,8 @@ public final class Marks {
     while (!done) {
       Presence.pause();
       try {
-        done = !takeBack(absences) && stopped;
+        done = !takeBack(absences) && stopped && unsaved.isEmpty();
+        repeatCompletions();
         store.wakeSchedulerIfDue();
       } catch (HeapException outage) {
         absences.clear();
@@ -224,7 +268,9 @@ public final class Marks {
   }
 
   private boolean isGivenUp(Object key, String owner) {
-    return owner.equals(Presence.NAME) && !pending.contains(key);
+    return owner.equals(Presence.NAME)
+        && !pending.contains(key)
+        && !latestBlockers.containsKey(key);
   }
 
   private void takeBack(Object key, String owner) {
