@@ -3,11 +3,13 @@ package io.oneheap.runtime.arrays;
 import static java.util.Objects.requireNonNullElse;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.sharing.Elements;
-import io.oneheap.runtime.sharing.Shared;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,13 +55,15 @@ record ArrayDouble(Object elements, Object before) {
   }
 
   /** Copies a range from the shared array, but for changes that are yet to be written back. */
-  ArrayDouble refresh(Handle handle, int from, int to) {
+  ArrayDouble refresh(Slots version, int from, int to) {
     if (from < to) {
-      Object now = Elements.copy(elements, Shared.read(handle), from, to - from);
+      Object now = Elements.copy(elements, version, from, to - from);
       Elements type = Elements.of(elements);
       synchronized (before) {
+        Object old = ArrayCalls.slice(before, from, to - from);
         for (int i = from; i < to; i++) {
-          if (type.isSame(before, elements, i)) {
+          // It stores only what is new, since a channel may be filling the elements.
+          if (!type.isSame(old, now, i - from) && type.isSame(before, elements, i)) {
             System.arraycopy(now, i - from, elements, i, 1);
             System.arraycopy(now, i - from, before, i, 1);
           }
@@ -69,11 +73,18 @@ record ArrayDouble(Object elements, Object before) {
     return this;
   }
 
+  boolean hasChanges(int from, int to) {
+    synchronized (before) {
+      if (from < to && elements instanceof byte[] bytes) {
+        return !Arrays.equals(bytes, from, to, (byte[]) before, from, to);
+      }
+      Elements type = Elements.of(elements);
+      return IntStream.range(from, to).anyMatch(i -> !type.isSame(before, elements, i));
+    }
+  }
+
   /** Writes the changes in a range to the shared array. */
   void writeBack(Handle handle, int from, int to) {
-    if (from >= to) {
-      return;
-    }
     Object old;
     Object now;
     synchronized (before) {

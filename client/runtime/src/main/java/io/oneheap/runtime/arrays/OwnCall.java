@@ -1,8 +1,10 @@
 package io.oneheap.runtime.arrays;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.sharing.PendingElements;
 import io.oneheap.runtime.sharing.Places;
+import io.oneheap.runtime.sharing.Shared;
 import java.lang.reflect.Array;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,36 @@ public final class OwnCall {
   private @Nullable OwnCall outer;
   private @Nullable ArrayDouble arrayDouble;
 
+  /** The saved version that the double is known to show, which spares most locks a copy. */
+  private @Nullable Slots shown;
+
+  private static final class Doubles implements PendingElements.Buffers {
+    static final Doubles INSTANCE = new Doubles();
+
+    @Override
+    public boolean exist() {
+      OwnCall call = INNERMOST.get();
+      while (call != null && call.findDouble() == null) {
+        call = call.outer;
+      }
+      return call != null;
+    }
+
+    @Override
+    public void writeBack() {
+      for (OwnCall call = INNERMOST.get(); call != null; call = call.outer) {
+        beforeUse(call.handle, call.from, call.to);
+      }
+    }
+
+    @Override
+    public void refresh() {
+      for (OwnCall call = INNERMOST.get(); call != null; call = call.outer) {
+        Places.unnoted(call::refresh);
+      }
+    }
+  }
+
   OwnCall(Object stream, Object array, Handle handle) {
     this.stream = stream;
     this.array = array;
@@ -34,10 +66,7 @@ public final class OwnCall {
   OwnCall begin(int start, int end) {
     from = Math.max(start, 0);
     to = Math.min(end, Array.getLength(array));
-    use(ArrayDouble.find(stream, array));
-    if (arrayDouble != null) {
-      arrayDouble.refresh(handle, from, to);
-    }
+    refresh();
     outer = INNERMOST.get();
     INNERMOST.set(this);
     return this;
@@ -45,20 +74,38 @@ public final class OwnCall {
 
   void end() {
     try {
-      if (arrayDouble == null) {
-        use(ArrayDouble.find(stream, array)); // Another thread's call may have made it meanwhile.
-      }
+      findDouble();
       beforeUse(handle, from, to);
     } finally {
       INNERMOST.set(outer);
     }
   }
 
+  /** Another thread's call may make it at any time. */
+  private @Nullable ArrayDouble findDouble() {
+    if (arrayDouble == null) {
+      use(ArrayDouble.find(stream, array));
+    }
+    return arrayDouble;
+  }
+
+  private OwnCall refresh() {
+    ArrayDouble found = findDouble();
+    if (found != null && from < to) {
+      Slots version = Shared.read(handle);
+      if (version != shown) {
+        found.refresh(version, from, to);
+        shown = version == handle.clean() ? version : null;
+      }
+    }
+    return this;
+  }
+
   private void use(@Nullable ArrayDouble found) {
     arrayDouble = found;
     if (found != null) {
       anyHasDouble = true;
-      PendingElements.writeBackWith(OwnCall::writeBackAll);
+      PendingElements.keepInStep(Doubles.INSTANCE);
     }
   }
 
@@ -75,17 +122,15 @@ public final class OwnCall {
     return array;
   }
 
-  private static void writeBackAll() {
-    for (OwnCall call = INNERMOST.get(); call != null; call = call.outer) {
-      beforeUse(call.handle, call.from, call.to);
-    }
-  }
-
   /** Precedes a read or write of a shared array, which must come after those of its doubles. */
   static void beforeUse(Handle handle, int from, int to) {
     for (OwnCall call = anyHasDouble ? INNERMOST.get() : null; call != null; call = call.outer) {
-      if (call.handle.equals(handle) && call.arrayDouble != null) {
-        call.arrayDouble.writeBack(handle, Math.max(from, call.from), Math.min(to, call.to));
+      ArrayDouble found = call.arrayDouble;
+      int start = Math.max(from, call.from);
+      int end = Math.min(to, call.to);
+      if (call.handle.equals(handle) && found != null && found.hasChanges(start, end)) {
+        call.shown = null;
+        found.writeBack(handle, start, end);
       }
     }
   }
@@ -95,7 +140,8 @@ public final class OwnCall {
     for (OwnCall call = anyHasDouble ? INNERMOST.get() : null; call != null; call = call.outer) {
       ArrayDouble stale = call.arrayDouble;
       if (call.handle.equals(handle) && stale != null) {
-        Places.unnoted(() -> stale.refresh(handle, from, to));
+        call.shown = null;
+        Places.unnoted(() -> stale.refresh(Shared.read(handle), from, to));
       }
     }
   }

@@ -12,6 +12,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.monitors.HotLockAdvice;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.HeldMonitors;
+import io.oneheap.runtime.sharing.PendingElements;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExclusiveLock;
 import java.util.ArrayList;
@@ -67,7 +68,10 @@ public final class Offers {
     }
     Strand strand = Shared.node().strand();
     // A monitor that is shared meanwhile would be held with no shared lock to show for it.
-    return strand.mayOffer(lock) && !strand.waiter.mayPrint && !HeldMonitors.current().any();
+    return strand.mayOffer(lock)
+        && !strand.waiter.mayPrint
+        && !HeldMonitors.current().any()
+        && !PendingElements.mayExist();
   }
 
   /** Returns null if a marked method is to run as a plain one does. */
