@@ -29,6 +29,12 @@ class RandomMovesTest {
     assertThat(RandomRun.run(5_310_900_000_646L, 3, null)).containsKey("partitions move");
   }
 
+  /** In this run a new stripe stops serving for a moment, as another is added during a check-in. */
+  @Test
+  void aStripeThatPausesItsServiceForgetsTheConnectionsThatItCloses() {
+    assertThat(RandomRun.run(5_410_900_003_697L, 2, null)).isNotEmpty();
+  }
+
   /** In this run the last stripe has given all away while a delegated call there is still open. */
   @Test
   void aStripeIsNotRemovedBeforeACallerHasItsAnswer() {

@@ -97,6 +97,7 @@ public final class ActiveView implements StateObserver {
   private final Tokens tokens;
   private final Absences absences;
   private final GrantBudget grantBudget;
+  private boolean hasEnded;
 
   public ActiveView(
       long view,
@@ -272,8 +273,13 @@ public final class ActiveView implements StateObserver {
     cycles.stripesChanged();
   }
 
-  /** The view has ended. */
+  /** A view can stop serving nodes for a while, and yet go on. */
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
   public void end() {
+    hasEnded = true;
     collector.abandon();
     others.close();
     saved.store().listenToEntries(null);

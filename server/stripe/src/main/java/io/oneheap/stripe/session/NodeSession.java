@@ -250,7 +250,7 @@ public final class NodeSession {
     outbox.send();
     outbox.close();
     connection.close();
-    if (admitted != null && active == currentActive.get()) {
+    if (admitted != null && !active().hasEnded()) {
       active().admissions.disconnected(admitted);
     }
   }
