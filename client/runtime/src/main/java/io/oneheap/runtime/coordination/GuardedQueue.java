@@ -114,14 +114,21 @@ final class GuardedQueue<E> extends QueueEnds<E> {
 
   /** Offers each equal element until one is taken. It reads a chunk at a time under the lock. */
   private boolean find(Object wanted, boolean descending, Predicate<Place<E>> take) {
-    Supplier<List<Place<E>>> chunks = read(() -> ((ChunkedDeque<E>) elements).chunks(descending));
-    for (List<Place<E>> chunk = read(chunks); !chunk.isEmpty(); chunk = read(chunks)) {
-      for (Place<E> place : chunk) {
-        if (wanted.equals(place.element()) && take.test(place)) {
-          return true;
+    boolean hasLostOne;
+    do {
+      hasLostOne = false;
+      Supplier<List<Place<E>>> chunks = read(() -> ((ChunkedDeque<E>) elements).chunks(descending));
+      for (List<Place<E>> chunk = read(chunks); !chunk.isEmpty(); chunk = read(chunks)) {
+        for (Place<E> place : chunk) {
+          if (wanted.equals(place.element())) {
+            if (take.test(place)) {
+              return true;
+            }
+            hasLostOne = true; // Its taker may have added another since the chunk was read.
+          }
         }
       }
-    }
+    } while (hasLostOne);
     return false;
   }
 

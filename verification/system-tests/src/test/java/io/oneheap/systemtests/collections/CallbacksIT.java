@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +63,37 @@ class CallbacksIT {
 
   private static List<Integer> numbers(int from, int to) {
     return IntStream.range(from, to).boxed().toList();
+  }
+
+  @Test
+  void aDequeRemovesTheEqualElementThatReplacedTheOneItFound() {
+    alice.run(heap -> removeWhileReplaced());
+  }
+
+  private static void removeWhileReplaced() {
+    ConcurrentLinkedDeque<String> deque = shared(new ConcurrentLinkedDeque<>(List.of("7")));
+    Object wanted =
+        new Object() {
+          private boolean hasReplaced;
+
+          @Override
+          public boolean equals(Object element) {
+            if (!hasReplaced) {
+              hasReplaced = true;
+              Unseen.run(() -> deque.add("7"));
+              Unseen.run(deque::removeFirst);
+            }
+            return "7".equals(element);
+          }
+
+          @Override
+          public int hashCode() {
+            return "7".hashCode();
+          }
+        };
+
+    assertThat(deque.remove(wanted)).isTrue();
+    assertThat(deque).isEmpty();
   }
 
   static final class Player {
