@@ -253,7 +253,7 @@ final class SharedCache<K, V> extends AbstractMap<K, V>
         ? Contents.cast(shipped.nextObject())
         : change(
             key,
-            old -> function.apply(key, old),
+            (BucketMap.Remapping<V>) old -> function.apply(key, old),
             BlindFunctions.ignores(function, BlindFunctions.SECOND));
   }
 
@@ -283,8 +283,11 @@ final class SharedCache<K, V> extends AbstractMap<K, V>
     if (isBlind) {
       excuseSweep(key);
     }
-    return valueOf(
-        entries.computeHere(key, old -> writtenUnlessNull(change.apply(live(old))), isBlind));
+    UnaryOperator<@Nullable Cached<V>> ofEntry = old -> writtenUnlessNull(change.apply(live(old)));
+    if (change instanceof BucketMap.Remapping) {
+      ofEntry = (BucketMap.Remapping<Cached<V>>) ofEntry::apply;
+    }
+    return valueOf(entries.computeHere(key, ofEntry, isBlind));
   }
 
   /** Returns what a call has just written or found alive, however long the save then took. */

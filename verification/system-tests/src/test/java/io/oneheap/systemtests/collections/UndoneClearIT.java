@@ -10,10 +10,13 @@ import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Vector;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,7 +35,7 @@ class UndoneClearIT {
 
   static final class Shop {
     final Map<String, Integer> sold = new ConcurrentHashMap<>();
-    int stock = 100;
+    final AtomicInteger stock = new AtomicInteger(100);
   }
 
   @BeforeAll
@@ -53,7 +56,9 @@ class UndoneClearIT {
     Pending<Void> body = clearer.start(UndoneClearIT::clearAndThrow);
     clearer.run(heap -> until(() -> STEPS.contains("body")));
     seller.run(heap -> STEPS.add("end sale"));
-    Await.within(Duration.ofSeconds(20), () -> clearer.call(UndoneClearIT::stock) < 100);
+    Await.within(
+        Duration.ofSeconds(20),
+        () -> seller.call(heap -> Collections.frequency(STEPS, "sale") > 1));
     clearer.run(heap -> STEPS.add("end body"));
     body.get();
     returned = List.of(first.get(), second.get());
@@ -79,7 +84,7 @@ class UndoneClearIT {
       shop.sold.compute(
           "seat",
           (key, count) -> {
-            shop.stock--;
+            CompletableFuture.runAsync(shop.stock::decrementAndGet).join();
             return pause("sale") + (count == null ? 0 : count);
           });
       return true;
@@ -112,7 +117,7 @@ class UndoneClearIT {
 
   private static int stock(Heap heap) {
     Shop shop = shop(heap);
-    return heap.snapshot(() -> shop.stock);
+    return heap.snapshot(() -> shop.stock.get());
   }
 
   private static Shop shop(Heap heap) {

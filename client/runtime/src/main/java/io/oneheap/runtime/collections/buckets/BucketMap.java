@@ -256,7 +256,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
             ? Operations.offer(bucket, shell(), "compute", key, function)
             : null;
     boolean isBlind = BlindFunctions.ignores(function, BlindFunctions.SECOND);
-    return after(shipped, bucket, key, (Loading<V>) old -> function.apply(key, old), isBlind);
+    return after(shipped, bucket, key, (Remapping<V>) old -> function.apply(key, old), isBlind);
   }
 
   @Override
@@ -293,6 +293,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   /** A change that calls the program even if the key is absent. */
   private interface Loading<V> extends UnaryOperator<@Nullable V> {}
 
+  /** One that calls the program's function for a present key too, and so may run only once. */
+  public interface Remapping<V> extends Loading<V> {}
+
   /** A key's value around one call. Null stands for no entry. */
   public record Update<V>(@Nullable V before, @Nullable V after, boolean applied) {}
 
@@ -309,7 +312,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   /** Does {@link #compute} on this node, for a caller that has wrapped the program's function. */
   public @Nullable V computeHere(K key, UnaryOperator<@Nullable V> change, boolean isBlind) {
-    return update(bucketFor(key), key, old -> true, (Loading<V>) change::apply, isBlind).after;
+    Loading<V> loading = change instanceof Remapping ? (Remapping<V>) change::apply : change::apply;
+    return update(bucketFor(key), key, old -> true, loading, isBlind).after;
   }
 
   private Update<V> updateIf(
@@ -360,7 +364,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
             if (old == null) {
               return made.after;
             }
-            load.requireMayRunAgain();
+            load.requireMayRunAgain(change instanceof Remapping);
             return change.apply(old);
           };
       return load.mustStoreAfterAll() ? update(bucket, key, condition, again, isBlind, load) : made;

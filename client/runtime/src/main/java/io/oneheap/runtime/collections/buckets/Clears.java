@@ -209,12 +209,12 @@ final class Clears {
     }
 
     /** Precedes a second run of the function, on a value that another thread has stored since. */
-    void requireMayRunAgain() {
-      if (hasWritten) {
+    void requireMayRunAgain(boolean callsProgram) {
+      if (callsProgram || hasWritten) {
         throw node.fail(
             strand,
             new LaterBatchRefusedException(
-                "The writes of this call's function are saved, and its entry is not. An atomic body"
+                "Any writes of this call's function are saved, and its entry is not. An atomic body"
                     + " cleared the map meanwhile and was undone, and another thread has now stored"
                     + " the key. Look before repeating the call, and clear the map outside"
                     + " heap.atomically."));
