@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
@@ -42,6 +43,7 @@ import org.objectweb.asm.tree.MethodNode;
 public final class AdditionWeaver {
   private static final String CONCURRENT = "java/util/concurrent/";
   private static final String HOOKS = Type.getInternalName(Additions.class);
+  private static final String PRINT_STREAM = "Ljava/io/PrintStream;";
   private static final String TIME_UNIT = Type.getInternalName(TimeUnit.class);
 
   private static final Pattern ADDITIONS =
@@ -124,10 +126,7 @@ public final class AdditionWeaver {
       if (mustSave) {
         boolean mayThrow =
             !method.name.equals("<clinit>") && (!unlocks || isBeforeFinally(method, instruction));
-        if (instruction instanceof MethodInsnNode call && outletOf(call) == OutletType.STREAM) {
-          String name = mayThrow ? "printing" : "printingBeforeUnlock";
-          Code.withReceiver(method, call, Code.listOf(hook(name, Code.OBJECT)));
-        } else {
+        if (!(instruction instanceof MethodInsnNode call && weaveIfPrint(method, call, mayThrow))) {
           method.instructions.insertBefore(
               instruction, hook(mayThrow ? "save" : "saveBeforeUnlock"));
         }
@@ -140,6 +139,24 @@ public final class AdditionWeaver {
       ExposureWeaver.weaveLocks(method);
     }
     return method.instructions.size() != all.length;
+  }
+
+  /** Tells the hook which stream a call prints to. Returns false if it is no such call. */
+  private static boolean weaveIfPrint(MethodNode method, MethodInsnNode call, boolean mayThrow) {
+    MethodInsnNode hook = hook(mayThrow ? "printing" : "printingBeforeUnlock", Code.OBJECT);
+    String signature = call.name + call.desc;
+    if (OutletType.named(call.owner) == OutletType.STREAM
+        && (outletOf(call) != null || call.name.startsWith("write"))) {
+      Code.withReceiver(method, call, Code.listOf(hook));
+    } else if (signature.equals("printStackTrace()V")) {
+      var stream = new FieldInsnNode(GETSTATIC, "java/lang/System", "err", PRINT_STREAM);
+      method.instructions.insertBefore(call, Code.listOf(stream, hook));
+    } else if (signature.equals("printStackTrace(" + PRINT_STREAM + ")V")) {
+      method.instructions.insertBefore(call, Code.listOf(new InsnNode(DUP), hook));
+    } else {
+      return false;
+    }
+    return true;
   }
 
   /**

@@ -223,6 +223,20 @@ class DeferredAdditionsIT {
   }
 
   @Test
+  void norDoesAStackTrace() {
+    one.run(
+        heap ->
+            cutShort(
+                heap.root("trace", Bank::new),
+                Bank::countOne,
+                bank -> new Exception("Counted").printStackTrace(),
+                bank -> new Exception("Counted").printStackTrace(System.out),
+                bank -> System.out.write('\n')));
+
+    assertThat(stateOf("trace")).isEqualTo("100+0, 0");
+  }
+
+  @Test
   void aLoggerThatPrintsTheCounterShowsTheAddition() {
     one.run(
         heap -> {
