@@ -3,6 +3,7 @@ package io.oneheap.runtime.monitors;
 import io.oneheap.Delegated;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.engine.locks.HotLocks;
+import io.oneheap.node.object.DetachedLog;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.HeldMonitors;
@@ -45,12 +46,14 @@ public final class HotLockAdvice {
                 locked.getClass().getName() + HotLocks.AT + site,
                 cause != null ? cause : whyNotOffered(node.strand(), caller.orElse(null)));
     if (lock != null) {
-      LOG.log(
+      DetachedLog.log(
+          LOG,
           System.Logger.Level.INFO,
-          "The lock of a {0} keeps moving between nodes. It would stay put if that section used only"
+          "The lock of a "
+              + lock
+              + " keeps moving between nodes. It would stay put if that section used only"
               + " shared objects and values, or were a synchronized method of the locked object,"
-              + " marked @io.oneheap.Delegated.",
-          lock);
+              + " marked @io.oneheap.Delegated.");
     }
   }
 

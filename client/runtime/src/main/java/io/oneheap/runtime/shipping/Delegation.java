@@ -5,6 +5,7 @@ import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.engine.delegation.Run;
 import io.oneheap.node.host.LooseHolders;
+import io.oneheap.node.object.DetachedLog;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.Installation;
@@ -172,13 +173,12 @@ final class Delegation {
 
   private static void warnOnce(Site site, String what, Exception cause) {
     if (WARNED.add(site)) {
-      LOG.log(
+      DetachedLog.log(
+          LOG,
           System.Logger.Level.WARNING,
-          "{0} is @Delegated, but {1} cannot be sent: {2}. Such calls take the lock as plain"
-              + " synchronized does.",
-          site.describe(),
-          what,
-          cause.getMessage());
+          ("%s is @Delegated, but %s cannot be sent: %s. Such calls take the lock as plain"
+                  + " synchronized does.")
+              .formatted(site.describe(), what, cause.getMessage()));
     }
   }
 }
