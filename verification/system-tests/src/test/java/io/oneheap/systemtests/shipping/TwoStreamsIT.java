@@ -2,7 +2,6 @@ package io.oneheap.systemtests.shipping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -10,6 +9,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -49,12 +49,14 @@ class TwoStreamsIT {
   }
 
   /** Its text needs the stock's lock, once a sale waits for the screen. */
-  record Report(Till till, Thread seller) {
+  record Report(Till till, Thread seller, boolean asksAnother) {
     @Override
     public String toString() {
       seller.start();
       assertThat(Await.within(LIMIT, this::isSellerAtScreen)).isTrue();
-      return "Sold " + till.stock.sold();
+      return asksAnother
+          ? CompletableFuture.supplyAsync(till.stock::sold).join()
+          : till.stock.sold();
     }
 
     private boolean isSellerAtScreen() {
@@ -65,6 +67,15 @@ class TwoStreamsIT {
 
   @Test
   void aThreadThatHoldsTheOtherStreamGetsTheInnerLock() {
+    shipSales("till", false);
+  }
+
+  @Test
+  void soDoesAThreadThatItWaitsFor() {
+    shipSales("second till", true);
+  }
+
+  private static void shipSales(String name, boolean asksAnother) {
     TestNode holder = CLUSTER.node();
     TestNode caller = CLUSTER.node();
     boolean hasShipped =
@@ -72,19 +83,19 @@ class TwoStreamsIT {
             LIMIT,
             () -> {
               for (int use = 0; use < 3; use++) {
-                holder.run(heap -> heap.root("till", Till::new).fetchLocks());
+                holder.run(heap -> heap.root(name, Till::new).fetchLocks());
               }
-              caller.run(TwoStreamsIT::sellDuringReport);
+              caller.run(heap -> sellDuringReport(heap.root(name, Till::new), asksAnother));
               return caller.call(heap -> heap.statistics().sectionsShipped()) >= 6;
             });
     assertThat(hasShipped).isTrue();
   }
 
-  private static void sellDuringReport(Heap heap) {
-    Till till = heap.root("till", Till::new);
+  private static void sellDuringReport(Till till, boolean asksAnother) {
     FutureTask<?> sale = new FutureTask<>(till::sell, null);
     FutureTask<?> report =
-        new FutureTask<>(() -> SCREEN.printf("%s", new Report(till, new Thread(sale))));
+        new FutureTask<>(
+            () -> SCREEN.printf("%s", new Report(till, new Thread(sale), asksAnother)));
     new Thread(report).start();
     assertThat(report).succeedsWithin(LIMIT);
     assertThat(sale).succeedsWithin(LIMIT);

@@ -3,13 +3,14 @@ package io.oneheap.node.engine.locks;
 import io.oneheap.node.object.Lock;
 import io.oneheap.node.object.LockTables;
 import io.oneheap.node.object.OutputTurn;
+import io.oneheap.node.object.Ticks;
 import io.oneheap.node.object.Waiter;
 import io.oneheap.node.section.Strand;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -21,11 +22,15 @@ final class BlockedPrinters {
   /** These call an argument's {@code toString} under the lock of their output. */
   private static final Pattern FORMATS_UNDER_LOCK =
       Pattern.compile(
-          "java\\.io\\.Print(Stream|Writer)\\.format|.*Handler\\.publish|.*Appender.*\\.doAppend");
+          "java\\.io\\.Print(Stream|Writer)\\.format|java\\.lang\\.Throwable\\.printStackTrace"
+              + "|.*Handler\\.publish|.*Appender.*\\.doAppend");
+
+  /** After this, any thread may pass: the stream's holder may be waiting for it in any way. */
+  private static final long PATIENT_TICKS = 1_000_000_000 / Ticks.NANOS;
 
   private final LockTables tables;
   private final Consumer<Lock> advance;
-  private Set<OutputTurn> blockedAtLastTick = Set.of();
+  private Map<OutputTurn, Integer> ticksBlocked = Map.of();
 
   BlockedPrinters(LockTables tables, Consumer<Lock> advance) {
     this.tables = tables;
@@ -33,30 +38,32 @@ final class BlockedPrinters {
   }
 
   void tick(Occupants occupants) {
-    Set<OutputTurn> blocked = new HashSet<>();
+    Map<OutputTurn, Integer> blocked = new HashMap<>();
     for (ArrayDeque<Waiter> line : tables.printers.values()) {
       OutputTurn turn = line.element().outputTurn;
       if (turn != null && turn.isBlocked()) {
-        blocked.add(turn);
+        blocked.put(turn, ticksBlocked.getOrDefault(turn, 0) + 1);
       }
     }
-    if (!Collections.disjoint(blocked, blockedAtLastTick)) {
-      occupants.all().forEach(this::letPassIfPrinting);
+    int longest = blocked.isEmpty() ? 0 : Collections.max(blocked.values());
+    if (longest > 1) {
+      occupants.all().forEach(strand -> letPass(strand, longest > PATIENT_TICKS));
     }
-    blockedAtLastTick = blocked;
+    ticksBlocked = blocked;
   }
 
-  private void letPassIfPrinting(Strand strand) {
+  private void letPass(Strand strand, boolean isOverdue) {
     Lock lock = strand.waiter.awaited == null ? null : strand.waiter.awaited.lock;
-    if (lock != null && lock.isBarredTo(strand.waiter) && mayHoldStream(strand)) {
+    if (lock != null && lock.isBarredTo(strand.waiter) && (isOverdue || mayHoldUpStream(strand))) {
       lock.putAheadOfPrinters(strand.waiter);
       advance.accept(lock);
     }
   }
 
-  private static boolean mayHoldStream(Strand strand) {
+  private static boolean mayHoldUpStream(Strand strand) {
     Thread thread = strand.thread;
-    return strand.reads.early.locks.monitors() > 0
+    return strand.holds.count() > 0
+        || strand.reads.early.locks.monitors() > 0
         || (thread != null
             && Arrays.stream(thread.getStackTrace())
                 .map(frame -> frame.getClassName() + "." + frame.getMethodName())
