@@ -1,12 +1,10 @@
 package io.oneheap.runtime.jvm;
 
-import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.NEW;
-import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import java.util.ArrayList;
@@ -15,19 +13,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
-import org.objectweb.asm.tree.analysis.Frame;
-import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Finds the code that may run on an object while it is made: its own methods, those of other
@@ -37,21 +31,11 @@ import org.objectweb.asm.tree.analysis.SourceValue;
  */
 final class Callees {
   private static final String OBJECT = "java/lang/Object";
-  private static final String FUNCTIONS = "java/util/function/";
-  private static final Pattern STORES_BY_NAME =
-      Pattern.compile(
-          "java/lang/(reflect/Field\\.set|invoke/MethodHandle\\.invoke).*"
-              + "|java/(lang/invoke/VarHandle|util/concurrent/atomic/\\w+Updater)"
-              + "\\.(?!get(Volatile|Opaque|Acquire)?$).*");
-  private static final Pattern CALLS_BY_NAME =
-      Pattern.compile("java/lang/(reflect/Method|invoke/MethodHandle)\\.invoke.*");
 
   private final Class<?> type;
   private final OwnCode own;
   private final Map<String, OwnCode> lineages = new HashMap<>();
   private final Map<String, List<ClassNode>> mentions = new HashMap<>();
-  private final Map<AbstractInsnNode, MethodNode> places = new HashMap<>();
-  private final Map<MethodNode, Frame<SourceValue>[]> frames = new HashMap<>();
   private final Set<String> holders = new HashSet<>();
   private final Set<InvokeDynamicInsnNode> lambdas = new HashSet<>();
 
@@ -60,11 +44,9 @@ final class Callees {
 
   private final boolean isHandedOn;
 
-  /** Takes the code whose steps {@link #addTo} will be given. */
-  Callees(Class<?> type, OwnCode asked) {
+  Callees(Class<?> type) {
     this.type = type;
     own = new OwnCode(outsideJdk(Type.getInternalName(type)).toList());
-    Stream.concat(own.methods(), asked.methods()).forEach(this::notePlaces);
     own.methods()
         .filter(method -> (method.access & ACC_STATIC) == 0)
         .flatMap(OwnCode::stepsOf)
@@ -106,63 +88,8 @@ final class Callees {
         } else {
           followCallIn(step);
         }
-        if (isHandedOn && step instanceof MethodInsnNode call && call.owner.startsWith("java/")) {
-          followReflection(call);
-          followFunctions(call);
-        }
       }
       return steps;
-    }
-
-    /** Counts a reflective store or call as one of each member that it may name. */
-    private void followReflection(MethodInsnNode step) {
-      boolean stores = STORES_BY_NAME.matcher(step.owner + "." + step.name).matches();
-      boolean calls = CALLS_BY_NAME.matcher(step.owner + "." + step.name).matches();
-      Stream<String> parameters = Call.in(step).flatMap(Call::parameters);
-      if (!(stores || calls) || parameters.noneMatch(it -> own.has(it) || it.equals(OBJECT))) {
-        return;
-      }
-      Operand member = operandOf(step, Type.getArgumentCount(step.desc));
-      if (calls) {
-        enter(own.methods().filter(it -> !it.name.startsWith("<") && member.mayName(it.name)));
-      }
-      for (ClassNode each : stores ? own.classes() : List.<ClassNode>of()) {
-        each.fields.stream()
-            .filter(field -> member.mayName(field.name))
-            .forEach(it -> steps.add(new FieldInsnNode(PUTFIELD, each.name, it.name, it.desc)));
-      }
-    }
-
-    /** A function of unknown origin may be any of the program's that takes the object's class. */
-    private void followFunctions(MethodInsnNode step) {
-      List<Type> operands = step.name.equals("<init>") ? List.of() : Operand.typesIn(step);
-      for (int at = 0; at < operands.size(); at++) {
-        String function = operands.get(at).getInternalName();
-        if (function.startsWith(FUNCTIONS)
-            && !operandOf(step, operands.size() - 1 - at).isTraced()) {
-          own.classes().stream()
-              .flatMap(each -> mentioning(each.name).stream())
-              .toList()
-              .forEach(other -> enterFunctions(other, function));
-        }
-      }
-    }
-
-    private void enterFunctions(ClassNode other, String function) {
-      if (isSubtype(other.name, function)
-          && other.methods.stream().anyMatch(method -> takesOwnClass(method.desc))) {
-        holders.add(other.name);
-        enterCallbacks(other.name);
-      }
-      other.methods.stream()
-          .flatMap(OwnCode::stepsOf)
-          .filter(
-              step ->
-                  step instanceof InvokeDynamicInsnNode lambda
-                      && lambda.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
-                      && takesOwnClass(((Type) lambda.bsmArgs[2]).getDescriptor())
-                      && isSubtype(interfaceOf(lambda), function))
-          .forEach(this::followCallIn);
     }
 
     private void addHolder(AbstractInsnNode step) {
@@ -251,7 +178,8 @@ final class Callees {
       if (outsideJdk(call.owner()).limit(1).anyMatch(it -> (it.access & ACC_FINAL) != 0)) {
         return;
       }
-      for (ClassNode other : mentioning(call.name())) {
+      for (ClassNode other :
+          mentions.computeIfAbsent(call.name(), name -> ProgramClasses.mentioning(type, name))) {
         if (isSubtype(other.name, call.owner())) {
           enterHolder(other.name, call);
         }
@@ -277,35 +205,8 @@ final class Callees {
     }
 
     private void enter(Stream<MethodNode> methods) {
-      for (MethodNode method : methods.filter(entered::add).toList()) {
-        notePlaces(method);
-        OwnCode.stepsOf(method).forEach(steps::add);
-      }
+      methods.filter(entered::add).flatMap(OwnCode::stepsOf).forEach(steps::add);
     }
-  }
-
-  private void notePlaces(MethodNode method) {
-    OwnCode.stepsOf(method)
-        .filter(MethodInsnNode.class::isInstance)
-        .forEach(call -> places.put(call, method));
-  }
-
-  private Operand operandOf(MethodInsnNode call, int depth) {
-    return new Operand(
-        requireNonNull(places.get(call)),
-        call,
-        depth,
-        this::lineageOf,
-        method -> frames.computeIfAbsent(method, any -> Statement.framesOf(OBJECT, method)));
-  }
-
-  private List<ClassNode> mentioning(String name) {
-    return mentions.computeIfAbsent(name, any -> ProgramClasses.mentioning(type, name));
-  }
-
-  private boolean takesOwnClass(String descriptor) {
-    return Stream.of(Type.getArgumentTypes(descriptor))
-        .anyMatch(it -> own.has(it.getInternalName()));
   }
 
   /** The JDK counts as one. Following their code would read most of it. */

@@ -63,7 +63,7 @@ public final class Constructors {
       }
     }
     code = new OwnCode(lineage);
-    callees = new Callees(type, code);
+    callees = new Callees(type);
   }
 
   /** Returns anything but an {@link Argument}. */
