@@ -96,10 +96,30 @@ class EventPages {
     return result;
   }
 
+  @GetMapping("/feed/slowFuture")
+  CompletableFuture<String> slowFuture(String gate) {
+    CompletableFuture<String> result = new CompletableFuture<>();
+    listen(gate, result::complete);
+    pause("poll" + gate);
+    return result;
+  }
+
+  @GetMapping("/feed/once")
+  SseEmitter once(HttpServletRequest request, String gate) {
+    SseEmitter stream = new SseEmitter(0L);
+    ThrowingConsumer<String> listener =
+        news -> {
+          stream.send(news);
+          stream.complete();
+        };
+    request.setAttribute("afterwards", (Runnable) () -> listen(gate, listener));
+    return stream;
+  }
+
   @Bean
   static FilterRegistrationBean<Filter> afterPolls() {
     FilterRegistrationBean<Filter> filter = new FilterRegistrationBean<>(EventPages::afterPoll);
-    filter.addUrlPatterns("/feed/poll");
+    filter.addUrlPatterns("/feed/poll", "/feed/once");
     return filter;
   }
 
@@ -143,9 +163,33 @@ class EventPages {
     switch (by) {
       case "self" -> tell.run();
       case "worker" -> pool.submit(tell).get();
+      case "snapshot" -> inSnapshot(tell);
       default -> Heap.connect().atomically(List.of(train), tell);
     }
     pause(gate);
+  }
+
+  private static void inSnapshot(Runnable work) {
+    Heap.connect()
+        .snapshot(
+            () -> {
+              work.run();
+              return true;
+            });
+  }
+
+  /** No dispatch follows its task. */
+  @GetMapping("/feed/tellInLateSnapshot")
+  void tellInLateSnapshot(HttpServletRequest request, HttpServletResponse response, String gate) {
+    HttpSession session = request.getSession();
+    AsyncContext context = request.startAsync(request, response);
+    context.start(
+        () -> {
+          change(session, "copy");
+          inSnapshot(() -> LISTENERS.get(gate).accept("taken"));
+          pause(gate);
+          context.complete();
+        });
   }
 
   @GetMapping("/feed/tellInBlock")

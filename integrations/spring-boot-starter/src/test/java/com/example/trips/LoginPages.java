@@ -9,6 +9,8 @@ import jakarta.servlet.http.HttpSession;
 import java.io.Serializable;
 import java.security.Principal;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.event.EventListener;
 import org.springframework.security.authentication.AbstractAuthenticationToken;
@@ -162,6 +164,14 @@ class LoginPages {
     return sessions.findByPrincipalName(name).size();
   }
 
+  /** So many that a test's patience ends first, if each waits for a lock. */
+  @GetMapping("/lookUp")
+  void lookUp(String id, String name) {
+    long found = IntStream.range(0, 200).filter(any -> sessions.findById(id) != null).count();
+    int listed = IntStream.range(0, 200).map(any -> sessionsOf("other" + name)).sum();
+    note("%s found %d and listed %d".formatted(name, found, listed));
+  }
+
   @EventListener
   void loggedIn(InteractiveAuthenticationSuccessEvent event) {
     String name = event.getAuthentication().getName();
@@ -170,6 +180,11 @@ class LoginPages {
       case "block" -> takeSeat(request.getSession());
       case "list" -> note(name + " has " + sessionsOf(name));
       case "fail" -> Trip.of(request.getSession()).extra = Thread.currentThread();
+      case "find" -> lookUp(request.getParameter("id"), name);
+      case "findOnWorker" -> {
+        String id = request.getSession().getId();
+        CompletableFuture.runAsync(() -> lookUp(id, name)).join();
+      }
       default -> {}
     }
     if (request.getParameter("after") != null) {

@@ -127,6 +127,16 @@ class EventsIT extends OnTripSite {
   }
 
   @Test
+  @ExpectedToFail("early-future-confirms-unsaved-cart")
+  void soDoesAFutureThatIsCompletedBeforeItsControllerReturns() {
+    var poll = poll("/feed/slowFuture?");
+    var request = paused("/feed/tell?change=copy&by=worker");
+    a.get("/release?gate=poll" + gate);
+    Await.within(Duration.ofSeconds(20), poll::isDone);
+    assertSavedIfConfirmed(request, poll);
+  }
+
+  @Test
   @ExpectedToFail("socket-confirms-unsaved-cart")
   void soDoesAMessageOnTheContainersOwnSocket() {
     gate += "jakarta";
@@ -149,8 +159,35 @@ class EventsIT extends OnTripSite {
   }
 
   @CartesianTest
-  void aSocketIsClosedIfThatCannotBeSaved(@Values(strings = {"self", "worker"}) String by)
+  void aMessageFromASnapshotFollowsItsRequestsChanges(
+      @Values(
+              strings = {
+                "tell?by=snapshot&change=shared",
+                "tell?by=snapshot&change=copy",
+                "tellInLateSnapshot"
+              })
+          String page)
       throws Exception {
+    var message = next(news());
+    assertSavedIfConfirmed(paused("/feed/" + page), message);
+
+    assertThat(message.get()).isEqualTo("taken");
+    assertEverywhere(page.endsWith("shared") ? "9 " : "10 4C");
+  }
+
+  @CartesianTest
+  void anAnswerFromASnapshotFollowsAChangeToACopy(
+      @Values(strings = {"poll?millis=0", "once?"}) String page) {
+    var poll = poll("/feed/" + page);
+    assertSavedIfConfirmed(paused("/feed/tell?by=snapshot&change=copy"), poll);
+
+    assertThat(poll.join().body()).contains("taken");
+    assertEverywhere("10 4C");
+  }
+
+  @CartesianTest
+  void aSocketIsClosedIfThatCannotBeSaved(
+      @Values(strings = {"self", "worker", "snapshot"}) String by) throws Exception {
     EchoSocket socket = news();
     var request = send(a, "/feed/tell?change=bad&by=%s&gate=%s".formatted(by, gate));
 

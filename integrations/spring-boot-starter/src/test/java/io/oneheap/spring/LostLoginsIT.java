@@ -4,11 +4,16 @@ import static io.oneheap.spring.Client.location;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.trips.TripSite;
+import io.oneheap.cluster.Await;
 import java.io.IOException;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** A login changes the session's id, and only its answer tells the visitor the new one. */
 class LostLoginsIT extends OnTripSite {
@@ -109,6 +114,51 @@ class LostLoginsIT extends OnTripSite {
 
     assertEverywhere("10 ");
     assertThat(old.get(b, "/ousting/name")).isEqualTo("nobody");
+  }
+
+  @CartesianTest
+  void aLoginLooksUpAnotherThatIsUnderWay_andSeesOnlyWhatIsSaved(
+      @Values(strings = {"/ousting", "/migrating"}) String area,
+      @Values(booleans = {false, true}) boolean isSaved,
+      @Values(booleans = {false, true}) boolean onSameNode) {
+    String then = isSaved ? "list" : "nothing";
+    var other = logInAs("other" + gate, area, user, a, "then=%s&after=%s".formatted(then, gate));
+    await(() -> a.events("at " + gate) == 1);
+    SiteNode node = onSameNode ? a : b;
+    Client second = new Client();
+    second.get(node, "/begin");
+    try {
+      await(logInAs(gate, area, second, node, "then=find&id=" + id)::isDone);
+    } finally {
+      resume(other);
+    }
+
+    String seen = isSaved ? " found 0 and listed 200" : " found 200 and listed 0";
+    assertThat(node.events(gate + seen)).isOne();
+    assertThat(second.get(b, "/name")).isEqualTo(gate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/ousting", "/migrating"})
+  void aLoginsWorkerFindsItsSession(String area) {
+    await(logInAs(gate, area, user, a, "then=findOnWorker")::isDone);
+
+    assertThat(a.events(gate + " found 200 and listed 0")).isOne();
+    assertThat(user.get(b, "/name")).isEqualTo(gate);
+  }
+
+  @Test
+  @ExpectedToFail("login-stalls-session-lookups")
+  void aPageLooksUpASessionWithoutWaitingForItsLogin() {
+    var login = logIn(user, a, "after=" + gate);
+    await(() -> a.events("at " + gate) == 1);
+    Client other = new Client();
+    var page = other.send(other.request(b, "/lookUp?name=x&id=" + id), BodyHandlers.ofString());
+    boolean hasEnded = Await.within(Duration.ofSeconds(10), page::isDone);
+    resume(login);
+    page.join();
+
+    assertThat(hasEnded).isTrue();
   }
 
   @Test

@@ -16,7 +16,7 @@ final class AtomicCopies implements Participant {
   /** Writes the earlier changes, which must stay if the body throws. */
   AtomicCopies(Visit visit) {
     this.visit = visit;
-    this.undoRest = visit.markUndoings();
+    this.undoRest = visit.undoings().mark();
     visit.allSessions().forEach(OneHeapSession::writeCopiesAsTheyAre);
     copies().forEach(each -> marks.put(each, each.marks().mark()));
   }

@@ -87,6 +87,15 @@ final class BlockCopies {
     return locks > (visit == null ? 0 : visit.requestsLocks());
   }
 
+  /** Returns whether a copy has changed, which this thread cannot write in its snapshot. */
+  boolean awaitsEndOfSnapshot(Visit visit) {
+    // An atomic body cannot save either, but it is a block.
+    return visit.isOpen()
+        && !hooks.situation().canSave()
+        && !isInBlock()
+        && visit.allSessions().anyMatch(OneHeapSession::hasUnwritten);
+  }
+
   /** Returns whether this thread's block has written, or may have changed a copy. */
   boolean hasBlockChanged() {
     Visit visit = visits.current();

@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,6 +20,10 @@ final class Followers {
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
     waiting.add(saved);
     return saved;
+  }
+
+  List<CompletableFuture<Boolean>> all() {
+    return waiting.isEmpty() ? List.of() : List.copyOf(waiting);
   }
 
   void tellAll() {

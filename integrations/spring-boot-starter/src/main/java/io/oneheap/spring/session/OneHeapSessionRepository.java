@@ -38,6 +38,10 @@ public final class OneHeapSessionRepository
 
   @Override
   public @Nullable OneHeapSession findById(String id) {
+    return store.<@Nullable OneHeapSession>readIds(() -> find(id));
+  }
+
+  private @Nullable OneHeapSession find(String id) {
     StoredSession stored = store.table().find(id);
     OneHeapSession session = stored == null ? null : viewIfLive(stored);
     if (session == null || !session.getId().equals(id)) {

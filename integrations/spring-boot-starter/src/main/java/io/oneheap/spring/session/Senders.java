@@ -42,7 +42,9 @@ final class Senders {
       if (other.allSessions().anyMatch(OneHeapSession::hasUnwritten)) {
         holdBack.accept(other.nextSave());
       }
-    } else if (other.isDispatching() && other.isOpenRequest()) {
+    } else if (other.isDispatching()
+        && other.isOpenRequest()
+        && !visits.blocks().awaitsEndOfSnapshot(other)) {
       other.save();
     } else if (other.isOpen()) {
       CompletableFuture<?> saved = other.saveSoon();
