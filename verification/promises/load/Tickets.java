@@ -59,24 +59,30 @@ final class Tickets {
     }
     Shelf first = shelf(slot), second = shelf(slot);
     boolean early = random(2) == 0, together = random(2) == 0;
-    if (together) {
-      heap.atomically(
-          List.of(first, second),
-          () -> {
-            first.show(handed);
-            second.show(handed);
-            if (early) {
-              made = handed;
+    Section.around(
+        () -> {
+          if (together) {
+            heap.atomically(
+                List.of(first, second),
+                () -> {
+                  first.show(handed);
+                  second.show(handed);
+                  if (early) {
+                    Section.signals();
+                    made = handed;
+                  }
+                });
+          } else {
+            synchronized (first) {
+              first.show(handed);
+              if (early) {
+                Section.signals();
+                made = handed;
+              }
             }
-          });
-    } else {
-      synchronized (first) {
-        first.show(handed);
-        if (early) {
-          made = handed;
-        }
-      }
-    }
+          }
+          return null;
+        });
     ok(id, 0);
     made = handed;
     if (!together) {
