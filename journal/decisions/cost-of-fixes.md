@@ -52,4 +52,4 @@ The same command, with the two commits run in turn.
 | `web` | 20,340; 20,750; 21,229 | 20,785; 21,752; 19,601 |
 
 The median of `booking` is 6% lower, and its nodes spent 5% more time on a request. The ranges overlap. The others are level. 4fc822ab still had the check of 44777fa8.
-A miss of a Spring cache takes two more lock round trips, which no workload times. In one run on a loaded machine, two nodes that kept missing the same 20 keys made 501 and 2,340 misses in 5 s, against about 400,000 each in 45bfa442. A miss also waits for a paused node. Nor were read-write locks or walks timed.
+A miss of a Spring cache takes two more lock round trips, which no workload times. In one run on a loaded machine, two nodes that kept missing the same 20 keys made 501 and 2,340 misses in 5 s, against about 400,000 each in 45bfa442. A miss also waited for a paused node. [cache-miss-collapses](../bugs/cache-miss-collapses.md) has the fix. Nor were read-write locks or walks timed.
