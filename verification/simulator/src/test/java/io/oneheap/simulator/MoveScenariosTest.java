@@ -4,6 +4,7 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.protocol.Partitions;
@@ -178,6 +179,32 @@ class MoveScenariosTest extends StripesStory {
     awaitMove();
 
     sees(reader, one.detail(), 0);
+  }
+
+  @Test
+  void soDoesAMomentThatIsTooYoungToBeNamedAsTheMoveBegins() {
+    begin(TWO_STRIPES.withGarbage(GarbageSettings.DEFAULTS));
+
+    sees(callThatLeavesAnInnerLockAfterAPause(), one.detail(), 0);
+  }
+
+  /** Tests the checker. Only simulated moves wait for less time than a node takes to name one. */
+  @Test
+  void aShortenedWaitExcusesTheLossOfAnOldMomentThatOutlivedARelease() {
+    fails(callThatLeavesAnInnerLockAfterAPause(), HeapUnavailableException.class);
+  }
+
+  /** Its moment opens just before a move begins. */
+  private SimulatedThread callThatLeavesAnInnerLockAfterAPause() {
+    SimulatedThread reader = ran(a.thread().lock(two.lock()).lock(two.lock()));
+    reader.call(
+        () -> reader.read(one.field()).sleep(8 * SECOND).unlock(two.lock()).read(one.detail()));
+    sim.world.runFor(50 * MILLISECOND);
+    succeeds(b.thread().increment(one.field(), one.detail()));
+    orderAndRunUntil("propose");
+    sim.world.runFor(10 * SECOND);
+    awaitMove();
+    return reader.failures.isEmpty() ? reader.unlock(two.lock()) : reader;
   }
 
   @Test

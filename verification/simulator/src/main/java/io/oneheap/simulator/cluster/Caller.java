@@ -439,6 +439,9 @@ public final class Caller {
   }
 
   private boolean tryScan(long afterBucket, int limit) {
+    if (call != null) {
+      call.beforeRead();
+    }
     Page page =
         node.core.scan(strand, node.handle(HeapLayout.ROOT), afterBucket, limit, trailFor(limit));
     if (page == null) {

@@ -15,18 +15,16 @@ import java.util.Objects;
 final class MomentReads {
   private record Scan(long afterBucket, int limit, Page page) {}
 
-  private final long openedNanos;
+  final long openedNanos;
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final Map<LockedCell, LockedCell.Version> versions = new LinkedHashMap<>();
   private final List<Scan> scans = new ArrayList<>();
   private final List<KnownBatch> overlays = new ArrayList<>();
-  private final long sinceNanos;
   private boolean lost;
 
   MomentReads(SimulatedCluster cluster, SimulatedNode node) {
     this.cluster = cluster;
-    this.sinceNanos = cluster.world.nowNanos();
     this.node = node;
     this.openedNanos = cluster.world.nowNanos();
   }
@@ -35,7 +33,7 @@ final class MomentReads {
    * A server has no past from before a snapshot that it loaded, or beyond garbage that is collected
    * or about to be.
    */
-  boolean mayBeLost() {
+  boolean mayBeLost(long sinceNanos) {
     return cluster.trace.count("snapshots loaded") > 0
         || cluster.trace.count("server condemns") > 0
         || (cluster.trace.count("partitions move") > 0
@@ -54,7 +52,7 @@ final class MomentReads {
    */
   void lose(boolean atNewObject) {
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(
-        atNewObject || mayBeLost(), "a snapshot on %s was lost", node);
+        atNewObject || mayBeLost(openedNanos), "a snapshot on %s was lost", node);
     lost = true;
   }
 

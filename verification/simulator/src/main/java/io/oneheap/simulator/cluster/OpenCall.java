@@ -13,11 +13,15 @@ final class OpenCall {
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
+  private final ReadView view;
   private final boolean[] flag;
   private MomentReads reads;
 
   /** No later than the present moment opened. */
   private long sinceNanos;
+
+  /** When the first {@link #reads} of the present moment began. It may outlive several. */
+  private long firstReadsNanos;
 
   private boolean hasRead;
   private boolean atNewObject;
@@ -25,9 +29,11 @@ final class OpenCall {
   OpenCall(SimulatedCluster cluster, SimulatedNode node, ReadView view) {
     this.cluster = cluster;
     this.node = node;
+    this.view = view;
     this.flag = Objects.requireNonNull(view.enterCall());
     this.reads = new MomentReads(cluster, node);
     this.sinceNanos = cluster.world.nowNanos();
+    this.firstReadsNanos = sinceNanos;
   }
 
   MomentReads reads() {
@@ -53,7 +59,15 @@ final class OpenCall {
   void renews() {
     mayRenew();
     sinceNanos = cluster.world.nowNanos();
+    firstReadsNanos = sinceNanos;
     hasRead = false;
+  }
+
+  /** Precedes each try of a read or a scan. */
+  void beforeRead() {
+    if (!view.isOpen()) {
+      firstReadsNanos = reads.openedNanos;
+    }
   }
 
   /** Call this when a read has returned. The result is what else its moment has shown. */
@@ -64,13 +78,14 @@ final class OpenCall {
 
   /** Notes a read that may yet fail. The thread may know of a new object from outside the heap. */
   void reading(LockedCell cell) {
+    beforeRead();
     atNewObject = cluster.layout.isNew(cell);
   }
 
   /** Returns whether the failure is the end of the moment, with a cause. */
   boolean excuses(HeapException failure) {
     String message = String.valueOf(failure.getMessage());
-    return (message.contains("is lost") && reads.mayBeLost())
+    return (message.contains("is lost") && reads.mayBeLost(firstReadsNanos))
         || (message.contains("created after its moment") && atNewObject)
         || (message.contains("for over") && cluster.world.nowNanos() - sinceNanos > YOUNG_NANOS);
   }
