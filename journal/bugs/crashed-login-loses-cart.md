@@ -25,7 +25,7 @@ It is narrow on purpose. Any other change of id is still saved at once: its requ
 
 The answer can still be lost after that batch: by a kill in those milliseconds, after a listener's own block, or in the network. `LostLoginsIT.aLoginWhoseAnswerIsLostLeavesTheCart` is expected to fail.
 
-### No safe fix exists
+### The old id alone allows no safe fix
 
 Safe means that the old id never reaches the logged-in session, takes anything from it, or sees what was written after the login began. Take two runs:
 
@@ -47,3 +47,7 @@ These were judged by reasoning, and not built:
 | Undo a login whose new id is unused | Whoever planted the id could log the visitor out and take the cart, with what the login had written to it |
 | Move the cart at a second login of the same user | No stranger gains. But the login page has made a new session by then, with a cart of its own, and only the program could merge two. The old id would also take from the logged-in session |
 | Give the visitor a secret first, by a 307 that repeats the login | It breaks clients that follow no redirect, and one-time codes, which would be checked twice |
+
+## A second reading
+
+A second, model-run reading found that the two runs prove no impossibility. A fresh secret that comes with the login form, or a repeat of the credentials, would tell them apart. Neither was tried.

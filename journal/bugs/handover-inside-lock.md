@@ -32,4 +32,8 @@ Only waiting fails whenever the writer waits for the reader. Waiting at the sign
 **Test.** `SignalsIT`, `OrderingsIT`, `ToldCallersIT`.
 
 **Left to try.** Two fixes, neither built. For a shipped section, send the written ids with the call, and have the holder decline if it has read one; that changes the protocol.
-For subclasses, hook the application's calls by the receiver's type. For a slow block and a library's lock, none is left.
+For subclasses, hook the application's calls by the receiver's type. For a slow block and a library's lock, none is known.
+
+## A second reading
+
+A second, model-run reading found that the argument holds for a block that awaits its reader. It does not cover subclasses, whose hooks are untried.

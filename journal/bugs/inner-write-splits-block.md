@@ -2,11 +2,11 @@
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
-`inner-write-splits-block` is fixed for an addition whose result is unused: see the last section. For any other inner write it is a limit.
+`inner-write-splits-block` is fixed for an addition whose result is unused: see the last section. For any other inner write it is open.
 
 **How it shows.** `synchronized (bank) { from -= 10; numbers.incrementAndGet(); to += 10; }`, and the node dies after the increment. The next holder finds 90 of 100.
 
-**Why the half must exist.** At the increment, the node cannot know how the block goes on. It may wait there for another node that watches the counter, as is right in one JVM.
+**Why the half must exist if the block waits.** At the increment, the node cannot know how the block goes on. It may wait there for another node that watches the counter, as is right in one JVM.
 So the increment must become visible before the block ends, and Java orders the debit before it. The other node may then read the debit, and save work that rests on it. If the first node dies now, the credit was never computed,
 and undoing the debit would lose an acknowledged change. The same half stays in one JVM when an exception leaves the block there.
 
@@ -79,3 +79,7 @@ The calls that shipping knows as a logger's or a meter's now let them wait. So d
 **Cost.** Whoever reads a log can see a line before the addition ahead of it is saved, as was always so for the block's plain writes. That includes a parent process that reads the node's output.
 
 **Tests.** `DeferredAdditionsIT.aLogLineSavesNothing`, `norDoesALineOnTheConsole` and `aLoggerThatPrintsTheCounterShowsTheAddition`.
+
+## A second reading
+
+A second, model-run reading found that the argument holds only for a block that signals and waits, or uses the result. A `set`, `put` or volatile write whose result is unused could be put off as additions are. That is untried.

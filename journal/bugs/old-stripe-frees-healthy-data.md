@@ -13,7 +13,7 @@
 - **Not chosen:** waiting for every other stripe without a limit. After a power cut, one stripe that stayed down would then keep all the others from serving.
 - **Limit:** nobody can tell while every stripe that saw more is down, or if the copy lacks only the last 0.4 s of an era. The last release saved no progress, so its copies are told only if they are empty.
 - **Why that stays:** a stripe that is down is no danger, since no cycle runs without it, and it shows its progress first. But one batch on stripe 0 alone can link an object of stripe 1, and stripe 1 gets no message.
-  If stripe 0 then starts on a copy from before that batch, every disk in use is as it would be had the node died before sending it. In that case the object must be freed, so no rule can keep it in the other.
+  If stripe 0 then starts on a copy from before that batch, every disk in use is as it would be had the node died before sending it. In that case the object is garbage, so a rule that keeps it in the other keeps garbage too.
   Saving progress before each verdict, as was proposed, saves only what was heard. Only a witness on another stripe for every batch would tell them apart, and then no stripe could serve alone.
   `OlderDirectoryTest.norDoesItIfTheCopyLacksOnlyTheLastInstant` is expected to fail.
 
@@ -27,3 +27,7 @@ That argument leaves out the node, which does witness every batch. And the gap i
 - **Test:** `NodeAsWitnessTest`.
 - **Still open** if every node that saw the lost changes has ended too. Nothing that runs then knows of them.
 - **Not chosen:** freeing nothing after a whole stripe's restart until it has saved a change. New nodes write at once, so it would protect only an idle heap, which would then keep its garbage after every power cut.
+
+## A second reading
+
+A second, model-run reading found no proof that this cannot be fixed, since garbage need not be freed soon. After a whole stripe's restart, older objects could be kept until an operator confirms the directories. That is untried.

@@ -9,3 +9,7 @@
 - **Cost:** a block that sets a flag which no worker watches is told to look, and not just to repeat.
 - **Left:** work that starts through a socket, a library's queue, or a counter or collection that a worker polls. Those look like logging, metering and caching.
   `RethrownRefusalsIT.workThatIsLeftWhereTheAgentHasNoHookCountsToo` is expected to fail.
+
+## A second reading
+
+A second, model-run reading found no proof that the rest cannot be fixed, and no attempt. Every call that `QuietCode` does not know as quiet could count, since loggers and meters are told apart already.

@@ -12,7 +12,7 @@ The shorter time costs a walk of the cache, and a stall of cached reads, wheneve
 - **Cost:** cached reads stall for the length of a failover, and the node walks its cache once more for each.
 - **Not chosen:** ending the lease at the close. That would start the time limit up to 2.7 s earlier, and make every failover look like an outage to moments.
 
-## The silent loss: one attempt failed
+## The silent loss: one attempt was too slow
 
 A node has a cached copy, and has just heard from the active. In one run nothing else happens. In the other, a change is acknowledged, and the servers vanish before its invalidation leaves.
 The node's state is the same in both, so a read that it answers from the cache is stale in the second. So either readers wait for a server, or writers wait for readers.
@@ -24,3 +24,7 @@ The node's state is the same in both, so a read that it answers from the cache i
 
 No fix is possible while unlocked reads come from a cache and no writer waits for them, and none is left to try. The value that such a node gives for up to 0.4 s is one that it could also have given with the servers alive,
 as the promise `recent` allows. Locked reads are never stale. `LostLinkScenariosTest.norBeforeThat` is expected to fail, and shows what is left.
+
+## A second reading
+
+A second, model-run reading found that the dilemma holds. But the attempt gave right answers, and was removed for its speed alone. That rests on `recent` allowing the read.

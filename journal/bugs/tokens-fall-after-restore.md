@@ -19,3 +19,7 @@
 - **Built and undone,** as 2edb23c7: asking at every restore. The open case passed, but only since both of its first restores were refused, the control's too.
   It also refused the restore in `StripeOperationsIT`, of a heap that never used a token. So it would stop restore scripts that follow the manual, just when they are needed.
 - **Why no number helps:** a restore's first token is a function of the file and the clock. It must rise with the clock, or a later restore would repeat an earlier one's tokens. So a restore on a clock that is ahead gives more than the next, on a right one.
+
+## A second reading
+
+A second, model-run reading found that the proof holds for numbers alone. Refusing the first `fencingToken` after a restore that nobody vouched for would stop no restore script, and is untried.

@@ -30,7 +30,7 @@ Clearing a field that is no cache is allowed, since no node can have data in it.
 | A field updater or a `VarHandle` | Refused, as for a shared field |
 | An `AtomicBoolean`, which has no `equals` | It counts as data |
 
-**Left, as a limit:** each node fills a cache for itself, once. If the fields change afterwards and nothing clears the cache, or another class's method brings in the time, nodes differ.
+**Left open:** each node fills a cache for itself, once. If the fields change afterwards and nothing clears the cache, or another class's method brings in the time, nodes differ.
 So does a deserialized copy in one JVM. A right cache of a list that is never changed again has the same code, and an interface call can lead anywhere.
 
 ## A field that its class never uses
@@ -65,3 +65,7 @@ It stays open for a change to another object, such as a list that the cache is m
 - A cached secret, such as a decrypted PIN, could be guessed from its digest in the servers' files.
 
 A digest of the list, in place of the value, would refuse a cache of its first element after any addition. That was not built.
+
+## A second reading
+
+A second, model-run reading found a real attempt, but no proof that this cannot be fixed. A node could note the versions that a fill has read, and fill again when they change. That is untried.

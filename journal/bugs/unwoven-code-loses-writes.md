@@ -7,3 +7,7 @@
 - **Tried** in `0050c129`: ending the JVM at the start if a thread is in any class that needs weaving. That also stopped an agent whose thread uses only its own arrays (`suchACallMayGoOnWithUnsharedArrays`), and it depends on where the thread is at that instant. It was removed.
 - **Cost:** one retransformation for each such class.
 - **Tests:** `EarlyClassesIT.aClassThatALoaderLoadsWhileItServesTheAgentIsWoven` and `aHiddenClassThatAnEarlierAgentDefinedStopsTheStart`.
+
+## A second reading
+
+A second, model-run reading found a real attempt, but no proof that this cannot be fixed. Comparing shared arrays with a shadow copy is untried, and was not checked against how arrays are held.

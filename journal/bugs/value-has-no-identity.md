@@ -88,3 +88,7 @@ Left to try: let a string keep its number once it has one, number none below lev
 | Throwing at `synchronized` on a value | It stops programs that are right on the node that stored it |
 
 Nothing else broke. On three stripes that `6a3c0785` had filled, a node on JDK 25 found all 360 keys of nine kinds, and nodes on JDK 17 and 25 added to its decimals with no loss.
+
+## A second reading
+
+A second, model-run reading found two real attempts, but no proof that this cannot be fixed. A string that keeps its number, as above, is untried.

@@ -22,7 +22,7 @@ The median of the nodes alone came first, and could not outvote the starting nod
 readings in the heap and on every clock. A refusal has no remedy, since the wrong clock is gone, and one at the earlier time would stop
 nodes that serve rightly. The server is believed. `onceEveryMachineHasRebooted…` shows the other history.
 
-That proves no fix only for a stripe of one server. In a stripe of three, the mirrors' clocks tell the two histories apart at the time.
+That proves the true time unknowable only for a stripe of one server. In a stripe of three, the mirrors' clocks tell the two histories apart at the time.
 
 **Built and undone,** as 8ff484d9. The pings carried dates, and the welcome had the mirrors' if both disagreed with the active. But with a mirror down, one welcome had their date and the next the active's own.
 A model acting as a tester showed that a machine which is steadily an hour ahead then ended every session at a restart, which it had not done before.
@@ -54,3 +54,7 @@ so a site would stay down over a few seconds of a session's life. `ExpiryTest.on
 - **Test:** `ElapsedTimeTest.afterThatTwoServersDatesOutvoteTheLastActives`, and the one after it.
 - **Cost:** four more small records for each view, of a kind that exists, and 14 bytes in the answer to a ping.
 - **Still open:** a stripe of one server, for which the proof above holds, and two wrong clocks.
+
+## A second reading
+
+A second, model-run reading found that the proof rules out the true time, but not a refusal. Refusing only where clocks disagree by some minutes would keep no site down over seconds. That is untried.
