@@ -5,7 +5,7 @@
 - **Cause:** bodies that evict share a read lock, so each miss tried that lock as a writer, under a second write lock. Both moved between the nodes.
 - **Fix:** such a body also saves a warning for the key's partition (`UnsavedEvictions`). A miss reads that from its node's cache, and tries the locks only if it is there. The first miss that finds no such body in the partition removes it.
 - **Not chosen,** and not built: a warning for each key, which needs a sweep. A mark among the entries, which a clear would remove. A write lock for the body, since bodies would deadlock.
-- **Cost:** each eviction or put in an atomic body takes two more locks, and a save if there is no warning yet. It waits for a paused node that has missed any key of that partition, and the save needs room in the store. Misses in that partition, one of 1,024, still take turns until the body is saved, and the next one can wait for the body's node if that is paused. A cache keeps up to 1,024 warnings.
+- **Cost:** each eviction or put in an atomic body takes two more locks, and a save if there is no warning yet. It waits for a paused node that has missed any key of that partition, and the save needed room in the store ([since fixed](full-store-refuses-eviction.md)). Misses in that partition, one of 1,024, still take turns until the body is saved, and the next one can wait for the body's node if that is paused. A cache keeps up to 1,024 warnings.
 - **Test:** `MissesIT`. In 1,000 misses it counted 2,000 write locks before the fix, and allows 49.
 
 Two nodes missed the same 20 keys. Each figure is from one run on three cores of a loaded machine.

@@ -217,7 +217,7 @@ final class Results implements ResultCache {
 
   /** Warns later misses, and removes what stands for the key elsewhere in the map. */
   private void outdate(Key key) {
-    evictions.begin(key.stored());
+    evictions.begin(key.stored(), rules);
     rules.removeStraysLike(key.stored());
     StandIns.allOf(key.stored()).forEach(this::remove);
   }

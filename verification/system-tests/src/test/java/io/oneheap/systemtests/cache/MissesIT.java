@@ -2,8 +2,10 @@ package io.oneheap.systemtests.cache;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import io.oneheap.ResultCache;
@@ -13,6 +15,8 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CyclicBarrier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,6 +32,12 @@ class MissesIT {
   private static final CyclicBarrier IN_STEP = new CyclicBarrier(2);
 
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  @RegisterExtension
+  static final TestCluster SMALL =
+      new TestCluster(
+          spec -> spec.withStripes(1).withSize(1).withArguments(any -> List.of("--capacity=4m")));
+
   private static TestNode first;
   private static TestNode second;
 
@@ -96,6 +106,34 @@ class MissesIT {
     List<Key> others = IntStream.range(0, 500).mapToObj(i -> new Key(i, "")).toList();
     duringEviction(
         first, "others", () -> assertThat(loadAll(second, "others", others)).isEqualTo(500));
+  }
+
+  @Test
+  void aBodyEvictsFromAFullStore() {
+    String name = "full";
+    TestNode evictor = SMALL.node();
+    TestNode other = SMALL.node();
+    assertThat(loadAll(other, name, KEYS.subList(0, 10))).isEqualTo(10);
+    evictor.run(heap -> results(heap, name));
+    evictor.run(heap -> fill(heap));
+    // A miss that tried to store its result would be refused.
+    duringEviction(
+        evictor, name, () -> assertThat(loadAll(other, name, KEYS.subList(10, 20))).isZero());
+    missAll(other, name);
+  }
+
+  private static void fill(Heap heap) {
+    Map<Integer, byte[]> filling = heap.root("filling", ConcurrentHashMap::new);
+    for (int bytes : new int[] {200_000, 10_000, 300, 8}) {
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  filling.put(filling.size(), new byte[bytes]);
+                }
+              })
+          .isInstanceOf(BatchRefusedException.class)
+          .hasMessageContaining("store is full");
+    }
   }
 
   /** Returns how many results were stored. */

@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections.buckets;
 
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
@@ -33,7 +34,7 @@ public final class UnsavedEvictions {
   }
 
   /** Precedes an eviction. It does nothing outside an atomic body. */
-  public void begin(Object key) {
+  public void begin(Object key, CacheRules<?> rules) {
     if (!node.strand().isAtomic()) {
       return;
     }
@@ -42,15 +43,19 @@ public final class UnsavedEvictions {
     keepUntilSaved(keysLock(bucket));
     Strand apart = node.newStrand();
     Handle place = warningsBucket(bucket);
-    locked(
-        apart,
-        place,
-        version -> {
-          if (warningIn(version) == ABSENT) {
-            warnings.append(apart, place, true, true);
-          }
-          return true;
-        });
+    try {
+      locked(
+          apart,
+          place,
+          version -> {
+            if (warningIn(version) == ABSENT) {
+              warnings.append(apart, place, true, true);
+            }
+            return true;
+          });
+    } catch (BatchRefusedException noRoom) {
+      rules.beginClear(); // Misses heed its locks too, and those need no room.
+    }
   }
 
   private void keepUntilSaved(Handle lock) {
