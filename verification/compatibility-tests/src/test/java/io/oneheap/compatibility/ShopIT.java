@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each program is a cold node, and must find what the one before it left. */
 class ShopIT {
@@ -140,8 +141,18 @@ class ShopIT {
   }
 
   @Test
-  void aTracersOwnClassSeesASharedArraysOldContents_butACopyIsCurrent() throws Exception {
-    Path jar = directory.resolve("boot-tracer.jar");
+  void aTracersOwnClassReadsACurrentCopyOfASharedArray() throws Exception {
+    assertThat(probe("probed-copy")).contains(", copy 7");
+  }
+
+  @Test
+  @ExpectedToFail(value = "tracer-sees-old-array", withExceptions = AssertionError.class)
+  void aTracersOwnClassReadsASharedArraysCurrentContents() throws Exception {
+    assertThat(probe("probed")).contains("shared 7,");
+  }
+
+  private static String probe(String shop) throws Exception {
+    Path jar = directory.resolve(shop + "-tracer.jar");
     String probe = BootTracer.Probe.class.getName().replace('.', '/') + ".class";
     try (FileSystem zip = FileSystems.newFileSystem(jar, Map.of("create", true))) {
       Files.write(
@@ -153,14 +164,8 @@ class ShopIT {
       Files.copy(home(BootTracer.class).resolve(probe), zip.getPath(probe));
     }
 
-    assertThat(
-            java(
-                "probed",
-                List.of(AGENT, "-javaagent:" + jar),
-                "-cp",
-                CLASS_PATH,
-                BootTracer.class.getName()))
-        .contains("shared 0, copy 7");
+    return java(
+        shop, List.of(AGENT, "-javaagent:" + jar), "-cp", CLASS_PATH, BootTracer.class.getName());
   }
 
   private static void assertVisit(int visit, String output) {

@@ -1,5 +1,7 @@
 package io.oneheap.simulator.cluster;
 
+import io.oneheap.node.section.ReadView;
+import java.lang.ref.Reference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -30,7 +32,6 @@ public final class Census {
           "RunEntries.freeSpills",
           "Slots.references",
           "Guesses.scores",
-          "PausedMoments.entries", // A story may end inside a rendering.
           "Grants.all",
           "Holders.onlyRead",
           "LockLog.numbers",
@@ -110,7 +111,7 @@ public final class Census {
       if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> items
           && !items.isEmpty()) {
         String name = object.getClass().getSimpleName() + "." + field.getName();
-        if (!LASTING.contains(name)) {
+        if (!LASTING.contains(name) && !areOpenMoments(name, items)) {
           leaks.add(name);
         }
         items.forEach(this::visit);
@@ -118,6 +119,14 @@ public final class Census {
         visit(value);
       }
     }
+  }
+
+  /** A story may end inside a rendering. */
+  private static boolean areOpenMoments(String name, Collection<?> items) {
+    return name.equals("PausedMoments.entries")
+        && items.stream()
+            .allMatch(
+                each -> ((Reference<?>) each).get() instanceof ReadView view && view.isOpen());
   }
 
   /** Returns the first three parts of a class's package, such as {@code io.oneheap.node}. */

@@ -9,10 +9,13 @@ final class Unseen {
 
   static void run(Runnable work) {
     List<Boolean> ended = new Vector<>();
+    List<Throwable> failures = new Vector<>();
     new Thread(
             () -> {
               try {
                 work.run();
+              } catch (RuntimeException | Error e) {
+                failures.add(e);
               } finally {
                 ended.add(true);
               }
@@ -21,6 +24,9 @@ final class Unseen {
     boolean hasEnded = false;
     while (!hasEnded) {
       hasEnded = !ended.isEmpty();
+    }
+    if (!failures.isEmpty()) {
+      throw new AssertionError("The other thread failed", failures.get(0));
     }
   }
 }

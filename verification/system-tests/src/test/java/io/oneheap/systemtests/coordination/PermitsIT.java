@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permits last exactly as long as their node's lease. */
 class PermitsIT {
@@ -149,19 +150,37 @@ class PermitsIT {
   }
 
   @Test
-  void aReleaseSavesTheThreadsWrites_andNoAtomicBodyUndoesACall() {
+  @ExpectedToFail(value = "failed-body-keeps-root-or-permit", withExceptions = AssertionError.class)
+  void aBodyThatThrowsKeepsNoPermit() {
+    first.run(heap -> failAfter(heap, heap.permits("undone", 1)::acquireUninterruptibly));
+    int available = second.call(heap -> heap.permits("undone", 1).availablePermits());
+    assertThat(available).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(value = "failed-body-keeps-root-or-permit", withExceptions = AssertionError.class)
+  void norDoesItKeepANewRoot() {
+    first.run(heap -> failAfter(heap, () -> heap.root("undone", () -> new int[] {1})));
+    int maker = second.call(heap -> heap.root("undone", () -> new int[] {2})[0]);
+    assertThat(maker).isEqualTo(2);
+  }
+
+  private static void failAfter(Heap heap, Runnable call) {
+    Runnable body =
+        () -> {
+          call.run();
+          throw new ArithmeticException();
+        };
+    int[] lock = heap.root("failing", () -> new int[1]);
+    assertThatThrownBy(() -> heap.atomically(List.of(lock), body))
+        .isInstanceOf(ArithmeticException.class);
+  }
+
+  @Test
+  void aReleaseSavesTheThreadsWrites() {
     first.run(
         heap -> {
-          Semaphore permits = heap.permits("writes", 1);
-          int[] cell = heap.root("cell", () -> new int[1]);
-          Runnable failing =
-              () -> {
-                permits.acquireUninterruptibly();
-                throw new ArithmeticException();
-              };
-          assertThatThrownBy(() -> heap.atomically(List.of(cell), failing))
-              .isInstanceOf(ArithmeticException.class);
-          assertThat(permits.availablePermits()).isZero();
+          heap.permits("writes", 1).acquire();
           heap.permits("read", 0);
         });
     Pending<Void> writer =

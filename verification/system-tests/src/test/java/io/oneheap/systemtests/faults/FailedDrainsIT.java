@@ -2,25 +2,32 @@ package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.OutcomeUnknownException;
 import io.oneheap.PartlySavedException;
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A node loses its lease when {@code drainTo} has given an unshared target some elements. */
+/** A node loses its lease when {@code drainTo} has moved elements into or out of the heap. */
 class FailedDrainsIT {
   private static final ThreadLocal<Runnable> BEFORE_COMPARING =
       ThreadLocal.withInitial(() -> () -> {});
@@ -67,6 +74,48 @@ class FailedDrainsIT {
     paused.run(heap -> Cue.give("lost"));
 
     assertAll(list::get, set::get);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unknown-drain-doubles-elements", withExceptions = AssertionError.class)
+  void afterAnUnknownOutcomeEachElementIsInOneQueue() {
+    TestNode node = cluster.node("-Doneheap.timeout=4s");
+    Pending<List<String>> inBoth =
+        node.submit(
+            heap -> {
+              BlockingQueue<String> shared = heap.root("forwarded", LinkedBlockingQueue::new);
+              BlockingQueue<String> local = new LinkedBlockingQueue<>(List.of("a", "b", "c"));
+              shared.add("warm"); // The node keeps the lock, so only the drain's save waits.
+              shared.remove();
+              Cue.give("ready");
+              Cue.await("frozen");
+              try {
+                local.drainTo(shared);
+              } catch (OutcomeUnknownException e) {
+                Cue.give("unknown");
+                Cue.await("back");
+              }
+              List<String> all = new ArrayList<>(shared);
+              all.addAll(local);
+              return all;
+            });
+    Cue.awaitFrom(node, inBoth, "ready");
+    List<LocalServer> servers = cluster.servers().servers();
+    servers.forEach(LocalServer::freeze);
+    try {
+      node.run(heap -> Cue.give("frozen"));
+      Cue.awaitFrom(node, inBoth, "unknown");
+    } finally {
+      servers.forEach(LocalServer::thaw);
+    }
+    node.run(
+        heap -> {
+          Await.within(
+              Duration.ofMinutes(1), () -> catchThrowable(() -> jobs(heap, "back").poll()) == null);
+          Cue.give("back");
+        });
+
+    assertThat(inBoth.get()).containsExactly("a", "b", "c");
   }
 
   private static BlockingQueue<Job> jobs(Heap heap, String name) {

@@ -320,7 +320,7 @@ class LoggingIT {
     return heap.root("tickets " + isInner, Office::new);
   }
 
-  private static int soldTickets(Till till) {
+  static int soldTickets(Till till) {
     synchronized (till) {
       return till.sold;
     }
