@@ -4,4 +4,4 @@
 - **Shows:** a block prints a line, and is saved. If its node dies or gets `OutcomeUnknownException` just then, the line is never written. In place, it would have preceded the save.
 - **Cause:** the caller of a [shipped section](../decisions/shipping-sections-that-log.md) prints only once it has the answer (`OutputTurn`).
 - **Fix:** none. Keeping such sections in place took a hot lock from 16,000 a second to 200.
-- **Test:** none yet.
+- **Test,** expected to fail: `LostLogLineIT`.

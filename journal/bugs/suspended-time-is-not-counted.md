@@ -4,4 +4,4 @@
 - **Shows:** if there is no failover, web sessions and cache entries outlive their time, and tasks are late.
 - **Cause:** the stripe counts by monotonic clocks, which stand still then. `HeapClock.jumpMillis` takes the difference for a jump of the date, and removes it.
 - **Fix:** none built. [wrong-clock-at-restart](wrong-clock-at-restart.md) weighs two.
-- **Test:** none is expected to fail. `ExpiryTest.theStripesCountStandsAgainstAllWallClocks` asserts that the count wins.
+- **Test,** expected to fail: `ExpiryTest.theTimeForWhichTheActivesMachineWasSuspendedIsAdded`.

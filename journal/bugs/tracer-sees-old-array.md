@@ -4,4 +4,4 @@
 - **Shows:** they read old elements, lose their writes and lock only locally, whichever agent is listed first.
 - **Cause:** they are [left unwoven](../decisions/rule-other-agents.md), since hooks there recursed while classes loaded. That does not prove that no hook could work.
 - **Fix:** none. Weaving them as libraries broke the node.
-- **Test:** none is expected to fail. `ShopIT.aTracersOwnClassSeesASharedArraysOldContents_butACopyIsCurrent` asserts the old contents.
+- **Test,** expected to fail: `ShopIT.aTracersOwnClassReadsASharedArraysCurrentContents`.

@@ -35,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -181,6 +182,17 @@ class ServerDisksTest {
     assertThat(LocalCluster.open(data, ClusterSpec.defaults()).stripes()).isOne();
     assertThat(cluster.file()).content().doesNotContain("stripe.1");
     assertThat(unadded).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail(value = "recover-refuses-after-readdress", withExceptions = ClusterException.class)
+  void soIsOneThatAlsoMissedTwoChangesOfAddress() throws IOException {
+    StripeList newest = found(2).moving(serverOf(1), serverOf(2)).moving(serverOf(2), serverOf(3));
+    Tenures moved = Tenures.FIRST.after(Partitions.where(each -> each == 1), 0, 7, 7);
+    save(1, newest);
+    save(1, newest, out -> Records.tenures(out, 1, 7, moved));
+
+    assertThat(ServerDisks.restartFrom(data, LostTokens.UNKNOWN)).hasSize(2);
   }
 
   private StripeList found(int stripes) {
