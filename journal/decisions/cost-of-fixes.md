@@ -53,3 +53,15 @@ The same command, with the two commits run in turn.
 
 The median of `booking` is 6% lower, and its nodes spent 5% more time on a request. The ranges overlap. The others are level. 4fc822ab still had the check of 44777fa8.
 A miss of a Spring cache takes two more lock round trips, which no workload times. In one run on a loaded machine, two nodes that kept missing the same 20 keys made 501 and 2,340 misses in 5 s, against about 400,000 each in 45bfa442. A miss also waited for a paused node. [cache-miss-collapses](../bugs/cache-miss-collapses.md) has the fix. Nor were read-write locks or walks timed.
+
+## Null markers, arrays' weights and wrapped buffers
+
+Three runs of each commit in turn, of 5 s after a warm-up of 7 s.
+
+| Workload | 8df7882e | 2f633fa2 |
+|---|---|---|
+| `booking`, a node's µs for a request | 151; 183; 221 | 163; 198; 221 |
+| `hot`, requests a second | 36,506; 36,517; 31,370 | 36,173; 35,783; 30,516 |
+| `web`, requests a second | 19,020; 16,600; 17,076 | 21,341; 15,151; 19,024 |
+
+`hot` is 1 to 3% lower in each pair, and `booking` takes up to 9% more of a node's time. Its rates were cut from the output. The machine slowed by more than either from run to run.
