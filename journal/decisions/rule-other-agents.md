@@ -22,4 +22,4 @@ Hiding them from retransformations too broke Mockito's spies of collections, so 
 **Cost.** Those classes see a shared array's old contents, and their monitors are local. One outside the boot loader that names the program's packages is woven as before.
 
 **Tests.** `ShopIT.theAgentRunsFirstOrLastAmongOthers`, with JaCoCo covering every class, and `theAgentRunsBeforeOrAfterOpenTelemetrys`.
-`aTracersOwnClassSeesASharedArraysOldContents…` shows the cost. Nothing can throw there, since a check in such a class would be the very hook that recurses.
+`aTracersOwnClassReadsASharedArraysCurrentContents`, which is expected to fail, shows the cost. Nothing can throw there, since a check in such a class would be the very hook that recurses.

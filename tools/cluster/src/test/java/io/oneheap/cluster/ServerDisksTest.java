@@ -35,10 +35,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServerDisksTest {
   @TempDir Path data;
@@ -185,7 +185,9 @@ class ServerDisksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "recover-refuses-after-readdress", withExceptions = ClusterException.class)
+  @ExpectedToFail(
+      value = "recover-refuses-after-readdress",
+      withExceptions = ClusterException.class)
   void soIsOneThatAlsoMissedTwoChangesOfAddress() throws IOException {
     StripeList newest = found(2).moving(serverOf(1), serverOf(2)).moving(serverOf(2), serverOf(3));
     Tenures moved = Tenures.FIRST.after(Partitions.where(each -> each == 1), 0, 7, 7);
