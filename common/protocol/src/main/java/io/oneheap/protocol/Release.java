@@ -19,6 +19,9 @@ public record Release(String version, int lowestLevel, int highestLevel) {
    */
   public static final int SECOND_LEVEL = 2;
 
+  /** What each level adds is listed in docs/internals/protocol.md. */
+  public static final int THIRD_LEVEL = 3;
+
   /** A caller's version is shown in logs and terminals. */
   private static final Pattern VERSION = Pattern.compile("[\\w.+-]{1,64}");
 
