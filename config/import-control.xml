@@ -94,6 +94,8 @@
        < collections, atomics < coordination < stored < cache, executor < boot -->
   <subpackage name="runtime">
     <disallow pkg="io.oneheap.runtime"/>
+    <!-- A strand keeps these to itself. ClosedStrandTest finds uses that need no import. -->
+    <disallow class="io\.oneheap\.node\.section\.(Section|Holds?|Seal|Stall|Drafts|Reads|Writes)" regex="true"/>
     <subpackage name="spi">
       <allow pkg="io\.oneheap\.runtime\.(spi)" regex="true"/>
     </subpackage>

@@ -2,7 +2,6 @@ package io.oneheap.node.section;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.object.Dependencies;
-import io.oneheap.node.object.Handle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,13 +12,7 @@ public final class Section {
   /** Whether its drafts wait for calm objects. They do so once, however many more become calm. */
   public boolean hasAnnounced;
 
-  /**
-   * What may refuse an atomic body as it ends. The check takes the lock, which then stays until the
-   * body has published. So checks run in the order of their locks.
-   */
-  public record LastCheck(Handle lock, Runnable check) {}
-
-  /** Those of the atomic body that is running. */
+  /** The checks of the atomic body that is running. */
   public final List<LastCheck> lastChecks = new ArrayList<>(0);
 
   /** The node's epoch of expiries and moves, when the section last checked its locks. */

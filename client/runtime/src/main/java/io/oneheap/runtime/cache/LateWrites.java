@@ -6,8 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.section.Failures;
-import io.oneheap.node.section.Section.LastCheck;
+import io.oneheap.node.section.LastCheck;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
@@ -138,7 +137,7 @@ final class LateWrites {
   }
 
   private @Nullable Waiting waiting() {
-    for (LastCheck each : node.strand().section.lastChecks) {
+    for (LastCheck each : node.strand().work().lastChecks()) {
       if (each.check() instanceof Waiting waiting && waiting.owner == this) {
         return waiting;
       }
@@ -173,7 +172,7 @@ final class LateWrites {
       CallMoments.renew(); // As after a lock. The old moment lacks a key that is newly shared.
       return place;
     } catch (HeapException e) {
-      throw Failures.in(node.strand().section, e);
+      throw node.strand().work().explain(e);
     }
   }
 
@@ -197,7 +196,7 @@ final class LateWrites {
   /** A body makes its last checks in the order of their locks, so these cannot deadlock. */
   private Write add(Object key, @Nullable Cached<Object> place, boolean outdates) {
     Slot slot = new Slot(entries.lockOf(key), key);
-    List<LastCheck> checks = node.strand().section.lastChecks;
+    List<LastCheck> checks = node.strand().work().lastChecks();
     Waiting waiting = waiting();
     if (waiting == null) {
       waiting = new Waiting(this, new HashMap<>());

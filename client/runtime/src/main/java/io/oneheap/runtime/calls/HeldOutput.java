@@ -1,6 +1,6 @@
 package io.oneheap.runtime.calls;
 
-import io.oneheap.node.section.Seal;
+import io.oneheap.node.section.Rendering;
 import io.oneheap.runtime.sharing.Seals;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -73,12 +73,12 @@ public final class HeldOutput {
 
   private static @Nullable HeldOutput withRoom(Object target, int count) {
     HeldOutput held = CURRENT.get();
-    Seal seal = Seals.unbroken();
+    Rendering seal = Seals.unbroken();
     if (held == null || held.target != target || seal == null) {
       return null;
     }
     boolean fits = held.length + count <= MAX_LENGTH || Seals.staysInside(target);
-    if (!fits || seal.hasWrittenOut || !seal.isLikelyToLock()) {
+    if (!fits || seal.hasWrittenOut() || !seal.isLikelyToLock()) {
       return null;
     }
     seal.check(); // The reader of a cursor's rows, say, must not wait for more of them.

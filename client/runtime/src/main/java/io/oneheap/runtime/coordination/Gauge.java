@@ -163,7 +163,7 @@ final class Gauge implements Assembly {
   private void awaitStalledBatches() {
     if (handle != null) {
       Strand strand = Shared.node().strand();
-      if (strand.stall.patience != null && strand.stall.patience.hasLimit()) {
+      if (strand.hasTimeLimit()) {
         Shared.node().lookUps.awaitStalledBatches(strand);
       }
     }
@@ -185,12 +185,12 @@ final class Gauge implements Assembly {
     }
     Node node = Shared.node();
     Strand callers = node.strand();
-    Patience patience = callers.stall.patience;
+    Patience patience = callers.patience();
     if (patience == null
         || !patience.hasLimit()
         || !node.lookUps.hasLockOnAbsentStripe(callers)
         || callers.holds(shared)
-        || !callers.additions.isEmpty()) {
+        || !callers.work().additions().isEmpty()) {
       return false;
     }
     Strand looker = node.newStrand();

@@ -78,7 +78,7 @@ final class Handover implements Passes.Issuer {
 
   private void standIn() {
     Strand strand = node.strand();
-    strand.standsFor = core::plainWriter;
+    strand.locks().holdFor(core::plainWriter);
     try {
       node.acquire(strand, handle, Mode.WRITE);
     } catch (HeapException e) {
@@ -93,7 +93,7 @@ final class Handover implements Passes.Issuer {
       }
       release(strand);
     } finally {
-      strand.standsFor = null;
+      strand.locks().holdFor(null);
       ended.arrive();
     }
   }

@@ -64,7 +64,7 @@ public final class LockOperations {
     Supplier<T> undoable = () -> Undoing.around(body);
     Supplier<T> behindGates =
         () -> {
-          gates.forEach((lock, gate) -> strand.holds.require(lock).writersGate = gate);
+          gates.forEach((lock, gate) -> strand.locks().setWritersGate(lock, gate));
           return undoable.get();
         };
     return node.blocks.atomically(

@@ -21,13 +21,15 @@ public final class TimedAdditions {
       return;
     }
     Strand strand = Shared.node().strand();
-    long stripes = strand.additions.stripes(lock -> Shared.node().stripeOf(lock.id()));
-    strand.stall.limitOfAdditions =
-        new Patience(strand, stripes, System.nanoTime(), unit.toNanos(time), false);
+    long stripes = strand.work().additions().stripes(lock -> Shared.node().stripeOf(lock.id()));
+    strand
+        .work()
+        .limitAdditions(
+            new Patience(strand, stripes, System.nanoTime(), unit.toNanos(time), false));
     try {
       Additions.saveBeforeUnlock();
     } finally {
-      strand.stall.limitOfAdditions = null;
+      strand.work().limitAdditions(null);
     }
   }
 

@@ -159,7 +159,7 @@ final class WaitingLine {
   }
 
   private boolean mayStall() {
-    return gauge.oneheapHandle() != null && Shared.node().strand().holds.count() > 0;
+    return gauge.oneheapHandle() != null && Shared.node().strand().locks().any();
   }
 
   /**

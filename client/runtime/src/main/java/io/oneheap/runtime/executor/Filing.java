@@ -89,7 +89,7 @@ final class Filing {
       try {
         nextPage(latest, partition).await();
       } catch (HeapException e) {
-        throw io.oneheap.node.section.Failures.in(strand.section, e); // It may have saved a part.
+        throw strand.work().explain(e); // It may have saved a part.
       }
     }
   }

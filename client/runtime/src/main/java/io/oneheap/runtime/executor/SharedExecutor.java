@@ -142,8 +142,8 @@ final class SharedExecutor implements ScheduledExecutorService {
     }
     // Beside the caller's lock, the job adds no stripe to its batch.
     int partition =
-        strand.holds.count() > 0
-            ? Ids.partition(strand.holds.all().get(0).lock.handle.id())
+        strand.locks().any()
+            ? Ids.partition(strand.locks().outermost().id())
             : ThreadLocalRandom.current().nextInt(Ids.PARTITIONS);
     Shared.encode(job, partition, toString());
     failures.scheduledHere(job);

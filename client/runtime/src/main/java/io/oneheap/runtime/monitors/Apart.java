@@ -21,7 +21,7 @@ final class Apart {
   /** Returns null if the program's timed call gives up. */
   static <T, E extends Exception> @Nullable T run(Strand strand, Step<T, E> step) throws E {
     Node node = Shared.node();
-    Patience patience = node.strand().stall.patience;
+    Patience patience = node.strand().patience();
     try {
       return patience == null
           ? step.run(strand)

@@ -59,7 +59,7 @@ public final class FairLine {
   /** Returns false if the thread has the owner's lock in effect, or can take none. */
   public boolean mustQueue() {
     Strand strand = node.strand();
-    return strand.holds.on(owner) == null
+    return !strand.locks().include(owner)
         && !strand.isInSnapshot()
         && strand.body() == null
         && !node.lookUps.isKeptByParent(strand, owner);
@@ -173,7 +173,7 @@ public final class FairLine {
     /** No other node knows of this lock, so none can delay its grant. */
     private boolean take(Strand strand) {
       node.acquire(strand, lock, Mode.WRITE);
-      number = strand.holds.require(lock).lock.token;
+      number = strand.locks().tokenOf(lock);
       return true;
     }
 

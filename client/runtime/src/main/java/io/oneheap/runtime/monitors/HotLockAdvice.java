@@ -62,7 +62,7 @@ public final class HotLockAdvice {
       return "runs inside atomically";
     } else if (HeldMonitors.current().any()) {
       return "runs inside a synchronized block on an unshared object";
-    } else if (strand.isTask() || strand.asParent != null) {
+    } else if (strand.isTask() || strand.isParent()) {
       return "runs in a task, or in a section that has handed one over";
     }
     return caller == null || mayHaveTwin(caller)

@@ -41,7 +41,7 @@ final class PermitAccount {
           node.acquire(strand, lock, Mode.WRITE);
           return true;
         });
-    holder.thread = keeper;
+    holder.locks().leaveTo(keeper);
     return holder.holds(lock);
   }
 

@@ -4,7 +4,6 @@ import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.host.Carriers;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Patience;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
@@ -32,14 +31,7 @@ public final class Unwinding {
   public static void beginCleanup(Throwable thrown) {
     HeapException refusal = refusalIn(thrown);
     if (refusal != null) {
-      Strand strand = Shared.node().strand();
-      if (strand.hasUnpublishedWork()) {
-        strand.writes().refusal(refusal);
-      }
-      HeapException told = Failures.in(strand.section, refusal);
-      if (!told.equals(refusal)) {
-        strand.section.correction = told;
-      }
+      Shared.node().strand().work().beginCleanup(refusal);
     }
   }
 
@@ -51,16 +43,9 @@ public final class Unwinding {
    */
   public static void endCleanup(Throwable thrown) {
     HeapException refusal = refusalIn(thrown);
-    if (refusal != null) {
-      Strand strand = Shared.node().strand();
-      strand.writes().endRefusal(refusal);
-      HeapException told = strand.section.correction;
-      if (told != null && refusal.equals(told.getCause())) {
-        strand.section.correction = null;
-        if (!strand.section.maySave()) {
-          correct(thrown, told);
-        }
-      }
+    HeapException told = refusal == null ? null : Shared.node().strand().work().endCleanup(refusal);
+    if (told != null) {
+      correct(thrown, told);
     }
   }
 
@@ -90,8 +75,8 @@ public final class Unwinding {
    */
   public static void swallowed(Throwable thrown) {
     HeapException refusal = refusalIn(thrown);
-    if (refusal != null && Shared.node().strand().hasUnpublishedWork()) {
-      Shared.node().strand().writes().addSwallowed(refusal);
+    if (refusal != null) {
+      Shared.node().strand().work().swallowed(refusal);
     }
   }
 
@@ -99,14 +84,14 @@ public final class Unwinding {
   public static void handled(@Nullable Object outcome) {
     HeapException refusal = outcome instanceof Throwable thrown ? refusalIn(thrown) : null;
     if (refusal != null) {
-      Shared.node().strand().writes().removeSwallowed(refusal);
+      Shared.node().strand().work().handled(refusal);
     }
   }
 
   /** Does {@link #handled} for a fork-join task, which throws one exception for all its forks. */
   public static void handledForForks(Throwable thrown) {
     if (refusalIn(thrown) != null) {
-      Shared.node().strand().writes().removeSwallowed(null);
+      Shared.node().strand().work().handled(null);
     }
   }
 
@@ -177,9 +162,9 @@ public final class Unwinding {
    */
   public static void ended(@Nullable Object mark) {
     if (ExplicitHolds.hasAfter(mark)) {
-      Supplier<HeapException> failure = Shared.node().strand().section.failure;
+      HeapException failure = Shared.node().strand().work().failure();
       if (failure != null) {
-        ExplicitHolds.abandonAfter(mark, failure.get());
+        ExplicitHolds.abandonAfter(mark, failure);
       }
     }
   }

@@ -81,7 +81,7 @@ public final class Waiters {
       if (threadsIn(present).get() == 0) {
         node.set(strand, bucket, entry + COUNT, count(version, entry) + 1);
       }
-      strand.writes().add(); // Even with no change, it publishes what came before.
+      strand.work().countAsWrite(); // Even with no change, it publishes what came before.
       threadsIn(present).incrementAndGet();
       return present;
     }
@@ -125,7 +125,7 @@ public final class Waiters {
     if (entry == ABSENT) {
       return true;
     } else if (threadsIn(generation).decrementAndGet() > 0) {
-      node.strand().writes().add();
+      node.strand().work().countAsWrite();
       return false;
     }
     long others = count(version, entry) - 1;
@@ -139,7 +139,7 @@ public final class Waiters {
 
   /** Wakes them all once this thread's writes are saved. Needs the lock. */
   public void signal() {
-    node.strand().writes().add(); // Even with no waiter, it orders what came before.
+    node.strand().work().countAsWrite(); // Even with no waiter, it orders what came before.
     int entry = find(Shared.read(bucket));
     if (entry != ABSENT) {
       remove(entry);

@@ -3,7 +3,6 @@ package io.oneheap.runtime.monitors;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.section.Patience;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
@@ -62,11 +61,11 @@ final class WritersGate {
   private <E extends Exception> boolean takeLockOrLeaveGate(Attempt<E> attempt) throws E {
     boolean taken = false;
     try {
-      strand.stall.givesWay = this::mustGiveWay;
+      strand.locks().giveWayIf(this::mustGiveWay);
       taken = attempt.take(node, strand, lock, Mode.WRITE);
       return taken;
     } finally {
-      strand.stall.givesWay = null;
+      strand.locks().giveWayIf(null);
       if (!taken) {
         node.releaseUnchanged(strand, gate); // An atomic body must not keep it.
       }
@@ -75,7 +74,7 @@ final class WritersGate {
 
   private boolean mustGiveWay() {
     givesWay =
-        !strand.holds.kept.contains(gate)
+        !strand.locks().keep(gate)
             && !node.lookUps.hasUncontestedGrant(gate, Mode.WRITE)
             && !Apart.<RuntimeException>pass(rightOfWay(), Mode.READ, HeapLock.unlessUsed());
     if (givesWay && (claimant == null || !claimant.holds(nextTurn()))) {
@@ -102,7 +101,8 @@ final class WritersGate {
     } finally {
       Apart.leave(holder, rightOfWay);
     }
-    if (mayGiveUp() || (strand.stall.patience != null && Thread.currentThread().isInterrupted())) {
+    if (strand.hasTimeLimit()
+        || (strand.patience() != null && Thread.currentThread().isInterrupted())) {
       return false;
     }
     throw node.fail(
@@ -116,14 +116,9 @@ final class WritersGate {
 
   private <E extends Exception> boolean take(Strand taker, Handle handle, Attempt<E> attempt)
       throws E {
-    return mayGiveUp()
+    return strand.hasTimeLimit()
         ? attempt.take(node, taker, handle, Mode.WRITE)
         : node.blocks.acquireUnlessStuck(taker, handle);
-  }
-
-  private boolean mayGiveUp() {
-    Patience patience = strand.stall.patience;
-    return patience != null && patience.hasLimit();
   }
 
   /** Returns the lock that a writer holds from when it has given way until it is served. */

@@ -88,7 +88,7 @@ public final class ConstantFields {
    */
   private static boolean holdsOnlyReadLocks() {
     Strand strand = Shared.node().strand();
-    return strand.holds.count() > 0
+    return strand.locks().any()
         && !strand.holdsWriteLock()
         && !ThreadLocks.current().any()
         && !InitializerEffects.isThreadInAny();
@@ -107,7 +107,7 @@ public final class ConstantFields {
    */
   public static void outsideSnapshot(Runnable initializing) {
     Node node = Shared.node();
-    if (!node.strand().isInSnapshot() || node.strand().holds.count() > 0) {
+    if (!node.strand().isInSnapshot() || node.strand().locks().any()) {
       initializing.run();
       return;
     }

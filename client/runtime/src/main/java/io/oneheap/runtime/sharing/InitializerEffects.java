@@ -97,7 +97,7 @@ public final class InitializerEffects {
   }
 
   private static long effectsOf(@Nullable Strand strand) {
-    return strand == null ? 0 : strand.lockRequests + strand.writes().count();
+    return strand == null ? 0 : strand.work().effects();
   }
 
   /** Those may have run earlier on this node, and so not have counted as part of this one. */

@@ -35,6 +35,6 @@ public final class NodeWideState {
   }
 
   private static @Nullable Speculation speculation() {
-    return ExecutorThread.speculating() == null ? null : Shared.node().strand().speculation;
+    return ExecutorThread.speculating() == null ? null : Shared.node().strand().speculation();
   }
 }

@@ -51,8 +51,8 @@ public final class Passes {
     Handle pass = node.create(node.newId(Ids.partition(proxied.get(0).id())), 0);
     node.define(pass, Slots.of());
     node.acquire(node.strand(), pass, Mode.WRITE);
-    node.strand().holds.standFor(pass, proxied);
-    node.strand().writes().add(); // Its release also saves what was written before it.
+    node.strand().locks().standFor(pass, proxied);
+    node.strand().work().countAsWrite(); // Its release also saves what was written before it.
     return pass;
   }
 }

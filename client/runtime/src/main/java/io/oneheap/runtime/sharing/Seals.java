@@ -1,7 +1,8 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.node.section.LockingHabit;
 import io.oneheap.node.section.NotedReads;
-import io.oneheap.node.section.Seal;
+import io.oneheap.node.section.Rendering;
 import io.oneheap.runtime.types.UnguardedCode;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
@@ -14,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Breaks a rendering's {@link Seal} before any code that could tell it of a change. Woven code
+ * Breaks the seal of a {@link Rendering} before any code that could tell it of a change. Woven code
  * calls this, mostly through shipping's guards. Not for programs.
  */
 public final class Seals {
@@ -44,16 +45,16 @@ public final class Seals {
         }
       };
 
-  private static final ClassValue<Seal.Habit> HABITS =
+  private static final ClassValue<LockingHabit> HABITS =
       new ClassValue<>() {
         @Override
-        protected Seal.Habit computeValue(Class<?> type) {
-          return new Seal.Habit();
+        protected LockingHabit computeValue(Class<?> type) {
+          return new LockingHabit();
         }
       };
 
   /** For a thread that {@link ThreadReads} does not know. A guard must not make it a strand. */
-  private static final ThreadLocal<@Nullable Seal> LATEST = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable Rendering> LATEST = new ThreadLocal<>();
 
   /** A thread needs to see only its own write of this. */
   private static boolean hasAnyBegun;
@@ -74,7 +75,7 @@ public final class Seals {
   private Seals() {}
 
   /** Begins the current thread's rendering of an object. */
-  public static void begin(Seal seal, @Nullable Object top) {
+  public static void begin(Rendering seal, @Nullable Object top) {
     if (!hasAnyBegun) {
       hasAnyBegun = true;
     }
@@ -89,15 +90,15 @@ public final class Seals {
       seal.require(new IsPlainData(top));
       seal.beginsUnshared(HABITS.get(top.getClass()));
       if (seal.isLikelyToLock()) {
-        seal.unsharedState = UnsharedState.of(top);
+        seal.keepUnsharedState(UnsharedState.of(top));
       }
     }
   }
 
   /** Tells whether a sealed rendering of this object has left all that is unshared as it was. */
-  public static boolean hasChangedNothing(Seal seal, Object top) {
+  public static boolean hasChangedNothing(Rendering seal, Object top) {
     return PlainData.cannotBeChangedByRendering(top)
-        || (seal.unsharedState instanceof UnsharedState before && before.isStillThatOf(top));
+        || (seal.unsharedState() instanceof UnsharedState before && before.isStillThatOf(top));
   }
 
   /** Tells whether output to this target can neither be seen nor wait. */
@@ -106,17 +107,17 @@ public final class Seals {
   }
 
   /** Returns the current thread's seal, if it is in a rendering that has not broken it. */
-  public static @Nullable Seal unbroken() {
+  public static @Nullable Rendering unbroken() {
     if (!hasAnyBegun) {
       return null;
     }
     NotedReads noted = ThreadReads.current();
-    Seal seal = noted != null ? noted.seal : LATEST.get();
+    Rendering seal = noted != null ? noted.rendering() : LATEST.get();
     return seal != null && seal.isUnbroken() ? seal : null;
   }
 
   public static void breakOpen() {
-    Seal seal = unbroken();
+    Rendering seal = unbroken();
     if (seal != null) {
       seal.breakOpen();
     }
@@ -131,9 +132,9 @@ public final class Seals {
 
   /** Precedes a renderer's output, which may wait for whoever reads it. */
   public static void writingTo(@Nullable Object target) {
-    Seal seal = unbroken();
+    Rendering seal = unbroken();
     if (seal != null && target != null) {
-      seal.hasWrittenOut = true;
+      seal.noteOutput();
       if (!staysInside(target)) {
         seal.breakOpen();
       }

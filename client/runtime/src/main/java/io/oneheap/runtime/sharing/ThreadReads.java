@@ -4,6 +4,7 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.NotedReads;
 import io.oneheap.node.section.ReadView;
+import io.oneheap.node.section.Rendering;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.jvm.JdkInternals;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public final class ThreadReads {
 
   /** Notes that a strand is the current thread's. */
   public static void use(Strand strand) {
-    NotedReads noted = strand.reads.noted;
+    NotedReads noted = strand.notedReads();
     if (current() != noted) {
       noted.moveTo(JdkInternals.currentThreadId(), ThreadLocks.current());
       if (!isUsed) {
@@ -57,6 +58,10 @@ public final class ThreadReads {
     Strand strand = Shared.node().strand();
     use(strand);
     return strand.readView();
+  }
+
+  public static Rendering rendering() {
+    return Shared.node().strand().notedReads().rendering();
   }
 
   /** Returns the version of an object, if the thread may read that with nothing to note. */

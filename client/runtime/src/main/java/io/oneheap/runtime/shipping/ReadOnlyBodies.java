@@ -1,6 +1,6 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.node.section.Seal;
+import io.oneheap.node.section.Rendering;
 import io.oneheap.runtime.fields.ReflectiveAccess;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
@@ -28,10 +28,10 @@ public final class ReadOnlyBodies {
 
   /** Precedes a lock whose body only reads if the assumptions hold. */
   public static void entering(@Nullable Object root, String assumptions) {
-    Seal seal = Seals.unbroken();
+    Rendering seal = Seals.unbroken();
     if (seal != null) {
       seal.check();
-      seal.bodyOnlyReads = assumptions.lines().allMatch(line -> holds(root, line.split(" ", -1)));
+      seal.noteBody(assumptions.lines().allMatch(line -> holds(root, line.split(" ", -1))));
     }
   }
 

@@ -224,7 +224,7 @@ public final class Traps {
 
   private static void adding(boolean isAdding) {
     Speculation speculation =
-        ExecutorThread.speculating() == null ? null : Shared.node().strand().speculation;
+        ExecutorThread.speculating() == null ? null : Shared.node().strand().speculation();
     if (speculation != null) {
       speculation.isAdding = isAdding;
     }
@@ -258,7 +258,7 @@ public final class Traps {
     ExecutorThread.guard(null);
     Node node = Shared.node();
     Strand own = node.newStrand();
-    own.barredLock = body.lock;
+    own.locks().bar(body.lock);
     Strand executors = node.swapStrand(own);
     return () -> {
       node.swapStrand(executors);

@@ -6,6 +6,7 @@ import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.link.StripeTime;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.LockingHabit;
 import io.oneheap.node.section.Moment;
 import io.oneheap.node.section.ReadView;
 import io.oneheap.node.section.Seal;
@@ -29,12 +30,12 @@ final class LatestStampQueries {
   private final Map<Long, Moment> unanswered = new LinkedHashMap<>();
 
   /** By type. Types that share a place only sound more often. */
-  private final Seal.Habit[] habits = new Seal.Habit[HABITS];
+  private final LockingHabit[] habits = new LockingHabit[HABITS];
 
   LatestStampQueries(Memberships memberships, LongSupplier numbers) {
     this.memberships = memberships;
     this.numbers = numbers;
-    Arrays.setAll(habits, place -> new Seal.Habit());
+    Arrays.setAll(habits, place -> new LockingHabit());
   }
 
   /** Returns whether a rendering may open its moment, and read its first object. */

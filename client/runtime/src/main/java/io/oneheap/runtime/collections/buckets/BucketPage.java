@@ -39,19 +39,19 @@ final class BucketPage {
     this.map = map;
     this.trails = trails;
     walker = map.contents.node().strand();
-    writes = walker.ownWrites.fromNow();
+    writes = walker.work().ownWrites().fromNow();
   }
 
   void fill(Page scanned) {
     Node node = map.contents.node();
-    if (node.strand().readView().isPinned) {
+    if (node.strand().isPinned()) {
       node.prefetch(scanned.buckets()); // The page has brought only their latest versions.
     }
     for (Handle bucket : scanned.buckets()) {
       Slots version = Shared.read(bucket);
       for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS) {
         if (map.table.isOurs(version, entry)) {
-          places.add(new Place(bucket, version, entry, walker.drafts.get(bucket) != null));
+          places.add(new Place(bucket, version, entry, walker.work().hasDraftOf(bucket)));
         }
       }
     }
@@ -81,7 +81,7 @@ final class BucketPage {
   }
 
   boolean hasDraft(int index) {
-    return walker.drafts.get(bucket(index)) != null;
+    return walker.work().hasDraftOf(bucket(index));
   }
 
   /** Takes over another page's entry, which will be looked for afresh. */

@@ -232,7 +232,7 @@ public final class BucketTable {
           held++;
         }
         for (Handle bucket : requested.subList(0, held)) {
-          strand.ownWrites.add(bucket.id());
+          strand.work().ownWrites().add(bucket.id());
           change.apply(indexes[done++], bucket, readLocked(strand, bucket));
         }
       } finally {

@@ -12,7 +12,7 @@ import io.oneheap.LaterBatchRefusedException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
-import io.oneheap.node.section.Section.LastCheck;
+import io.oneheap.node.section.LastCheck;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Hold;
@@ -79,7 +79,7 @@ final class Clears {
 
   /** Precedes a {@code clear}. A shipped section need not: its scan will send it back. */
   void overtakeLoads(Strand caller) {
-    for (int stripe = 0; stripe < node.stripes() && caller.shipped == null; stripe++) {
+    for (int stripe = 0; stripe < node.stripes() && caller.shippedBody() == null; stripe++) {
       Handle running = running(stripe);
       Handle counter = counter(stripe);
       Strand probe = node.newStrand();
@@ -171,8 +171,10 @@ final class Clears {
     void stored(Object key) {
       if (!held.isEmpty() && strand.isAtomic()) {
         Slots loaded = node.read(strand, bucket);
-        strand.section.lastChecks.add(
-            new LastCheck(counter(stripe), () -> removeIfOvertaken(key, loaded)));
+        strand
+            .work()
+            .lastChecks()
+            .add(new LastCheck(counter(stripe), () -> removeIfOvertaken(key, loaded)));
       }
     }
 
@@ -198,7 +200,7 @@ final class Clears {
     boolean mustStoreAfterAll() {
       if (!isUndecided) {
         return false;
-      } else if (strand.holds.count() > held.size()
+      } else if (strand.locks().count() > held.size()
           || strand.isTask()
           || ThreadLocks.current().any()) {
         holdCounterOrRefuse();

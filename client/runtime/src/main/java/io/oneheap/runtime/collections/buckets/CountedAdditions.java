@@ -3,7 +3,7 @@ package io.oneheap.runtime.collections.buckets;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.engine.conflicts.LocalLockCheck;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.section.Section;
+import io.oneheap.node.section.LastCheck;
 import io.oneheap.node.section.SeenValues.Seen;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
@@ -141,8 +141,7 @@ final class CountedAdditions {
                   });
       if (strand.isAtomic()) {
         // Taken now, the turn would be kept, and deadlock with a thread that has the next key.
-        strand.section.lastChecks.add(
-            new Section.LastCheck(turn, () -> checkBefore.accept(() -> {})));
+        strand.work().lastChecks().add(new LastCheck(turn, () -> checkBefore.accept(() -> {})));
         writes.run();
       } else {
         checkBefore.accept(writes);

@@ -43,8 +43,8 @@ final class Fences {
 
   /** Tells whether the strand keeps every version from a walk, and so from a new key. */
   boolean isHeld(Strand strand, KeyPlacement way) {
-    return strand.holds.count() > 0
-        && firstOf(way, node.stripes()).anyMatch(fence -> strand.holds.on(fence) != null);
+    return strand.locks().any()
+        && firstOf(way, node.stripes()).anyMatch(fence -> strand.locks().include(fence));
   }
 
   /**

@@ -7,7 +7,6 @@ import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
-import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
@@ -96,7 +95,7 @@ public final class UnsavedEvictions {
     try {
       return map.table.write(apart, place, work::test);
     } catch (HeapException e) {
-      throw Failures.in(node.strand().section, e);
+      throw node.strand().work().explain(e);
     }
   }
 

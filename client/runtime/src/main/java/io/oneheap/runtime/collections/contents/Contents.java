@@ -228,7 +228,7 @@ public final class Contents {
 
   void changed(boolean resized) {
     // A speculation has no lock, so it must not write here. Its changes are noted once it is saved.
-    if (node().strand().speculation == null) {
+    if (node().strand().speculation() == null) {
       Undoing.before(this, this::restorer);
       changes++;
       edits = resized ? Edits.resized(changes) : edits.replaced(changes);

@@ -5,7 +5,7 @@ import io.oneheap.node.engine.cache.Lot;
 import io.oneheap.node.engine.cache.Trail;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
-import io.oneheap.node.section.ReadView;
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ref;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ public final class ReadAhead {
   @SuppressWarnings("unused")
   private int touched;
 
-  private @Nullable ReadView readView;
+  private @Nullable Strand strand;
 
   public ReadAhead(Contents contents, int stride) {
     this.contents = contents;
@@ -130,9 +130,9 @@ public final class ReadAhead {
   }
 
   private boolean isTooNew(Handle handle) {
-    if (readView == null) {
-      readView = contents.node().strand().readView();
+    if (strand == null) {
+      strand = contents.node().strand();
     }
-    return readView.isPinned && handle.since > readView.stamp;
+    return strand.isPinnedBefore(handle);
   }
 }

@@ -26,9 +26,9 @@ final class CallVersion implements Supplier<Slots> {
   private Reading read() {
     return new Reading(
         contents.readGuarded(),
-        caller.ownWrites.fromNow(),
+        caller.work().ownWrites().fromNow(),
         caller.readView().renewals(),
-        caller.drafts.get(contents.handle()) != null);
+        caller.work().hasDraftOf(contents.handle()));
   }
 
   @Override

@@ -1,13 +1,11 @@
 package io.oneheap.runtime.collections.maps;
 
 import io.oneheap.node.object.Slots;
-import io.oneheap.node.section.Hold;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.Undoing;
 import java.io.Serializable;
 import java.util.AbstractMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,7 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
   // What the thread had done when it last read the value.
   private Edits edits;
   private long writes;
-  private @Nullable Hold newestHold;
+  private @Nullable Object newestHold;
 
   LiveEntry(SlotMap<K, V> map, K key, V value, Slots version, int slot) {
     Strand strand = map.contents.node().strand();
@@ -42,8 +40,8 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
     firstSlot = slot;
     clearsAtFirst = map.contents.clears();
     edits = map.contents.edits();
-    writes = strand.writes().count();
-    newestHold = newestHoldOf(strand);
+    writes = strand.work().writes();
+    newestHold = strand.locks().latestHold();
   }
 
   @Override
@@ -55,14 +53,14 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
   public V getValue() {
     Strand strand = map.contents.node().strand();
     Edits latest = map.contents.edits();
-    Hold hold = newestHoldOf(strand);
+    Object hold = strand.locks().latestHold();
     boolean mayHavePut =
         latest.isChangedByThisThreadSince(edits)
-            || (latest != edits && writes != strand.writes().count());
+            || (latest != edits && writes != strand.work().writes());
     if (mayHavePut || (hold != null && hold != newestHold)) {
       readAgain();
       edits = latest;
-      writes = strand.writes().count();
+      writes = strand.work().writes();
       newestHold = hold;
     }
     return value;
@@ -116,11 +114,6 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
       removed = wasRemoved;
       value = valueBefore;
     };
-  }
-
-  private static @Nullable Hold newestHoldOf(Strand strand) {
-    List<Hold> holds = strand.holds.all();
-    return holds.isEmpty() ? null : holds.get(holds.size() - 1);
   }
 
   @Override

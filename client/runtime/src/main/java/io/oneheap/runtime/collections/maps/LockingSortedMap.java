@@ -77,7 +77,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   }
 
   private <T extends @Nullable Object> T change(Supplier<T> call) {
-    contents().node().strand().ownWrites.add(contents().handle().id());
+    contents().node().strand().work().ownWrites().add(contents().handle().id());
     return contents().changeGuarded(call);
   }
 

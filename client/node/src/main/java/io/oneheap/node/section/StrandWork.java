@@ -1,0 +1,126 @@
+package io.oneheap.node.section;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.object.Handle;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the runtime may ask and say about one strand's writes, and about its section's fate. */
+public final class StrandWork {
+  private final Strand strand;
+
+  StrandWork(Strand strand) {
+    this.strand = strand;
+  }
+
+  /** Counts something that is no write, but has the next release publish as one does. */
+  public void countAsWrite() {
+    strand.writes().add();
+  }
+
+  /** Returns a count that each of its writes changes. */
+  public long writes() {
+    return strand.writes().count();
+  }
+
+  /** Returns a count that its writes change, and its requests for locks that may write. */
+  public long effects() {
+    return strand.lockRequests + writes();
+  }
+
+  public boolean hasDraftOf(Handle object) {
+    return strand.drafts.get(object) != null;
+  }
+
+  public OwnWrites ownWrites() {
+    return strand.ownWrites;
+  }
+
+  /** Has its next write go through the node, even if that is to the object that it wrote last. */
+  public void showNextWrite() {
+    strand.drafts.forgetLast();
+  }
+
+  public DeferredAdditions additions() {
+    return strand.additions;
+  }
+
+  /** Gives the saving of its additions the limit of the timed call that follows. Null ends that. */
+  public void limitAdditions(@Nullable Patience limit) {
+    strand.stall.limitOfAdditions = limit;
+  }
+
+  /** Returns the checks of the atomic body that is running, to which the caller may add. */
+  public List<LastCheck> lastChecks() {
+    return strand.section.lastChecks;
+  }
+
+  /** Returns what the section has failed with, if it has. */
+  public @Nullable HeapException failure() {
+    Supplier<HeapException> failure = strand.section.failure;
+    return failure == null ? null : failure.get();
+  }
+
+  public boolean hasFailed() {
+    return strand.section.failure != null;
+  }
+
+  /** Returns what to throw for a failure in the section. See {@link Failures#in}. */
+  public HeapException explain(HeapException failure) {
+    return Failures.in(strand.section, failure);
+  }
+
+  /**
+   * Precedes a wait. Returns whether the block will have saved anything once it leaves its lock.
+   */
+  public boolean savesByWaiting() {
+    Section section = strand.section;
+    // A wait parts a block from its tasks, so any of them may save unseen.
+    return section.hasSaved || section.hasSetOffWork || strand.hasDrafts() || strand.isParent();
+  }
+
+  /** Follows a wait's release. The program's block goes on, and so does what it has saved. */
+  public void beginWait(boolean hasSaved) {
+    strand.section.hasSaved = hasSaved;
+  }
+
+  /** Follows the wait, which may have failed to take the lock again. */
+  public void endWait() {
+    strand.section.hasSaved &= strand.holds.count() > 0;
+  }
+
+  /** Precedes cleanup code that runs for a refusal, which has cut the drafts short. */
+  public void beginCleanup(HeapException refusal) {
+    if (strand.hasUnpublishedWork()) {
+      strand.writes().refusal(refusal);
+    }
+    HeapException told = explain(refusal);
+    if (!told.equals(refusal)) {
+      strand.section.correction = told;
+    }
+  }
+
+  /** Follows that code. Returns what must be thrown in place of the refusal, if anything. */
+  public @Nullable HeapException endCleanup(HeapException refusal) {
+    strand.writes().endRefusal(refusal);
+    HeapException told = strand.section.correction;
+    if (told == null || !refusal.equals(told.getCause())) {
+      return null;
+    }
+    strand.section.correction = null;
+    return strand.section.maySave() ? null : told;
+  }
+
+  /** Notes a refusal that a future keeps from the program. The drafts stay unfit to publish. */
+  public void swallowed(HeapException refusal) {
+    if (strand.hasUnpublishedWork()) {
+      strand.writes().addSwallowed(refusal);
+    }
+  }
+
+  /** The program has seen this one or, with null, as much of them all as it ever can. */
+  public void handled(@Nullable HeapException refusal) {
+    strand.writes().removeSwallowed(refusal);
+  }
+}
