@@ -3,6 +3,7 @@
  * both sides use.
  */
 @NullMarked
+@OutOfLine
 package io.oneheap.protocol;
 
 import org.jspecify.annotations.NullMarked;

@@ -2,6 +2,7 @@ package io.oneheap.agent.packaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.OutOfLine;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -14,6 +15,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 class InliningLimitTest {
   /** Has a small method, and a larger one with a loop and a handler. */
+  @OutOfLine
   public static final class Sample implements IntUnaryOperator {
     @Override
     public int applyAsInt(int count) {
@@ -41,7 +43,11 @@ class InliningLimitTest {
       plain = in.readAllBytes();
     }
 
-    byte[] padded = InliningLimit.pad(plain, method -> true);
+    InliningLimit limit = new InliningLimit();
+    assertThat(sizes(limit.pad(plain))).as("before it has seen the mark").isEqualTo(sizes(plain));
+    limit.noteMark(plain);
+
+    byte[] padded = limit.pad(plain);
 
     assertThat(sizes(padded).get("applyAsInt")).isGreaterThan(325);
     assertThat(sizes(padded).get("small")).isEqualTo(sizes(plain).get("small"));

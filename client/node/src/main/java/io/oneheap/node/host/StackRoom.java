@@ -12,6 +12,7 @@ import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.V17;
 
+import io.oneheap.protocol.OutOfLine;
 import java.lang.invoke.MethodHandles;
 import java.util.function.IntUnaryOperator;
 import org.objectweb.asm.ClassWriter;
@@ -28,6 +29,7 @@ import org.objectweb.asm.Type;
  * touches each page that this would need, which takes a few nanoseconds.
  */
 @SuppressWarnings("ReturnValueIgnored") // A check is called for its frame.
+@OutOfLine(false)
 public final class StackRoom {
   /** The JIT inlines no method this long. Inlined, a check would move to its caller's start. */
   private static final int PADDING = 400;

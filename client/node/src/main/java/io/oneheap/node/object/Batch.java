@@ -2,11 +2,13 @@ package io.oneheap.node.object;
 
 import io.oneheap.HeapException;
 import io.oneheap.protocol.Exposures;
+import io.oneheap.protocol.OutOfLine;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A published batch's fate, which the threads that wrote it or depend on it wait for. */
+@OutOfLine
 public final class Batch {
   /** Stands for the stripe of a batch that has a part on each of several. */
   public static final int SEVERAL = -1;

@@ -2,6 +2,7 @@ package io.oneheap.node.object;
 
 import io.oneheap.HeapException;
 import io.oneheap.protocol.Exposures;
+import io.oneheap.protocol.OutOfLine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * shared locks, or that a lock's next holder will be. It is closed under dependency. Batches on
  * different stripes settle in any order.
  */
+@OutOfLine
 public final class Dependencies {
   public static final Dependencies NONE = new Dependencies(new Batch[0], 0);
 

@@ -4,6 +4,7 @@ import io.oneheap.node.object.Step.Splice;
 import io.oneheap.node.object.Step.Write;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Over a copy that changes in place it has no result, and each write keeps only the value that
  * it replaces. No version is built until one is {@linkplain #over asked for}.
  */
+@OutOfLine
 public final class Edit {
   /** Up to this many steps are searched one by one. */
   private static final int FEW_STEPS = 8;

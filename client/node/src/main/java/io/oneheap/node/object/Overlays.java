@@ -2,10 +2,12 @@ package io.oneheap.node.object;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.protocol.OutOfLine;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** This node's unacknowledged edits of one object, oldest first. Only dependents see them. */
+@OutOfLine
 public final class Overlays {
   private @Nullable Edit oldest;
   private @Nullable Edit newest;

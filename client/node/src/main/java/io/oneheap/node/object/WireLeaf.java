@@ -1,6 +1,7 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import java.lang.invoke.MethodHandles;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * as long as they are cached. Most objects that a node fetches are used once, so a value is decoded
  * only when it is read. A field's string is not even kept, until one use reads it over and over.
  */
+@OutOfLine
 final class WireLeaf {
   /** A body of fewer bytes would be no smaller like this. */
   private static final int MIN_BYTES = 64;

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.spi.Shareable;
@@ -48,6 +49,7 @@ public final class QuietCode {
   private QuietCode() {}
 
   /** The build keeps the compiler from inlining this into each of the program's calls. */
+  @OutOfLine
   static boolean isAllOf(Class<?> type) {
     WeakReference<Class<?>> weak = RECENT[placeOf(type)];
     if (weak == null || weak.get() != type) {

@@ -5,6 +5,7 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.host.StackRoom;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.sharing.Graph.Member;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.KindWithFields;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Gives every object of a {@link Graph} its handle, or none. All that can fail comes first, on
  * handles that no instance has yet. Then the instances get them, under one node-wide lock.
  */
+@OutOfLine
 public final class Sharing {
   /** Orders the moments at which objects become shared, and guards {@link HeldMonitors}' lists. */
   static final Object LOCK = new Object();

@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.UnshareableException;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.ListIterator;
 import org.jspecify.annotations.Nullable;
 
 /** How a twin's outcome travels: whether it threw, and then the exception or the outputs. */
+@OutOfLine
 final class Answer {
   private Answer() {}
 

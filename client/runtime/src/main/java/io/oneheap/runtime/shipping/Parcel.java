@@ -8,6 +8,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.sharing.ConstantValues;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Both ends number the copies alike, and a copy that comes up again travels as its number. So an
  * input that comes back is the caller's own instance.
  */
+@OutOfLine
 final class Parcel {
   /** No type has this number. The first part of such a value is a type, or one of the marks. */
   private static final int MARKED = 0;

@@ -2,6 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.node.host.StackRoom;
 import io.oneheap.node.section.CallSite;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.monitors.HotLockAdvice;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A section that has a twin, and what this node has learnt from offering it. Nothing but a twin can
  * be invoked from the wire. Not for programs.
  */
+@OutOfLine
 public final class Site {
   private static final String PREFIX = "oneheap$";
   private static final MethodType TWIN = MethodType.methodType(Locals.class, Locals.class);

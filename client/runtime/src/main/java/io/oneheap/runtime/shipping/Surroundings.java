@@ -2,6 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.protocol.OutOfLine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param constants the hashes of the {@link FinalField}s that the section is known to read, and the
  *     descriptions of its {@link Outlets}
  */
+@OutOfLine
 record Surroundings(long digest, List<@Nullable Object> constants) {
   private static final int FIXED_VALUES = 2;
 

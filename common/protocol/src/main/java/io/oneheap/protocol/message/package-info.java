@@ -3,6 +3,8 @@
  * both directions, and a codec. {@code ToStripe} and {@code ToNode} join them.
  */
 @NullMarked
+@OutOfLine
 package io.oneheap.protocol.message;
 
+import io.oneheap.protocol.OutOfLine;
 import org.jspecify.annotations.NullMarked;

@@ -3,6 +3,8 @@
  * the simulator both implement it.
  */
 @NullMarked
+@OutOfLine
 package io.oneheap.protocol.net;
 
+import io.oneheap.protocol.OutOfLine;
 import org.jspecify.annotations.NullMarked;

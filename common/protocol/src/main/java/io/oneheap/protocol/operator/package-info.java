@@ -3,6 +3,8 @@
  * lists the requests.
  */
 @NullMarked
+@OutOfLine
 package io.oneheap.protocol.operator;
 
+import io.oneheap.protocol.OutOfLine;
 import org.jspecify.annotations.NullMarked;

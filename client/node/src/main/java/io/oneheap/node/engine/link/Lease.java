@@ -1,6 +1,7 @@
 package io.oneheap.node.engine.link;
 
 import io.oneheap.node.object.Ticks;
+import io.oneheap.protocol.OutOfLine;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,6 +11,7 @@ import java.util.function.LongSupplier;
  * <p>The monotonic clock may stand still while the machine is suspended. So whatever the wall clock
  * gains on it counts as time that has passed. The wall clock can only shorten a lease.
  */
+@OutOfLine(false)
 public final class Lease {
   /** A stripe that is silent for this long is in an outage. A failover is shorter. */
   public static final long AWAY_NANOS = 3_000_000_000L;

@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.link;
 
+import io.oneheap.protocol.OutOfLine;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How far the stripe's stream has come, and which followed objects changed on the way. A moment
  * that has shown none of those is as good as a new one, so it can move on to the latest stamp.
  */
+@OutOfLine(false)
 public final class Timeline {
   /** The saved changes that a reader has already seen, as unsaved batches. */
   public interface Inherited {

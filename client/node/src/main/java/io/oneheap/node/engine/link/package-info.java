@@ -3,6 +3,8 @@
  * has come.
  */
 @NullMarked
+@OutOfLine
 package io.oneheap.node.engine.link;
 
+import io.oneheap.protocol.OutOfLine;
 import org.jspecify.annotations.NullMarked;

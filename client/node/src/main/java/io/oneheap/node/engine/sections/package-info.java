@@ -3,6 +3,8 @@
  * publishes.
  */
 @NullMarked
+@OutOfLine
 package io.oneheap.node.engine.sections;
 
+import io.oneheap.protocol.OutOfLine;
 import org.jspecify.annotations.NullMarked;

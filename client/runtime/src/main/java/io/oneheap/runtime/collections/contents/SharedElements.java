@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections.contents;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.sharing.Shared;
@@ -127,6 +128,7 @@ public final class SharedElements {
     return map != null && isOrHoldsShared((Object) map.get(object), depth);
   }
 
+  @OutOfLine
   private static boolean holdsShared(@Nullable Object[] array, int from, int to, int depth) {
     for (int i = from; i < to && i - from < MAX_ELEMENTS; i++) {
       if (isOrHoldsShared(array[i], depth)) {
@@ -136,6 +138,7 @@ public final class SharedElements {
     return false;
   }
 
+  @OutOfLine
   private static boolean holdsShared(Object value, int depth) {
     Iterator<?> elements =
         (value instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) value).iterator();
