@@ -1,6 +1,8 @@
 package io.oneheap.node.engine.garbage;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
+import static io.oneheap.node.engine.garbage.JvmOptions.isOn;
+import static io.oneheap.node.engine.garbage.JvmOptions.jvm;
+
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
@@ -28,11 +30,11 @@ final class ConcurrentCycles {
   @SuppressWarnings("UnusedVariable")
   private @Nullable Object witness;
 
-  /** Returns whether the JVM uses G1, and would stop for {@link System#gc} but not for these. */
+  /** Returns whether the JVM uses G1, and these do what {@link System#gc} would not. */
   boolean areNeeded() {
     return isOn("UseG1GC")
         && isOn("G1PeriodicGCInvokesConcurrent")
-        && !isOn("ExplicitGCInvokesConcurrent");
+        && (isOn("DisableExplicitGC") || !isOn("ExplicitGCInvokesConcurrent"));
   }
 
   void run() {
@@ -56,13 +58,5 @@ final class ConcurrentCycles {
         .filter(collector -> collector.getName().equals("G1 Young Generation"))
         .mapToLong(GarbageCollectorMXBean::getCollectionCount)
         .sum();
-  }
-
-  private static boolean isOn(String option) {
-    return Boolean.parseBoolean(jvm().getVMOption(option).getValue());
-  }
-
-  private static HotSpotDiagnosticMXBean jvm() {
-    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   }
 }

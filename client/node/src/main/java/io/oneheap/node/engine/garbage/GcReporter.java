@@ -9,7 +9,6 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
-import java.lang.ref.SoftReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +106,7 @@ public final class GcReporter {
   private boolean tidy(Handle handle) {
     Slots copy = meetsLocalState && isUnreachable(handle) ? handle.shape() : null;
     if (copy != null && copy.width() == Body.VALUES) {
-      handle.unlinkedCopy = new SoftReference<>(copy);
+      handle.unlinkedReferences = copy.keeperOfReferences();
     }
     return (isUnreachable(handle) || pinsGarbage(handle) || hasAgedOut(handle))
         && letGo.test(handle);
