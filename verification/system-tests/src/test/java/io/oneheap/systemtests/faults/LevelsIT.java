@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A rolling upgrade to a stand-in for a later release: this code, saying that it has level 3. */
 class LevelsIT {
   private static final String OLD = ThisRelease.RELEASE.version();
+  private static final int NEXT = ThisRelease.RELEASE.highestLevel() + 1;
 
   /** Each process looks here first for its classes. */
   @TempDir static Path installed;
@@ -47,7 +48,8 @@ class LevelsIT {
     LocalServer first = cluster.servers().server(0);
     installLaterRelease();
     restart(first);
-    assertThat(order("status").out()).contains("version 9.0.0, level 2", "version " + OLD);
+    assertThat(order("status").out())
+        .contains("version 9.0.0, level " + (NEXT - 1), "version " + OLD);
     assertThat(order("upgrade", "--finish").err())
         .contains("Nothing was changed", "server " + cluster.servers().server(1).address());
     installThisRelease();
@@ -65,9 +67,10 @@ class LevelsIT {
     assertThat(
             Await.within(Duration.ofMinutes(1), () -> order("upgrade", "--finish").exitCode() == 0))
         .isTrue();
-    assertThat(order("upgrade", "--json").json().get("level").getAsInt()).isEqualTo(3);
+    assertThat(order("upgrade", "--json").json().get("level").getAsInt()).isEqualTo(NEXT);
     assertThatThrownBy(() -> cluster.node("-Doneheap.connect.timeout=3s").run(heap -> {}))
-        .hasMessageContaining("The heap is at level 3, and this node runs OneHeap " + OLD);
+        .hasMessageContaining(
+            "The heap is at level " + NEXT + ", and this node runs OneHeap " + OLD);
 
     installThisRelease();
     first.stop();
@@ -75,7 +78,7 @@ class LevelsIT {
     assertThat(Await.within(Duration.ofMinutes(1), () -> !first.isRunning())).isTrue();
     assertThat(first.log())
         .content()
-        .contains("The heap is at level 3, and this is OneHeap " + OLD);
+        .contains("The heap is at level " + NEXT + ", and this is OneHeap " + OLD);
     assertThat(later.<Long>call(heap -> Tally.of(heap, Traffic.TALLY).add(1))).isEqualTo(count + 1);
   }
 
@@ -98,9 +101,10 @@ class LevelsIT {
             """
             package io.oneheap.protocol;
             public final class ThisRelease {
-              public static final Release RELEASE = new Release("9.0.0", 1, 3);
+              public static final Release RELEASE = new Release("9.0.0", 1, %s);
             }
-            """);
+            """
+                .formatted(NEXT));
     String[] arguments = {"-cp", protocolClasses(), "-d", installed.toString(), source.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }
