@@ -5,6 +5,13 @@
 - **Cause:** the block leaves the stamp that its node has seen, which is no later than the rendering's moment.
 - **Fix:** a lock notes when each such block ended, and a rendering of that node which began inside one asks the stripes again. If the block ends during a recall, the lock's return has the stripe give it the latest stamp. The protocol is unchanged.
 - **Cost:** a look at the clock as such a block ends, and about 250 bytes for its lock. A rendering beside it runs twice, as beside a writer. One that cannot may show two moments, as in one JVM.
-- **Left:** another node's block that ended before the recall, since a grant does not say when. Giving that one the stripe's latest stamp too would split every rendering of an object that a getter had once logged.
-  Also a change on another stripe than that lock's, and a lock inside one that has changed, where a new moment would fail the page.
-- **Tests:** `RenderingScenariosTest.soItDoesIfOnlyASocketCouldHaveToldIt` and `soDoesAnotherNodesBlockThatTheRenderingWaitsFor`. `andOneThatHasEndedBefore` is expected to fail.
+- **Second fix, at level 3:** a return says when the node's silent blocks were exposed and how long ago they ended. The stripe dates the ends by its own clock, keeps them by the lock's hash, and sends them ahead of later grants.
+  A rendering that began inside one asks every stripe again, so a change on another stripe is covered too. Both messages are new, and go only with locks whose hash has had such a block. Other grants are byte for byte as before.
+  The stripe needs no test of the level: it sends only what a node has sent it. Below level 3, the first fix's rule for a block that ends in a recall stays.
+- **Not chosen:** the stripe's latest stamp for every such block, which would split each rendering of an object that a getter had once logged. The end alone, with no time of exposure: a busy lock whose getters log would split every run.
+  A renewal's stamp, which is 250 ms too coarse. A message at each block's end, which a web node would pay for every read-only request.
+- **Wrong guess:** I dated the rendering's start by the node's latest reading of the stripe's clock. With the drift that leases allow, a ninth, that was 110 ms off after a second, and `ExposedBlocksIT.laterBlocksOnANodeThatHadTheLockAllAlongAreNotShown` showed a later, though whole, state.
+  The start now goes by the rendering's own round trip. The block's end stays in doubt for a ninth of its age, so that test now pauses after its first block, as it did before its later ones.
+- **Cost:** 3 MB on an active once a node has reported such a block, and up to about 80 bytes with a grant or return of such a lock.
+- **Left:** a lock inside another that has changed since the rendering began. A new moment there would fail the page, though the block has most likely heard of nothing. Also a block whose node dies, or whose stripe changes its active, before the lock is returned: only the lock's own stripe is then covered.
+- **Tests:** `RenderingScenariosTest.soItDoesIfOnlyASocketCouldHaveToldIt` and `soDoesAnotherNodesBlockThatTheRenderingWaitsFor`. `andOneThatHasEndedBefore` and `andOneUnderALockOfAnotherStripe` need the second fix. `aSilentBlockPassesAChangeOnInsideALockThatHasChanged` is expected to fail.

@@ -183,6 +183,15 @@ public final class Exposures {
     return firstOf(converted, size);
   }
 
+  /** Returns the same blocks with other stamps, which must keep their order. */
+  public Exposures withStamps(LongUnaryOperator converter) {
+    Exposures all = NONE;
+    for (int i = 0; i < blocks.length; i += 2) {
+      all = all.plus(blocks[i], converter.applyAsLong(blocks[i + 1]));
+    }
+    return all;
+  }
+
   /** Writes each time and stamp as its distance from the last. */
   public void write(Output out) {
     out.writeVar(blocks.length / 2);

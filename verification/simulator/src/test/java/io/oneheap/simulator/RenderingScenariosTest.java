@@ -73,11 +73,49 @@ class RenderingScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "silent-block-hides-remote-change: a grant does not say when the block ended",
-      withExceptions = AssertionError.class)
   void andOneThatHasEndedBefore() {
     assertThat(counterSeenAfterARemoteSilentBlock(false)).isOne();
+  }
+
+  @Test
+  void andOneUnderALockOfAnotherStripe() {
+    Getter block = new Getter(join("c")).lock(EARLIER).finish();
+    block.strand.expose();
+    Getter getter = new Getter(a).render().readCounter().finish();
+    new Getter(b).increment().finish();
+    aWhile();
+    block.unlock(EARLIER).finish();
+
+    assertThat(getter.readUnder(EARLIER).finish().seen).isOne();
+  }
+
+  @Test
+  void oneThatEndedBeforeTheRenderingBeganLeavesItsMomentAlone() {
+    Getter block = new Getter(join("c")).lock(BESIDE_COUNTER).finish();
+    block.strand.expose();
+    block.unlock(BESIDE_COUNTER).finish();
+    aWhile();
+    Getter getter = new Getter(a).render().readCounter().finish();
+    new Getter(b).increment().finish();
+
+    assertThat(getter.readUnder(BESIDE_COUNTER).finish().seen).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "silent-block-hides-remote-change: a new moment would change what the outer lock guards",
+      withExceptions = AssertionError.class)
+  void aSilentBlockPassesAChangeOnInsideALockThatHasChanged() {
+    Getter block = new Getter(join("c")).lock(EARLIER).finish();
+    block.strand.expose();
+    Getter getter = new Getter(a).render().readCounter().finish();
+    new Getter(b).increment().finish();
+    aWhile();
+    block.unlock(EARLIER).finish();
+
+    getter.run(() -> getter.strand.readView().seal.bodyOnlyReads = true);
+    assertThat(getter.lock(LOCK).readUnder(EARLIER).unlock(LOCK).finish().seen).isOne();
   }
 
   private int counterSeenAfterARemoteSilentBlock(boolean isAwaited) {

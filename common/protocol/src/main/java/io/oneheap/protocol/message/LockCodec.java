@@ -23,6 +23,7 @@ public final class LockCodec {
   private static final int GUESS = Tags.LOCK + 12;
   private static final int RECALL_IF_IDLE = Tags.LOCK + 13;
   private static final int TIME = Tags.LOCK + 14;
+  private static final int SILENT_BLOCKS = Tags.LOCK + 15;
 
   private LockCodec() {}
 
@@ -71,6 +72,11 @@ public final class LockCodec {
     }
 
     @Override
+    default void silentBlocks(long lock, long nowMicros, Exposures blocks) {
+      blocks.write(begin(SILENT_BLOCKS).writeVar(lock).writeVar(nowMicros));
+    }
+
+    @Override
     default void probe(long lock, int number) {
       begin(PROBE).writeVar(lock).writeVar(number);
     }
@@ -97,6 +103,7 @@ public final class LockCodec {
               in.readVar(),
               in.readVar(),
               Exposures.read(in));
+      case SILENT_BLOCKS -> to.silentBlocks(Ids.read(in), in.readVar(), Exposures.read(in));
       case PROBE -> to.probe(Ids.read(in), in.readInt(Integer.MAX_VALUE));
       case BUSY -> to.busy(Ids.read(in), in.readVar());
       default -> throw Tags.unknown(tag);
@@ -108,6 +115,11 @@ public final class LockCodec {
     @Override
     default void grant(long lock, Mode mode, long token, long stamp, Exposures exposed) {
       exposed.write(begin(GRANT).writeVar(lock).writeChoice(mode).writeVar(token).writeVar(stamp));
+    }
+
+    @Override
+    default void silentBlocks(long lock, Exposures blocks) {
+      blocks.write(begin(SILENT_BLOCKS).writeVar(lock));
     }
 
     @Override
@@ -145,6 +157,7 @@ public final class LockCodec {
     switch (tag) {
       case GRANT ->
           to.grant(Ids.read(in), Mode.read(in), in.readVar(), in.readVar(), Exposures.read(in));
+      case SILENT_BLOCKS -> to.silentBlocks(Ids.read(in), Exposures.read(in));
       case TIME -> to.time(in.readVar());
       case RECALL -> to.recall(Ids.read(in), Mode.read(in));
       case RECALL_IF_IDLE -> to.recallIfIdle(Ids.read(in));

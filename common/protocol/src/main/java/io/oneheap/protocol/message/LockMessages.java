@@ -55,6 +55,14 @@ public final class LockMessages {
     void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp, Exposures exposed);
 
     /**
+     * Precedes a return, from level 3 on. These exposed blocks wrote nothing, so no stamp covers
+     * what they may have heard of. Each has its end in place of a stamp, by the node's clock.
+     *
+     * @param nowMicros that clock as this is sent
+     */
+    void silentBlocks(long lock, long nowMicros, Exposures blocks);
+
+    /**
      * Asks whether a thread is using a lock that this node is queued for. The answer is the grant
      * or {@link ToNode#busy}, and the node stays queued either way.
      */
@@ -73,6 +81,9 @@ public final class LockMessages {
      * @param exposed the blocks that others could know were inside, by the active's {@link #time}
      */
     void grant(long lock, Mode mode, long token, long stamp, Exposures exposed);
+
+    /** Precedes a grant, and passes such blocks on. Their ends are now by the active's clock. */
+    void silentBlocks(long lock, Exposures blocks);
 
     /**
      * Tells how long this active has served. It comes ahead of a recall, of a grant whose lock has

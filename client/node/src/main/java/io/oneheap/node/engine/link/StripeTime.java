@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 public final class StripeTime {
   private static final long UNKNOWN = -1;
 
-  /** A reading of one connection's clock. */
-  public record Reading(long connection, long micros) {}
+  /** A reading of one connection's clock, and when the node heard it. */
+  public record Reading(long connection, long micros, long heardAt) {}
 
   private long connection;
 
@@ -37,7 +37,7 @@ public final class StripeTime {
 
   /** Returns the last reading, which is later than the request whose answer it came with. */
   public Reading last() {
-    return new Reading(connection, micros);
+    return new Reading(connection, micros, heardAt);
   }
 
   /**
@@ -55,11 +55,19 @@ public final class StripeTime {
     return Math.max(earliest(micros, time - heardAt), earliest(bestMicros, time - bestHeardAt));
   }
 
+  /** Does {@link #earliestAt(long)} by one reading, which is exact if it is near that time. */
+  public long earliestAt(@Nullable Reading reading, long time) {
+    return reading != null && reading.connection == connection
+        ? earliest(reading.micros, time - reading.heardAt)
+        : 0;
+  }
+
   private static long earliest(long reading, long sinceHeard) {
     return reading == UNKNOWN ? 0 : Math.max(0, reading + sinceHeard - driftIn(sinceHeard));
   }
 
-  private static long driftIn(long span) {
+  /** Returns by how much two clocks can differ over a span of time. */
+  public static long driftIn(long span) {
     return Math.abs(span) / (Lease.DRIFT_SHARE - 1) + 1;
   }
 }

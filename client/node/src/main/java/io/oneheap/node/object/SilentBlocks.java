@@ -1,0 +1,59 @@
+package io.oneheap.node.object;
+
+import io.oneheap.protocol.Exposures;
+
+/**
+ * A lock's exposed blocks that wrote nothing. Such a block may have been told, as by a socket, of a
+ * change that no stamp of the lock covers. So a rendering that began inside one asks the stripes
+ * again. Here, each block has its end in place of a stamp.
+ *
+ * <p>The lock's writer calls {@link #ended}, perhaps with no mutex. The rest is under the mutex.
+ */
+public final class SilentBlocks {
+  /** This node's, by its clock. */
+  private final Exposures.Log own = new Exposures.Log();
+
+  /** Those that came with the grant, by its stripe's clock. */
+  private Exposures granted = Exposures.NONE;
+
+  private boolean hasUnreturned;
+
+  /** When the first was exposed that has ended during the present recall. */
+  private long inRecallAt = Exposures.NEVER;
+
+  public void ended(long exposedAt, long now, boolean isRecalled) {
+    own.add(exposedAt, now);
+    hasUnreturned = true;
+    if (isRecalled) {
+      inRecallAt = Math.min(inRecallAt, exposedAt);
+    }
+  }
+
+  public void granted(Exposures blocks) {
+    granted = blocks;
+  }
+
+  /** Returns whether one of this node's was exposed by a time, and ended after it. */
+  public boolean ownSpan(long time) {
+    return own.get().stampAt(time) > time;
+  }
+
+  /** Does the same for other nodes', and a time that is known only to lie between two. */
+  public boolean othersSpan(long earliest, long latest) {
+    return granted.stampAt(latest) > earliest;
+  }
+
+  /** Returns this node's, unless the stripe has been told of them all. */
+  public Exposures takeUnreturned() {
+    boolean has = hasUnreturned;
+    hasUnreturned = false;
+    return has ? own.get() : Exposures.NONE;
+  }
+
+  /** Returns when the first was exposed that has ended during this recall, for level 2. */
+  public long takeEndedInRecall() {
+    long time = inRecallAt;
+    inRecallAt = Exposures.NEVER;
+    return time;
+  }
+}
