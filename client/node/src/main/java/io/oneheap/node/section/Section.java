@@ -9,6 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** How one strand's work stands, from taking its first lock to releasing its last. */
 public final class Section {
+  /**
+   * How far a release, or any other call that waits for batches, has come. Such a call is repeated
+   * until it is done, and must publish and leave its lock only once.
+   */
+  private enum Stage {
+    /** No such call is under way, or it has neither published nor waited. */
+    WORKING,
+    /** Its batch has left, in this very step of the call. */
+    PUBLISHED,
+    /** It waits for that batch's result. */
+    AWAITING_OWN,
+    /** It has published nothing, and waits for the batches that the strand depends on. */
+    AWAITING_OTHERS
+  }
+
   /** Whether its drafts wait for calm objects. They do so once, however many more become calm. */
   public boolean hasAnnounced;
 
@@ -24,11 +39,7 @@ public final class Section {
   /** The batches that the strand gave up waiting for. It goes no further until they are settled. */
   public @Nullable Dependencies owed;
 
-  /** Whether the release that is being repeated has only its result to wait for. */
-  public boolean awaitingResult;
-
-  /** Whether that release published a batch of the strand's own. */
-  public boolean published;
+  private Stage stage = Stage.WORKING;
 
   /** Whether any of the section's work is saved, or a task's may be. See {@link Failures#in}. */
   public boolean hasSaved;
@@ -51,6 +62,33 @@ public final class Section {
   // The last inner section that the strand has come to, until it leaves that lock.
   public long inPlaceLock;
   public @Nullable CallSite inPlaceSite;
+
+  /** Returns whether the call that is being repeated has only a result to wait for. */
+  public boolean isAwaitingResult() {
+    return stage == Stage.AWAITING_OWN || stage == Stage.AWAITING_OTHERS;
+  }
+
+  /** Returns whether the call under way has published a batch of the strand's own. */
+  public boolean hasPublished() {
+    return stage == Stage.PUBLISHED || stage == Stage.AWAITING_OWN;
+  }
+
+  /** Throws if the call has published or waited already. */
+  public void notePublished() {
+    if (stage != Stage.WORKING) {
+      throw new IllegalStateException("A section has published while it was " + stage);
+    }
+    stage = Stage.PUBLISHED;
+  }
+
+  public void noteAwaitingResult() {
+    stage = hasPublished() ? Stage.AWAITING_OWN : Stage.AWAITING_OTHERS;
+  }
+
+  /** The call has its result, or has given up. Every stage leads here. */
+  public void noteCallEnded() {
+    stage = Stage.WORKING;
+  }
 
   /** Returns whether repeating the section could do some of its work twice. */
   public boolean maySave() {

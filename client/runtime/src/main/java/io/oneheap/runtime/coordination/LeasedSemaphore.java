@@ -103,7 +103,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
     Strand strand = node.strand();
     try {
       if (strand.holdsWriteLock() && !strand.isAtomic() && !strand.isInSnapshot()) {
-        node.commitListeners.save(strand); // The next holder must see the thread's writes.
+        node.publication.save(strand); // The next holder must see the thread's writes.
       }
     } finally {
       ledger.giveBack(permits);

@@ -113,6 +113,10 @@ final class LoginIndex {
     }
   }
 
+  boolean isPutOff() {
+    return isIndexPutOff;
+  }
+
   private void indexNow(boolean isSetAnew) {
     OneHeapSession view = session.underAnyId();
     String name = PRINCIPALS.resolveIndexValueFor(view);

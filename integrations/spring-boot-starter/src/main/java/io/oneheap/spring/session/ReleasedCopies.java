@@ -40,6 +40,13 @@ final class ReleasedCopies implements Releases {
         });
   }
 
+  @Override
+  public boolean needsOtherLocks() {
+    Visit visit = visits.workedFor();
+    return !busy.get()
+        && (visits.blocks().needOtherLocks() || (visit != null && visit.needsOtherLocks()));
+  }
+
   private static void joinBatch(OneHeapSession session, CopyChanges own) {
     if (!session.writeCopiesEarly() && own.areIn(session.copies())) {
       throw new IllegalStateException(
