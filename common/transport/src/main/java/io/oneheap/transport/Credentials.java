@@ -24,13 +24,17 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.PSSParameterSpec;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +150,17 @@ public record Credentials(
     return chain.get(0);
   }
 
+  /** Returns whichever ends first: its own certificate, an intermediate one, or their root. */
+  X509Certificate firstToEnd() {
+    Comparator<X509Certificate> byEnd = Comparator.comparing(X509Certificate::getNotAfter);
+    X500Principal rootName = chain.get(chain.size() - 1).getIssuerX500Principal();
+    Optional<X509Certificate> root =
+        authorities.stream()
+            .filter(one -> one.getSubjectX500Principal().equals(rootName))
+            .max(byEnd);
+    return Stream.concat(chain.stream(), root.stream()).min(byEnd).orElseThrow();
+  }
+
   /** Returns the role that a certificate names as its organisational unit, if it names just one. */
   static @Nullable Party partyOf(X509Certificate certificate) {
     List<Party> named = new ArrayList<>();
@@ -166,11 +181,15 @@ public record Credentials(
   /** Leaves the key out. */
   @Override
   public String toString() {
-    return "certificate %x, signed by \"%s\" and valid until %s; authorities trusted: %d"
+    X509Certificate first = firstToEnd();
+    return "certificate %x, signed by \"%s\" and valid until %s%s; authorities trusted: %d"
         .formatted(
             certificate().getSerialNumber(),
             certificate().getIssuerX500Principal(),
-            certificate().getNotAfter().toInstant(),
+            first.getNotAfter().toInstant(),
+            first.equals(certificate())
+                ? ""
+                : ", when \"" + first.getSubjectX500Principal() + "\" ends",
             authorities.size());
   }
 }

@@ -76,11 +76,12 @@ final class Keyring extends X509ExtendedKeyManager {
     if (unusable != null) {
       warnings.add(unusable);
     }
-    Instant end = current().certificate().getNotAfter().toInstant();
+    Credentials own = current();
+    X509Certificate first = own.firstToEnd();
+    Instant end = first.getNotAfter().toInstant();
     if (Instant.now().plus(NOTICE).isAfter(end)) {
-      warnings.add(
-          "The certificate in %s is valid only until %s. Renew it with `oneheap rotate certificates`."
-              .formatted(file, end));
+      String name = Trust.nameOf(first, own.chain(), "The certificate in " + file);
+      warnings.add("%s is valid only until %s. %s.".formatted(name, end, Trust.remedyFor(first)));
     }
     return warnings;
   }
@@ -98,7 +99,6 @@ final class Keyring extends X509ExtendedKeyManager {
               .formatted(file, party.label(), read.certificate().getSubjectX500Principal()));
     }
     try {
-      Trust.requireInDate(read.certificate(), "The certificate in " + file);
       Trust.requireSigned(read.chain(), "The certificate in " + file, read, file);
     } catch (CertificateException e) {
       throw new SettingsException(e.getMessage() + ".");

@@ -233,7 +233,7 @@ public final class Security {
     Credentials own = tls.keyring.current();
     String whose = "it refused the certificate in " + tls.keyring.file;
     try {
-      Trust.requireInDate(own.certificate(), whose + ", which");
+      Trust.requireInDate(own.chain(), whose + ", which");
     } catch (CertificateException e) {
       return String.valueOf(e.getMessage());
     }

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * Judges the other side's certificate by the JDK's rules, and says why it fails. A server is known
@@ -21,6 +22,9 @@ import javax.net.ssl.X509TrustManager;
  */
 final class Trust implements X509TrustManager {
   private static final String THEIRS = "its certificate";
+
+  /** How the name of an authority from {@code oneheap init} begins. */
+  private static final String OWN_AUTHORITY = "CN=OneHeap authority ";
 
   private final Keyring keyring;
 
@@ -48,7 +52,6 @@ final class Trust implements X509TrustManager {
   }
 
   Party partyOf(List<X509Certificate> chain) throws CertificateException {
-    requireInDate(chain.get(0), THEIRS);
     requireSigned(chain, THEIRS, keyring.refreshed(), keyring.file);
     Party party = Credentials.partyOf(chain.get(0));
     if (party == null) {
@@ -58,24 +61,54 @@ final class Trust implements X509TrustManager {
     return party;
   }
 
-  static void requireInDate(X509Certificate certificate, String whose) throws CertificateException {
-    Instant start = certificate.getNotBefore().toInstant();
-    Instant end = certificate.getNotAfter().toInstant();
-    if (Instant.now().isAfter(end)) {
-      throw new CertificateException(
-          whose + " expired at " + end + ". Renew it with `oneheap rotate certificates`");
+  static void requireInDate(List<X509Certificate> chain, String whose) throws CertificateException {
+    for (X509Certificate certificate : chain) {
+      Instant start = certificate.getNotBefore().toInstant();
+      Instant end = certificate.getNotAfter().toInstant();
+      if (Instant.now().isAfter(end)) {
+        throw new CertificateException(
+            nameOf(certificate, chain, whose)
+                + " expired at "
+                + end
+                + ". "
+                + remedyFor(certificate));
+      }
+      if (Instant.now().isBefore(start)) {
+        throw new CertificateException(
+            nameOf(certificate, chain, whose)
+                + " is not valid until "
+                + start
+                + ". Check the machines' clocks");
+      }
     }
-    if (Instant.now().isBefore(start)) {
-      throw new CertificateException(
-          whose + " is not valid until " + start + ". Check the machines' clocks");
+  }
+
+  /** Names the holder's own certificate as {@code whose}, and any other by its subject. */
+  static String nameOf(X509Certificate certificate, List<X509Certificate> chain, String whose) {
+    return certificate.equals(chain.get(0))
+        ? whose
+        : "%s rests on the authority \"%s\", which"
+            .formatted(whose, certificate.getSubjectX500Principal());
+  }
+
+  /** Says how to replace a certificate that ends. */
+  static String remedyFor(X509Certificate certificate) {
+    X500Principal issuer = certificate.getIssuerX500Principal();
+    if (!issuer.getName().startsWith(OWN_AUTHORITY)) {
+      return "Have \"" + issuer + "\" renew it, and replace it in each file that has it";
     }
+    return issuer.equals(certificate.getSubjectX500Principal())
+        ? "Replace it with `oneheap rotate add-authority`"
+        : "Renew it with `oneheap rotate certificates`";
   }
 
   static void requireSigned(List<X509Certificate> chain, String whose, Credentials own, Path file)
       throws CertificateException {
+    requireInDate(chain.subList(0, 1), whose); // The JDK checks no date of a self-signed one.
     try {
       validate(chain, own, Instant.now());
     } catch (GeneralSecurityException e) {
+      requireInDate(chain, whose); // Only now, since a chain may have a spare one that has ended.
       X509Certificate last = chain.get(chain.size() - 1);
       throw new CertificateException(
           isNamedIn(own, last)
