@@ -78,6 +78,8 @@ public final class ServerJvm {
     // Less inlining saves two fifths of the compiler's work, and the code is as fast.
     options.add("-XX:FreqInlineSize=180");
     options.add("-XX:InlineSmallCode=1200");
+    // The JVM writes its own log with all threads stopped, and so would stall on a full pipe.
+    options.add("-Xlog:async");
     boolean sizesHeap = given.stream().noneMatch(option -> option.matches(HEAP_OPTIONS));
     if (sizesHeap) {
       options.addAll(heap(capacityBytes, machineBytes));

@@ -14,8 +14,11 @@ import io.oneheap.stripe.settings.GarbageSettings;
 import io.oneheap.stripe.settings.ServerSettings;
 import io.oneheap.transport.Security;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +47,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the spec
 public final class ServerMain implements Callable<Integer> {
   private static final long STOP_SECONDS = 5;
+  private static final int LOG_QUEUE_BYTES = 1 << 20;
+  private static final Duration LOG_PATIENCE = Duration.ofSeconds(1);
 
   @Spec CommandSpec command;
 
@@ -108,7 +113,10 @@ public final class ServerMain implements Callable<Integer> {
     System.exit(commandLine().execute(args));
   }
 
-  private static void takeOverProcess() {
+  private static LogQueue takeOverProcess() {
+    // Both SLF4J and the JDK log to this stream.
+    LogQueue log = new LogQueue(System.err, LOG_QUEUE_BYTES);
+    System.setErr(new PrintStream(log, false, Charset.defaultCharset()));
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
     System.getProperties()
         .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
@@ -126,10 +134,12 @@ public final class ServerMain implements Callable<Integer> {
         (thread, failure) -> {
           try {
             LoggerFactory.getLogger(ServerMain.class).error("The server must stop", failure);
+            log.awaitWritten(LOG_PATIENCE);
           } finally {
             Runtime.getRuntime().halt(1);
           }
         });
+    return log;
   }
 
   static CommandLine commandLine() {
@@ -163,19 +173,21 @@ public final class ServerMain implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
-    takeOverProcess();
+    LogQueue log = takeOverProcess();
     Server server =
         new Server(
             given.find(Setting.HTTP).orElse(null),
             given.find(Setting.PROBES).orElse(null),
-            security);
+            security,
+            log::warnings);
     CountDownLatch stopped = new CountDownLatch(1);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, stopped), "oneheap-stop"));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stop(server, stopped, log), "oneheap-stop"));
     try {
       server.run(settings, data, listen(given, settings), dial(given));
       return 0;
     } catch (IOException | UncheckedIOException e) {
-      command.commandLine().getErr().println(e.getMessage());
+      System.err.println(e.getMessage());
       return 1;
     } finally {
       stopped.countDown();
@@ -266,12 +278,13 @@ public final class ServerMain implements Callable<Integer> {
   }
 
   /** Nothing acknowledged depends on a clean stop, so one that takes too long is abandoned. */
-  private static void stop(Server server, CountDownLatch stopped) {
+  private static void stop(Server server, CountDownLatch stopped, LogQueue log) {
     server.stop();
     try {
       if (!stopped.await(STOP_SECONDS, TimeUnit.SECONDS)) {
         LoggerFactory.getLogger(ServerMain.class).warn("Exiting with the server still stopping");
       }
+      log.awaitWritten(LOG_PATIENCE);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
