@@ -34,6 +34,7 @@ public final class Configuration {
 
   private final Map<Setting<?>, String> lastSetIn = new HashMap<>();
   private Optional<Topology> topology = Optional.empty();
+  private Zones zones = Zones.NONE;
 
   private Configuration() {}
 
@@ -73,6 +74,11 @@ public final class Configuration {
   /** Returns the servers of all the stripes that are listed. Any of them knows the others. */
   public List<Address> servers() {
     return find(Setting.SERVERS).map(Topology::all).orElse(LOCAL_SERVERS);
+  }
+
+  /** Returns the zones that any source has given to servers. */
+  public Zones zones() {
+    return zones;
   }
 
   /** Returns the directory of credentials, if links use TLS. */
@@ -170,6 +176,9 @@ public final class Configuration {
     }
     try {
       lastSetIn.put(setting, where);
+      if (Setting.SERVERS_BY_STRIPE.contains(setting)) {
+        zones = zones.plus(Zones.in(text));
+      }
       values.putIfAbsent(setting, setting.parse(text, base));
     } catch (IllegalArgumentException e) {
       throw new SettingsException(where + ": " + e.getMessage());

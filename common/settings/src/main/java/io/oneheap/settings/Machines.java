@@ -2,7 +2,6 @@ package io.oneheap.settings;
 
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Topology;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -10,33 +9,9 @@ import java.util.Set;
 
 /** How a heap's servers lie on machines. Servers with the same host share a machine. */
 public final class Machines {
-  private static final int STRIPE_SIZE = 3;
+  static final int STRIPE_SIZE = 3;
 
   private Machines() {}
-
-  /**
-   * Lays stripes over machines, each on the next three in turn, so that their loads differ by one
-   * server at most. The servers on a machine take ports from its address's upwards.
-   */
-  public static Topology layOut(int count, List<Address> machines) {
-    if (machines.size() < STRIPE_SIZE || machines.size() > STRIPE_SIZE * count) {
-      throw new IllegalArgumentException(
-          "%d stripes need from 3 to %d machines, not %d."
-              .formatted(count, STRIPE_SIZE * count, machines.size()));
-    }
-    int[] servers = new int[machines.size()];
-    List<List<Address>> stripes = new ArrayList<>();
-    for (int stripe = 0; stripe < count; stripe++) {
-      List<Address> addresses = new ArrayList<>();
-      for (int index = 0; index < STRIPE_SIZE; index++) {
-        int at = (stripe * STRIPE_SIZE + index) % machines.size();
-        Address machine = machines.get(at);
-        addresses.add(new Address(machine.host(), machine.port() + servers[at]++));
-      }
-      stripes.add(addresses);
-    }
-    return new Topology(stripes);
-  }
 
   /** Returns how many stripes have a server on the machine of this one. */
   public static int stripesBeside(Address server, Topology topology) {

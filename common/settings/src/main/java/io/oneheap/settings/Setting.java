@@ -23,7 +23,7 @@ public final class Setting<T> {
       Pattern.compile("(^|/)\\$[{\\w]|^[\"'\\p{Pi}\\p{Pf}]|[\"'\\p{Pi}\\p{Pf}]$|;\\s|\\s(;|//)");
 
   public static final Setting<Path> CONFIG = new Setting<>("config", Setting::path);
-  public static final Setting<Topology> SERVERS = of("servers", Topology::parse);
+  public static final Setting<Topology> SERVERS = of("servers", Setting::topology);
 
   // Turns on mutual TLS, so that only the cluster's own processes reach the heap. Off by default,
   // since one machine needs none and the files must be made first. Set it once a link leaves
@@ -83,7 +83,7 @@ public final class Setting<T> {
   }
 
   private static Setting<Topology> serversOf(int stripe) {
-    Setting<Topology> line = of("stripe." + stripe + ".servers", Topology::parse);
+    Setting<Topology> line = of("stripe." + stripe + ".servers", Setting::topology);
     ALL.remove(line); // It is found by its number, and is no advice for a misspelt name.
     return line;
   }
@@ -108,6 +108,11 @@ public final class Setting<T> {
   /** A relative path starts from {@code base}. */
   T parse(String text, Path base) {
     return parser.apply(text, base);
+  }
+
+  /** {@link Configuration#zones} has the rest. */
+  private static Topology topology(String text) {
+    return Topology.parse(Zones.without(text));
   }
 
   private static Path path(String text, Path base) {

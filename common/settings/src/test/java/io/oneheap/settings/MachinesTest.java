@@ -16,7 +16,7 @@ class MachinesTest {
       for (int count = 3; count <= 3 * stripes; count++) {
         List<Address> machines =
             IntStream.range(0, count).mapToObj(i -> new Address("machine" + i, 7800)).toList();
-        Topology topology = Machines.layOut(stripes, machines);
+        Topology topology = Layout.over(stripes, machines, Zones.NONE).topology();
         IntSummaryStatistics load =
             machines.stream()
                 .mapToInt(one -> Machines.stripesBeside(one, topology))

@@ -29,6 +29,7 @@ import java.util.logging.Handler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -174,12 +175,14 @@ public final class ServerMain implements Callable<Integer> {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
     LogQueue log = takeOverProcess();
+    Optional<String> zoneRisk = given.zones().risk(settings.topology(), settings.stripe());
+    zoneRisk.ifPresent(LoggerFactory.getLogger(ServerMain.class)::warn);
     Server server =
         new Server(
             given.find(Setting.HTTP).orElse(null),
             given.find(Setting.PROBES).orElse(null),
             security,
-            log::warnings);
+            () -> Stream.concat(log.warnings().stream(), zoneRisk.stream()).toList());
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stop(server, stopped, log), "oneheap-stop"));

@@ -8,9 +8,11 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.settings.Configuration;
 import io.oneheap.settings.Configuration.Flag;
+import io.oneheap.settings.Layout;
 import io.oneheap.settings.Machines;
 import io.oneheap.settings.Setting;
 import io.oneheap.settings.SettingsException;
+import io.oneheap.settings.Zones;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,9 +42,10 @@ final class InitCommand extends Subcommand {
 
   @Option(
       names = "--machines",
-      paramLabel = "HOST:PORT",
+      paramLabel = "HOST:PORT[@ZONE]",
       description =
-          "Lays --stripes over these machines, each with its first port, separated by commas.")
+          "Lays --stripes over these machines, each with its first port, separated by commas."
+              + " With zones, each stripe gets three.")
   @Nullable String machines;
 
   @Option(
@@ -74,7 +77,11 @@ final class InitCommand extends Subcommand {
           parse(
                   "--machines",
                   machines,
-                  all -> Machines.layOut(stripes == null ? 1 : stripes, Address.parseAll(all)))
+                  all ->
+                      Layout.over(
+                          stripes == null ? 1 : stripes,
+                          Address.parseAll(Zones.without(all)),
+                          Zones.in(all)))
               .toString();
     }
     require(
@@ -104,6 +111,7 @@ final class InitCommand extends Subcommand {
     Topology topology = given.require(Setting.SERVERS, "--servers");
     Machines.requireWellFormed(topology);
     Machines.crowding(topology).ifPresent(problem -> require(false, problem));
+    given.zones().risks(topology).forEach(problem -> require(false, problem));
     require(
         stripes == null || stripes == topology.count(),
         "--stripes must be %d, as listed. --machines lays out any number"
@@ -119,7 +127,7 @@ final class InitCommand extends Subcommand {
     createHeap(topology.count());
     credentials.create(topology.all(), validFor);
     if (isNew) {
-      NewClusterFile.write(cluster, topology, NewClusterFile.CREDENTIALS, directory);
+      NewClusterFile.write(cluster, topology, given.zones(), NewClusterFile.CREDENTIALS, directory);
       print("Wrote " + cluster + ". Copy it to every machine.");
     }
     print("Made credentials in " + keys + ". Copy each file only to where it is needed:");

@@ -5,6 +5,8 @@ import com.google.gson.JsonObject;
 import io.oneheap.cli.StripeSurvey.Answer;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ServerStatus;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,12 +55,27 @@ final class StatusCommand extends Subcommand {
         problems.add(heap.noActive(stripe));
       }
     }
+    List<String> warnings = zoneRisks(heap);
     if (json) {
-      printJson(Map.of("stripes", stripes));
+      printJson(Map.of("stripes", stripes, "warnings", warnings));
+    } else {
+      warnings.forEach(warning -> print("warning: " + warning));
     }
     heap.misfit().ifPresent(problems::add);
     problems.forEach(problem -> remark("oneheap: " + problem));
     return problems.isEmpty();
+  }
+
+  /** A server warns by the file that it started with. This goes by the command's, and the heap. */
+  private List<String> zoneRisks(RunningHeap heap) {
+    if (heap.stripes() == 1 && heap.servers(0).isEmpty()) {
+      return List.of(); // Nobody has said which of the seeds make a stripe.
+    }
+    List<List<Address>> stripes =
+        IntStream.range(0, heap.stripes())
+            .mapToObj(stripe -> heap.answers(stripe).stream().map(Answer::address).toList())
+            .toList();
+    return cluster.settings().zones().risks(new Topology(stripes));
   }
 
   private static Optional<Holdings> holdings(RunningHeap heap, int stripe) {

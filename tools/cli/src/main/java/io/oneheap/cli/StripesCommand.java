@@ -9,6 +9,7 @@ import io.oneheap.protocol.net.StripeList;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.server.ClusterOptions;
 import io.oneheap.settings.Machines;
+import io.oneheap.settings.Zones;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -43,9 +44,14 @@ final class StripesCommand {
       wanted.all().forEach(cluster.security(Party.OPERATOR)::requireAllowed);
     }
 
-    final void printFile(Topology wanted) {
+    /** Returns the zones that an argument names, and those in the cluster's file. */
+    final Zones zonesWith(String option, String servers) {
+      return parse(option, servers, Zones::in).plus(cluster.settings().zones());
+    }
+
+    final void printFile(Topology wanted, Zones zones) {
       print("The cluster's file should now list these servers. Nothing that runs needs a restart.");
-      NewClusterFile.serverLines(wanted).forEach(line -> print("  " + line));
+      NewClusterFile.serverLines(wanted, zones).forEach(line -> print("  " + line));
     }
   }
 
@@ -64,7 +70,7 @@ final class StripesCommand {
     @Option(
         names = "--machines",
         required = true,
-        paramLabel = "HOST:PORT",
+        paramLabel = "HOST:PORT[@ZONE]",
         description = "The new stripe's three servers as nodes reach them, separated by commas.")
     String machines;
 
@@ -76,7 +82,8 @@ final class StripesCommand {
 
     @Override
     boolean run() {
-      List<Address> servers = parse("--machines", machines, Address::parseAll);
+      List<Address> servers = parse("--machines", Zones.without(machines), Address::parseAll);
+      Zones zones = zonesWith("--machines", machines);
       require(
           directory == null || !LocalCluster.existsIn(directory),
           directory + " holds a cluster of `oneheap up`. Use `oneheap resize`");
@@ -99,6 +106,7 @@ final class StripesCommand {
           !list.isShrinking(), "Stripe " + (stripe - 1) + " is being removed. Finish that first");
       Topology wanted = list.topology().with(servers);
       requireSound(wanted);
+      zones.risk(wanted, stripe).ifPresent(problem -> require(false, problem));
       changes.requireServing();
       if (directory != null) {
         print(
@@ -107,7 +115,7 @@ final class StripesCommand {
                 + " is in "
                 + ServerDisks.initAdded(directory, stripe)
                 + ".");
-        printFile(wanted);
+        printFile(wanted, zones);
         print(
             "Waiting for its servers. Start each with that file, the others on empty directories:");
         for (Address server : servers) {
@@ -156,7 +164,7 @@ final class StripesCommand {
               + ", and delete their directories stripe-"
               + stripe
               + ".");
-      printFile(list.topology().first(stripe));
+      printFile(list.topology().first(stripe), cluster.settings().zones());
       return true;
     }
   }
@@ -169,23 +177,36 @@ final class StripesCommand {
   @SuppressWarnings("NullAway.Init") // picocli sets the parameters
   static final class Readdress extends Change {
     @Parameters(index = "0", paramLabel = "OLD", description = "Its address, as `status` shows it.")
-    Address from;
+    String oldAddress;
 
-    @Parameters(index = "1", paramLabel = "NEW", description = "Its new HOST:PORT.")
-    Address to;
+    @Parameters(
+        index = "1",
+        paramLabel = "NEW",
+        description = "Its new HOST:PORT, with @ZONE if servers have zones.")
+    String newAddress;
 
     @Override
     boolean run() {
+      Address from = parse("OLD", Zones.without(oldAddress), Address::parse);
+      Address to = parse("NEW", Zones.without(newAddress), Address::parse);
+      Zones zones = zonesWith("NEW", newAddress);
       require(!from.equals(to), "The new address is the same as the old");
       StripeChanges changes = changes();
       StripeList list = changes.list();
       List<Address> all = list.topology().all();
       require(
           all.contains(from) || all.contains(to), "OLD must be one of " + all + ", not " + from);
-      requireSound(list.moving(from, to).topology());
+      Topology wanted = list.moving(from, to).topology();
+      requireSound(wanted);
+      // Only this server is judged, so that a bad layout can be mended one move at a time.
+      zones.risk(wanted, to).ifPresent(problem -> require(false, problem));
+      require(
+          zones.of(to).isEmpty()
+              || wanted.all().stream().allMatch(one -> zones.of(one).isPresent()),
+          "NEW has a zone, but not every other server has. Give --config, with a file that lists their zones");
       Topology moved = changes.readdress(from, to).topology();
       print("The heap expects a server at " + to + ", and none at " + from + ".");
-      printFile(moved);
+      printFile(moved, zones);
       return true;
     }
   }

@@ -36,6 +36,7 @@ class MistakesTest {
           status --config DIR/absent               | 2 | does not exist
           status --credentials DIR                 | 2 | operator.pem does not exist
           init                                     | 2 | Give --servers
+          init --servers a:1@x,b:1@x,c:1@y --config DIR/c | 2 | 2 servers in the zone x
           init --servers a:1,b:1 --config DIR/c    | 2 | three servers
           rotate certificates                      | 2 | names credentials
           rotate all --credentials DIR             | 2 | add-authority

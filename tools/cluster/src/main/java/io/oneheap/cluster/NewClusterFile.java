@@ -2,6 +2,7 @@ package io.oneheap.cluster;
 
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.settings.SavedText;
+import io.oneheap.settings.Zones;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,10 +24,14 @@ public final class NewClusterFile {
   private NewClusterFile() {}
 
   public static void write(
-      Path file, Topology topology, @Nullable String credentials, @Nullable Path data) {
+      Path file,
+      Topology topology,
+      Zones zones,
+      @Nullable String credentials,
+      @Nullable Path data) {
     List<String> lines = new ArrayList<>();
     lines.add("# Read by servers, nodes and commands. A relative path starts from this file.");
-    lines.addAll(serverLines(topology));
+    lines.addAll(serverLines(topology, zones));
     if (credentials != null) {
       lines.add("credentials = " + quoted(credentials));
     }
@@ -46,7 +51,7 @@ public final class NewClusterFile {
     List<String> lines =
         new ArrayList<>(SavedText.decode(Files.readAllBytes(file)).lines().toList());
     lines.removeIf(NewClusterFile::listsServers);
-    lines.addAll(serverLines(topology));
+    lines.addAll(serverLines(topology, Zones.NONE));
     Directories.replace(file, lines);
   }
 
@@ -56,11 +61,11 @@ public final class NewClusterFile {
     return bare.matches("(export)?(oneheap)?(stripes?\\d+)?servers[=:].*");
   }
 
-  public static List<String> serverLines(Topology topology) {
+  public static List<String> serverLines(Topology topology, Zones zones) {
     List<String> lines = new ArrayList<>();
     for (int stripe = 0; stripe < topology.count(); stripe++) {
       String name = topology.count() == 1 ? "servers" : "stripe." + stripe + ".servers";
-      lines.add(name + " = " + LocalServer.join(topology.servers(stripe)));
+      lines.add(name + " = " + zones.list(topology.servers(stripe)));
     }
     return lines;
   }
