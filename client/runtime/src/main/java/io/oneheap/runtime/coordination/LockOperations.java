@@ -6,7 +6,7 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.collections.contents.Undoing;
+import io.oneheap.runtime.collections.contents.Sequels;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -37,7 +37,6 @@ public final class LockOperations {
 
   /** Either half of a read-write lock stands for its write lock. */
   public static <T extends @Nullable Object> T atomically(Collection<?> locks, Supplier<T> body) {
-    Node node = Shared.node();
     List<Handle> first = new ArrayList<>();
     Map<Handle, Handle> gates = new HashMap<>(); // By the lock behind each.
     for (Object each : locks) {
@@ -60,8 +59,13 @@ public final class LockOperations {
         }
       }
     }
+    return Sequels.<T>around(body, undoable -> underLocks(first, gates, undoable));
+  }
+
+  private static <T extends @Nullable Object> T underLocks(
+      List<Handle> first, Map<Handle, Handle> gates, Supplier<T> undoable) {
+    Node node = Shared.node();
     Strand strand = node.strand();
-    Supplier<T> undoable = () -> Undoing.around(body);
     Supplier<T> behindGates =
         () -> {
           gates.forEach((lock, gate) -> strand.locks().setWritersGate(lock, gate));

@@ -9,7 +9,7 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.collections.contents.Undoing;
+import io.oneheap.runtime.collections.contents.Sequels;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.Job;
@@ -218,15 +218,12 @@ final class Attempt {
   private void atomically(Handle runLock, Runnable body) {
     DroppedFrames.watch(
         () ->
-            node.blocks.atomically(
-                node.strand(),
-                List.of(runLock),
-                () ->
-                    Undoing.around(
-                        () -> {
-                          body.run();
-                          return true;
-                        })));
+            Sequels.around(
+                () -> {
+                  body.run();
+                  return true;
+                },
+                undoable -> node.blocks.atomically(node.strand(), List.of(runLock), undoable)));
   }
 
   private static long pause(int earlierTries) {

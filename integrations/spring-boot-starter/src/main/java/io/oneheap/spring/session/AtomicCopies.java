@@ -10,13 +10,11 @@ import java.util.function.BooleanSupplier;
 /** Has a request's copies take part in one call of {@code heap.atomically}. */
 final class AtomicCopies implements Participant {
   private final Visit visit;
-  private final Runnable undoRest;
   private final Map<Copies, BooleanSupplier> marks = new HashMap<>();
 
   /** Writes the earlier changes, which must stay if the body throws. */
   AtomicCopies(Visit visit) {
     this.visit = visit;
-    this.undoRest = visit.undoings().mark();
     visit.allSessions().forEach(OneHeapSession::writeCopiesAsTheyAre);
     copies().forEach(each -> marks.put(each, each.marks().mark()));
   }
@@ -34,7 +32,6 @@ final class AtomicCopies implements Participant {
   public void undo() {
     RuntimeException failure = null;
     try {
-      undoRest.run();
       if (copies().stream()
           .allMatch(each -> marks.getOrDefault(each, each.marks()::restoreAsLent).getAsBoolean())) {
         return;

@@ -118,6 +118,15 @@ record SessionEvents(
         });
   }
 
+  /** Returns whether these differ, and some listener hears when one replaces the other. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean hearOfChange(@Nullable Object old, @Nullable Object value) {
+    return old != value
+        && (old instanceof HttpSessionBindingListener
+            || value instanceof HttpSessionBindingListener
+            || listeners.get().stream().anyMatch(HttpSessionAttributeListener.class::isInstance));
+  }
+
   static void unbind(HttpSession session, String name, @Nullable Object value) {
     if (value instanceof HttpSessionBindingListener listener) {
       logFailure(() -> listener.valueUnbound(new HttpSessionBindingEvent(session, name, value)));

@@ -42,7 +42,7 @@ public final class SessionTable {
     this.byPrincipal = heap.root(prefix + "/principals", ConcurrentHashMap::new);
     this.ousted = heap.root(prefix + "/ousted", ConcurrentHashMap::new);
     this.timetable =
-        new Timetable(heap.root(prefix + "/timetable", ConcurrentHashMap::new), hooks, clock);
+        new Timetable(heap, heap.root(prefix + "/timetable", ConcurrentHashMap::new), hooks, clock);
   }
 
   public Timetable timetable() {
@@ -79,8 +79,8 @@ public final class SessionTable {
    * held while that is on its way.
    */
   public void add(StoredSession session) {
-    if (session.deadlineMillis() == StoredSession.NEVER) {
-      byId.put(session.id(), session); // The timetable has no page for it.
+    if (session.deadlineMillis() == StoredSession.NEVER || timetable.filesWithBody(session)) {
+      byId.put(session.id(), session);
       return;
     }
     List<Lock> key = List.of(lockOfId(session.id()));
@@ -138,7 +138,8 @@ public final class SessionTable {
     return hooks.lockOfKey(byId, id);
   }
 
-  private void move(StoredSession session, String oldId, String newId) {
+  /** Only for an atomic body, or a caller that keeps the locks of both ids. */
+  public void move(StoredSession session, String oldId, String newId) {
     if (!byId.remove(oldId, session)) {
       throw new IllegalStateException("The session has been invalidated.");
     }
@@ -242,6 +243,14 @@ public final class SessionTable {
     byId.remove(session.id(), session);
     session.loginKeys().forEach(key -> forget(session, key));
     session.end();
+  }
+
+  /** Only for the atomic body that has ended the session. Returns false if it had not. */
+  public boolean putBack(StoredSession session, Map<String, Object> attributes) {
+    boolean hasEnded = session.hasEnded();
+    session.putBack(attributes);
+    byId.putIfAbsent(session.id(), session);
+    return hasEnded;
   }
 
   private void forget(StoredSession session, String key) {

@@ -157,6 +157,10 @@ public final class StoredSession {
     attributes = null;
   }
 
+  void putBack(Map<String, Object> former) {
+    attributes = former;
+  }
+
   /** Shares an object if the heap can hold it, and returns whether it can. */
   public boolean share(Object object) {
     try {

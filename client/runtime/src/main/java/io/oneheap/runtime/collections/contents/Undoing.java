@@ -18,7 +18,7 @@ public final class Undoing {
   private Undoing() {}
 
   /** Runs an atomic body, whose locks are held. */
-  public static <T extends @Nullable Object> T around(Supplier<T> body) {
+  static <T extends @Nullable Object> T around(Supplier<T> body) {
     IdentityHashMap<Object, Runnable> outer = STEPS.get();
     IdentityHashMap<Object, Runnable> steps = new IdentityHashMap<>(4);
     STEPS.set(steps);
