@@ -4,21 +4,13 @@ import io.oneheap.spring.stored.StoredSession;
 import io.oneheap.spring.stored.Timetable;
 import io.oneheap.spring.stored.Timetable.Entry;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.context.SmartLifecycle;
-import org.springframework.util.function.ThrowingSupplier;
 
 /**
  * Ends the sessions whose time has passed. Only the node that holds one named lock does so. The
@@ -28,13 +20,14 @@ final class Sweeper implements SmartLifecycle {
   private static final Log LOG = LogFactory.getLog(Sweeper.class);
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
-  /** Bounds the share of the servers that expiry can take from requests. */
-  private static final int WORKERS = 16;
-
   private final Store store;
   private final Timetable timetable;
   private final Lock office;
   private volatile @Nullable Chores running;
+
+  /** The latest failure since the last sweep. */
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
   private volatile boolean failing;
 
   Sweeper(Store store) {
@@ -47,7 +40,9 @@ final class Sweeper implements SmartLifecycle {
   public void start() {
     Chores chores = new Chores("oneheap-session-expiry");
     running = chores;
-    chores.repeat("The expiry of web sessions", PAUSE, () -> sweepInOffice(chores));
+    ExpiryWorkers workers = new ExpiryWorkers(chores.threads(), this::settle, failure::set);
+    chores.repeat("The expiry of web sessions", PAUSE, () -> sweepInOffice(chores, workers));
+    chores.repeat("Watching the listeners of expired web sessions", PAUSE, workers::replaceStuck);
   }
 
   @Override
@@ -64,11 +59,15 @@ final class Sweeper implements SmartLifecycle {
     return running != null;
   }
 
-  private void sweepInOffice(Chores chores) throws InterruptedException {
+  /** A node whose listeners keep too many threads leaves the work to another. */
+  private void sweepInOffice(Chores chores, ExpiryWorkers workers) throws InterruptedException {
+    if (workers.areTooManyStuck()) {
+      return;
+    }
     office.lockInterruptibly();
     try {
-      while (!chores.isClosed()) {
-        sweep(chores);
+      while (!chores.isClosed() && !workers.areTooManyStuck()) {
+        sweep(chores, workers);
         Thread.sleep(PAUSE.toMillis());
       }
     } finally {
@@ -81,64 +80,37 @@ final class Sweeper implements SmartLifecycle {
    * until idle ones have ended. Other threads do the writing, since a refusal fails all that its
    * thread does until it has left its last lock.
    */
-  private void sweep(Chores chores) throws InterruptedException {
-    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private void sweep(Chores chores, ExpiryWorkers workers) throws InterruptedException {
     for (long time : timetable.due()) {
       try {
-        chores
-            .threads()
-            .submit(() -> timetable.drain(time, entries -> settleAll(entries, chores, failure)))
-            .get();
+        chores.threads().submit(() -> timetable.drain(time, workers::settleAll)).get();
       } catch (ExecutionException e) {
         failure.set(e.getCause());
       }
     }
-    if (failure.get() != null && !failing && !chores.isClosed()) {
-      LOG.warn("The expiry of some web sessions failed, and will be tried again", failure.get());
+    Throwable cause = failure.getAndSet(null);
+    if (cause != null && !failing && !chores.isClosed()) {
+      LOG.warn("The expiry of some web sessions failed, and will be tried again", cause);
     }
-    failing = failure.get() != null;
-  }
-
-  /** Returns the entries that failed. */
-  private List<Entry> settleAll(
-      List<Entry> entries, Chores chores, AtomicReference<@Nullable Throwable> failure) {
-    Queue<Entry> left = new ConcurrentLinkedQueue<>(entries);
-    Queue<Entry> failed = new ConcurrentLinkedQueue<>();
-    Runnable worker =
-        () -> {
-          for (Entry entry = left.poll(); entry != null; entry = left.poll()) {
-            try {
-              settle(entry);
-            } catch (RuntimeException | Error e) {
-              failure.set(e);
-              failed.add(entry);
-            }
-          }
-        };
-    List<Callable<Object>> workers =
-        Collections.nCopies(Math.min(WORKERS, entries.size()), Executors.callable(worker));
-    for (Future<?> task : ThrowingSupplier.of(() -> chores.threads().invokeAll(workers)).get()) {
-      ThrowingSupplier.of(task::get).get();
-    }
-    return List.copyOf(failed);
+    failing = cause != null;
   }
 
   /** Looks without the lock first, so a session that is in use stays on its node. */
-  private void settle(Entry entry) {
+  private void settle(Entry entry, Runnable beforeListeners) {
     StoredSession session = entry.session();
     if (!entry.counts()) {
       return;
     } else if (store.table().isUnlisted(session)) {
-      if (!end(session)) {
+      if (!end(session, beforeListeners)) {
         timetable.fileSoon(session);
       }
-    } else if (store.clock().millis() < session.removalMillis() || !end(session)) {
+    } else if (store.clock().millis() < session.removalMillis() || !end(session, beforeListeners)) {
       timetable.file(entry);
     }
   }
 
   /** Returns false if the session is in use, or turns out to be live, or yet may. */
-  private boolean end(StoredSession session) {
+  private boolean end(StoredSession session, Runnable beforeListeners) {
     long askedNanos = System.nanoTime();
     return store
         .locks()
@@ -146,8 +118,15 @@ final class Sweeper implements SmartLifecycle {
             session,
             () -> {
               store.stalls().noteWaitSince(askedNanos);
-              return !(store.isDue(session) && store.stalls().isInGrace())
-                  && !store.isLive(session, session.id(), askedNanos);
+              if (store.isDue(session) && store.stalls().isInGrace()) {
+                return false;
+              }
+              boolean isDeleted = store.table().isUnlisted(session);
+              if (isDeleted || store.wasDue(session, askedNanos)) {
+                beforeListeners.run();
+                store.end(session, !isDeleted);
+              }
+              return session.hasEnded();
             });
   }
 }
