@@ -1,5 +1,6 @@
 package io.oneheap.agent.shipping;
 
+import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.DUP;
@@ -11,11 +12,13 @@ import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.RETURN;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.QuietCode;
 import io.oneheap.runtime.shipping.OutletType;
@@ -41,17 +44,32 @@ import org.objectweb.asm.tree.MethodNode;
  * must come after such an addition is saved.
  */
 public final class AdditionWeaver {
-  private static final String CONCURRENT = "java/util/concurrent/";
+  private static final String UTIL = "java/util/";
+  private static final String CONCURRENT = UTIL + "concurrent/";
   private static final String HOOKS = Type.getInternalName(Additions.class);
   private static final String PRINT_STREAM = "Ljava/io/PrintStream;";
   private static final String TIME_UNIT = Type.getInternalName(TimeUnit.class);
 
+  private static final String ATOMIC = "concurrent/atomic/";
+  private static final String ANY_SORT = "(|Sorted|Navigable|concurrent/Concurrent\\w*)";
+  private static final String OF_ONE_OBJECT = "\\(L[^;]+;\\).*";
+
+  /** The calls in {@code java.util} that may wait, with their descriptors. */
   private static final Pattern ADDITIONS =
       Pattern.compile(
-          "java/util/(concurrent/atomic/(LongAdder\\.(add|increment|decrement)|Atomic(Integer|Long)"
-              + "\\.(getAnd(Add|Increment|Decrement)|(add|increment|decrement)AndGet))"
-              + "|(Collection|Queue|Deque|concurrent/\\w+(Queue|Deque))"
-              + "\\.(push|(add|offer|put)(First|Last)?))");
+          String.join(
+              "|",
+              ATOMIC + "LongAdder\\.(add|increment|decrement)\\(.*",
+              ATOMIC + "Atomic(Integer|Long)\\.getAnd(Add|Increment|Decrement)\\(.*",
+              ATOMIC + "Atomic(Integer|Long)\\.(add|increment|decrement)AndGet\\(.*",
+              ATOMIC + "Atomic(Integer|Long|Boolean|Reference)\\.(set\\w*|lazySet)\\(.*",
+              "(Collection|Queue|Deque|concurrent/\\w+(Queue|Deque))"
+                  + "\\.(push|(add|offer|put)(First|Last)?)"
+                  + OF_ONE_OBJECT,
+              "(List|concurrent/CopyOnWriteArrayList)\\.add" + OF_ONE_OBJECT,
+              ANY_SORT + "Set\\.(add|remove)" + OF_ONE_OBJECT,
+              ANY_SORT + "Map\\.remove" + OF_ONE_OBJECT,
+              ANY_SORT + "Map\\.put(IfAbsent)?\\(.*"));
 
   /**
    * Beyond the {@link AllowList}, the calls that neither signal another thread nor wait for one.
@@ -96,9 +114,10 @@ public final class AdditionWeaver {
     int next = call.getNext().getOpcode();
     return (next == POP || next == POP2 || next == RETURN || call.desc.endsWith(")V"))
         && call.getOpcode() != INVOKESPECIAL
-        && call.owner.startsWith("java/util/")
-        && !call.desc.contains(TIME_UNIT)
-        && ADDITIONS.matcher(call.owner + "." + call.name).matches();
+        && call.owner.startsWith(UTIL)
+        && ADDITIONS
+            .matcher(call.owner.substring(UTIL.length()) + "." + call.name + call.desc)
+            .matches();
   }
 
   private static boolean unlocks(AbstractInsnNode instruction) {
@@ -118,7 +137,8 @@ public final class AdditionWeaver {
       if (instruction instanceof MethodInsnNode call) {
         mustSave = !call.owner.startsWith("io/oneheap/runtime/") && !weaveIfQuiet(method, call);
       } else if (instruction instanceof FieldInsnNode access) {
-        mustSave = hierarchy.declarerIfVolatile(access) != null;
+        Outline declarer = hierarchy.declarerIfVolatile(access);
+        mustSave = declarer != null && !weaveIfSharedWrite(method, access, declarer);
       } else {
         mustSave =
             locksClass && instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN;
@@ -139,6 +159,21 @@ public final class AdditionWeaver {
       ExposureWeaver.weaveLocks(method);
     }
     return method.instructions.size() != all.length;
+  }
+
+  /** Announces a write to a volatile field that can be shared. Returns false for any other use. */
+  private static boolean weaveIfSharedWrite(
+      MethodNode method, FieldInsnNode access, Outline declarer) {
+    if (access.getOpcode() != PUTFIELD
+        || method.name.equals("<init>") // No hook may be given an object that is not yet made.
+        || !declarer.isShared(requireNonNull(declarer.field(access.name, access.desc)))) {
+      return false;
+    }
+    Temporary value = Temporary.in(method, Type.getType(access.desc));
+    method.instructions.insertBefore(
+        access,
+        Code.listOf(value.store(), new InsnNode(DUP), hook("storing", Code.OBJECT), value.load()));
+    return true;
   }
 
   /** Tells the hook which stream a call prints to. Returns false if it is no such call. */
@@ -168,14 +203,14 @@ public final class AdditionWeaver {
     for (AbstractInsnNode instruction : method.instructions) {
       if (instruction instanceof MethodInsnNode call
           && call.owner.equals(HOOKS)
-          && call.name.equals("calling")) {
+          && (call.name.equals("calling") || call.name.equals("adding"))) {
         hooks.add(call);
       }
     }
     if (hooks.size() > 1) {
       Temporary quiet = Temporary.everywhereIn(method);
       for (MethodInsnNode hook : hooks) {
-        hook.name = "callingAgain";
+        hook.name += "Again";
         hook.desc = Type.getMethodDescriptor(Code.OBJECT, Code.OBJECT, Code.OBJECT);
         method.instructions.insertBefore(hook, quiet.load());
         method.instructions.insert(hook, quiet.store());

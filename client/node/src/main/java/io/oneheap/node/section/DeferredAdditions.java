@@ -5,15 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.HeapException;
 import io.oneheap.node.object.Handle;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The additions to atomics and queues that a section has put off, since each would save the writes
- * before it. They hold no lock meanwhile. Only the strand's own thread uses this, outside the core.
+ * The writes to atomics, volatile fields and concurrent collections that a section has put off,
+ * since each would save the writes before it. They hold no lock meanwhile. Only the strand's own
+ * thread uses this, outside the core.
  */
 public final class DeferredAdditions {
   /** A call that takes no lock but the one named. */
@@ -21,11 +24,15 @@ public final class DeferredAdditions {
 
   private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Their batch needs all their locks at once. */
+  private static final int MAX_LOCKS = 1024;
+
   /** Counts the strands that have any. A thread needs to see only its own changes to this. */
   private static int strands;
 
   private @Nullable List<Addition> additions;
   private @Nullable Consumer<List<Addition>> maker;
+  private Set<Handle> locks = Set.of();
   private long sinceNanos;
 
   /** Returns false if it is sure that the current thread has none. */
@@ -46,17 +53,24 @@ public final class DeferredAdditions {
     if (additions == null) {
       this.maker = maker;
       additions = new ArrayList<>(2);
+      locks = new HashSet<>(4);
       sinceNanos = nowNanos;
       count(1);
     }
     additions.add(addition);
+    locks.add(addition.lock);
+  }
+
+  /** Returns whether one more may wait. */
+  public boolean haveRoom(long nowNanos) {
+    return nanosLeft(nowNanos) > 0 && locks.size() < MAX_LOCKS;
   }
 
   /** Returns the set of the stripes of their locks. */
   public long stripes(ToIntFunction<Handle> stripeOf) {
     long stripes = 0;
-    for (Addition addition : additions == null ? List.<Addition>of() : additions) {
-      stripes |= 1L << stripeOf.applyAsInt(addition.lock);
+    for (Handle lock : locks) {
+      stripes |= 1L << stripeOf.applyAsInt(lock);
     }
     return stripes;
   }
@@ -71,6 +85,7 @@ public final class DeferredAdditions {
     List<Addition> due = additions;
     if (due != null) {
       additions = null;
+      locks = Set.of();
       count(-1);
       requireNonNull(maker).accept(due);
     }

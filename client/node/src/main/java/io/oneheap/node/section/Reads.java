@@ -80,6 +80,7 @@ public final class Reads {
     shippedReads.clear();
     noted.forget();
     noted.hasUnexposedHold = false;
+    noted.hasHold = false;
     inSection = false;
     start = Long.MAX_VALUE;
     drafts.clear();

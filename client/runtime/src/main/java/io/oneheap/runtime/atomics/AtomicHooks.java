@@ -67,10 +67,12 @@ public final class AtomicHooks {
               .formatted(method, kind.name()));
     }
     Handle handle = requireNonNull(Shared.handleByIdentity(atomic));
-    if (!kind.onlyReads(method) && Additions.mayDefer(handle, ExplicitHolds.latest() != null)) {
+    if (!kind.onlyReads(method)
+        && Additions.isResultUnused(handle)
+        && Additions.mayDefer(ExplicitHolds.latest() != null)) {
       Seals.breakOpen();
       AtomicKind.Step step = kind.addition(handle, method, call[3]);
-      Additions.defer(step.lock(), () -> write(step.call()));
+      Additions.defer(step.lock(), () -> write(step.call()), kind.name(), call[3]);
       return 0;
     }
     Additions.save();

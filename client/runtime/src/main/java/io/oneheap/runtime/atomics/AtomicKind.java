@@ -33,7 +33,7 @@ abstract class AtomicKind<T> implements Kind {
   abstract @Nullable Object call(
       Handle handle, String method, @Nullable Object first, @Nullable Object second);
 
-  /** Prepares a {@link #call} of a method that adds. */
+  /** Prepares a {@link #call} of a method that adds or sets. */
   Step addition(Handle handle, String method, @Nullable Object amount) {
     return new Step(Shared.node().guardOf(handle), () -> call(handle, method, amount, null));
   }

@@ -5,6 +5,8 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.monitors.ExplicitHolds;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
@@ -36,6 +38,7 @@ public final class Guard extends Hold {
 
   /** Returns an object's latest version. While the grant is here, that sends nothing. */
   public static Slots read(Handle object) {
+    Additions.save();
     Node node = Shared.node();
     return node.lookUps.readGuarded(node.strand(), object);
   }
@@ -43,6 +46,15 @@ public final class Guard extends Hold {
   /** Writes one slot, and returns when that and the thread's earlier writes are saved. */
   public static void set(Handle object, int slot, @Nullable Object value, String what) {
     change(object, what, guard -> guard.set(slot, value));
+  }
+
+  /** Returns false if the caller must make the write now. See {@link Additions}. */
+  static boolean defers(Handle object, Runnable write, String what, @Nullable Object value) {
+    if (!Additions.isResultUnused(object) || !Additions.mayDefer(ExplicitHolds.latest() != null)) {
+      return false;
+    }
+    Additions.defer(Shared.node().guardOf(object), write, what, value);
+    return true;
   }
 
   static void change(Handle object, String what, Consumer<Guard> write) {

@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells whether a static constant is immutable all the way down, apart from its shared parts. */
-final class Immutability {
+/** Tells whether an object is immutable all the way down, apart from its shared parts. */
+public final class Immutability {
   private static final Class<?> ARRAY_AS_LIST = Arrays.asList().getClass();
 
   /** They keep their elements in arrays, which they never change. */
@@ -35,7 +35,7 @@ final class Immutability {
 
   private Immutability() {}
 
-  static boolean holdsFor(Object constant) {
+  public static boolean holdsFor(Object constant) {
     return new Immutability().isImmutable(constant, true);
   }
 

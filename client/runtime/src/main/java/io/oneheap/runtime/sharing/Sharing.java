@@ -98,6 +98,7 @@ public final class Sharing {
         }
       }
     }
+    images.forEach(Additions::shared);
     try {
       checkUnchanged();
     } catch (UnshareableException e) {

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.Vector;
@@ -24,19 +25,25 @@ import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -63,6 +70,14 @@ class DeferredAdditionsIT {
     int to;
     Object note = "";
     volatile boolean isUsed;
+    volatile long uses;
+    volatile Object last = "";
+    final AtomicBoolean flag = new AtomicBoolean();
+    final AtomicReference<Object> latest = new AtomicReference<>("");
+    final Set<Object> keys = ConcurrentHashMap.newKeySet();
+    final Map<String, Integer> owed = new ConcurrentHashMap<>(Map.of("first", 10));
+    final Map<String, Integer> sorted = new ConcurrentSkipListMap<>();
+    final List<String> listed = new CopyOnWriteArrayList<>();
     final AtomicLong count = new AtomicLong();
     final LongAdder adder = new LongAdder();
     final Queue<Object> queue = new ConcurrentLinkedQueue<>();
@@ -77,7 +92,29 @@ class DeferredAdditionsIT {
     }
 
     synchronized String state() {
-      return from + "+" + to + ", " + (count.get() + adder.sum() + queue.size() + deque.size());
+      long added = count.get() + adder.sum() + queue.size() + deque.size() + uses;
+      long stored = receipts.size() + keys.size() + sorted.size() + listed.size() + 1 - owed.size();
+      long set =
+          Stream.of(flag.get(), !last.equals(""), !latest.get().equals(""))
+              .filter(is -> is)
+              .count();
+      return from + "+" + to + ", " + (added + stored + set);
+    }
+  }
+
+  record Row(int number) {}
+
+  static final class Seat {
+    int number;
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Seat seat && seat.number == number;
+    }
+
+    @Override
+    public int hashCode() {
+      return number;
     }
   }
 
@@ -92,6 +129,28 @@ class DeferredAdditionsIT {
     QUEUE(bank -> bank.queue.add("paid")),
     PUT(bank -> bank.deque.put(1)),
     PUSH(bank -> bank.deque.push(1)),
+    VOLATILE_NUMBER(bank -> bank.uses++),
+    VOLATILE_REFERENCE(bank -> bank.last = new ArrayList<>()),
+    SET_FLAG(bank -> bank.flag.set(true)),
+    SET_NUMBER(bank -> bank.count.lazySet(1)),
+    SET_REFERENCE(bank -> bank.latest.set(new Seat())),
+    MAP_PUT(bank -> bank.receipts.put("first", 10)),
+    MAP_PUT_IF_ABSENT(bank -> bank.receipts.putIfAbsent("first", 10)),
+    MAP_REMOVE(bank -> bank.owed.remove("first")),
+    RECORD_KEY(bank -> bank.keys.add(new Row(1))),
+    MUTABLE_KEY(bank -> bank.keys.add(new Seat())),
+    IDENTITY_KEY(bank -> bank.keys.add(new Object())),
+    SKIP_LIST(bank -> bank.sorted.put("first", 10)),
+    COPY_ON_WRITE_LIST(bank -> bank.listed.add("first")),
+    IN_THEIR_ORDER(
+        bank -> {
+          bank.receipts.put("first", 10);
+          bank.keys.add(new Row(1));
+          bank.flag.set(true);
+          bank.receipts.remove("first");
+          bank.receipts.remove("absent");
+          bank.flag.set(false);
+        }),
     UNDER_THE_SAME_LOCK(Bank::countOne),
     IN_A_LAMBDA(bank -> bank.amounts.forEach(amount -> bank.count.addAndGet(1))),
     BY_A_METHOD_REFERENCE(bank -> bank.amounts.forEach(bank.deque::add)),
@@ -138,8 +197,7 @@ class DeferredAdditionsIT {
 
   /** A limit: none of these can wait. */
   enum OtherWrite {
-    VOLATILE_FIELD(bank -> bank.isUsed = true),
-    CONCURRENT_MAP(bank -> bank.receipts.put("first", 10)),
+    FUNCTION(bank -> bank.receipts.merge("first", 10, Integer::sum)),
     USED_RESULT(bank -> bank.note = bank.count.incrementAndGet()),
     BOUNDED_QUEUE(bank -> bank.bounded.add(1));
 
@@ -434,6 +492,119 @@ class DeferredAdditionsIT {
   }
 
   @Test
+  void aThreadSeesItsOwnWritesHoweverItLooks() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("own", Bank::new);
+          Set<String> keys = bank.receipts.keySet();
+          Set<String> sortedKeys = bank.sorted.keySet();
+          List<Object> seen = new ArrayList<>();
+          synchronized (bank) {
+            bank.uses = 7;
+            seen.add(bank.uses);
+            bank.receipts.put("first", 10);
+            seen.add(keys.contains("first"));
+            bank.sorted.put("first", 10);
+            seen.add(sortedKeys.size());
+            bank.receipts.put("first", 11);
+            seen.add(bank.receipts.put("first", 12));
+            bank.latest.set("paid");
+            seen.add("is " + bank.latest);
+          }
+          assertThat(seen).containsExactly(7L, true, 1, 11, "is paid");
+        });
+  }
+
+  @Test
+  void aProgramMayChangeAKeyThatTheMapHasNotKept() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("probes", Bank::new);
+          Seat stored = new Seat();
+          Seat probe = new Seat();
+          bank.keys.add(stored);
+          synchronized (bank) {
+            bank.keys.add(probe);
+            probe.number = 1;
+            bank.keys.remove(stored);
+            stored.number = 2;
+            bank.keys.add(stored);
+          }
+          probe.number = 2; // It needs no lock, since it was never stored.
+          assertThat(bank.keys).singleElement().isSameAs(stored);
+          assertThat(bank.keys.contains(probe)).isTrue();
+        });
+  }
+
+  @Test
+  void aBlockMaySetAFlagAndSpinForAnotherNodesReply() {
+    var replier =
+        other.start(
+            heap -> {
+              Bank bank = heap.root("spin", Bank::new);
+              while (!bank.isUsed) {
+                Thread.onSpinWait();
+              }
+              bank.uses = bank.from;
+            });
+    one.run(
+        heap -> {
+          Bank bank = heap.root("spin", Bank::new);
+          Step ask =
+              same -> {
+                same.isUsed = true;
+                while (same.uses == 0) {
+                  same.note = "waiting";
+                }
+              };
+          transfer(bank, ask);
+          assertThat(bank.uses).isEqualTo(90);
+        });
+    replier.get();
+  }
+
+  @Test
+  void aFunctionThatKeepsOneKeyMayWaitForAnEarlierWrite() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("kept", Bank::new);
+          CountDownLatch isInFunction = new CountDownLatch(1);
+          BiFunction<String, Integer, Integer> awaitFlag =
+              (key, old) -> {
+                isInFunction.countDown();
+                while (!bank.flag.get()) {
+                  Thread.yield();
+                }
+                return 1;
+              };
+          var computed = new FutureTask<>(() -> bank.receipts.compute("first", awaitFlag));
+          new Thread(computed).start();
+          isInFunction.await();
+          transfer(bank, Addition.SET_FLAG.step, Addition.MAP_PUT.step);
+          assertThat(List.of(computed.get(), bank.receipts.get("first"))).containsExactly(1, 10);
+        });
+  }
+
+  @Test
+  void writesThatOverfillOneBatchAreNotRefused() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("large", Bank::new);
+          byte[] bytes = new byte[6 << 20];
+          new Random(1).nextBytes(bytes);
+          Step store = same -> same.last = bytes.clone();
+          transfer(bank, Collections.nCopies(12, store).toArray(Step[]::new));
+          bank.last = "";
+          synchronized (bank) {
+            for (int i = 0; i < 1500; i++) {
+              bank.keys.add(i);
+            }
+          }
+        });
+    assertThat(stateOf("large")).isEqualTo("90+10, 1500");
+  }
+
+  @Test
   void oneInAMapsFunctionIsSavedWithThatKey() {
     Step compute =
         bank ->
@@ -445,7 +616,7 @@ class DeferredAdditionsIT {
                 });
     one.run(heap -> cutShort(heap.root("computed", Bank::new), compute));
 
-    assertThat(stateOf("computed")).isEqualTo("90+0, 1");
+    assertThat(stateOf("computed")).isEqualTo("90+0, 2");
   }
 
   @Test

@@ -34,7 +34,7 @@ final class CountedAdditions {
 
   private final AtomicLong ended = new AtomicLong(begun.get());
 
-  /** Some additions of an atomic body. They are published before it leaves any one's bucket. */
+  /** Additions whose buckets stay locked. They are published before any of those is left. */
   private record Unpublished(Handle bucket, long count) {}
 
   private final Map<Strand, Unpublished> unpublished = new ConcurrentHashMap<>(0);
@@ -100,7 +100,7 @@ final class CountedAdditions {
           () -> {
             begun.incrementAndGet();
             hasAdded = true;
-            if (strand.isAtomic()) {
+            if (strand.isAtomic() || strand.depth(bucket) > 1) {
               endPublished();
               unpublished.merge(
                   strand,

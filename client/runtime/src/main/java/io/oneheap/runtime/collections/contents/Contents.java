@@ -12,6 +12,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.NodeWideState;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
@@ -162,6 +163,7 @@ public final class Contents {
 
   /** Returns the latest version of a collection that has a lock of its own. */
   public Slots readGuarded() {
+    Additions.save();
     return node().lookUps.readGuarded(node().strand(), handle);
   }
 

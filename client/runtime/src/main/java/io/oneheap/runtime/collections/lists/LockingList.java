@@ -5,6 +5,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.DeferredChanges;
 import io.oneheap.runtime.collections.contents.ReflectiveCalls;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
 import java.util.ArrayList;
@@ -162,6 +163,10 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   @Override
   public boolean add(E element) {
+    if (DeferredChanges.areAllowed(contents())) {
+      DeferredChanges.defer(contents(), () -> change(() -> slots.add(element)), element);
+      return true;
+    }
     return change(() -> slots.add(element));
   }
 

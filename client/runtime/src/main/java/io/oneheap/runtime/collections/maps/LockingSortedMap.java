@@ -6,6 +6,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.DeferredChanges;
 import io.oneheap.runtime.collections.contents.ManySaves;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import io.oneheap.runtime.sharing.BlindFunctions;
@@ -101,9 +102,23 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return now().containsValue(requireNonNull(value));
   }
 
+  /** Returns false if the caller must make the change now. Only a likely key is compared late. */
+  private boolean defers(Object key, Supplier<@Nullable V> change, Object... stored) {
+    if (!DeferredChanges.areAllowed(contents())
+        || !(key instanceof Comparable && DeferredChanges.isFixed(key))) {
+      return false;
+    }
+    for (Object each : stored) {
+      requireNonNull(each);
+    }
+    DeferredChanges.defer(contents(), () -> this.<@Nullable V>change(change), stored);
+    return true;
+  }
+
   @Override
   public @Nullable V put(K key, V value) {
-    return this.<@Nullable V>change(() -> range.put(requireNonNull(key), requireNonNull(value)));
+    Supplier<@Nullable V> put = () -> range.put(requireNonNull(key), requireNonNull(value));
+    return defers(key, put, key, value) ? null : this.<@Nullable V>change(put);
   }
 
   @Override
@@ -126,6 +141,9 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable V putIfAbsent(K key, V value) {
+    if (defers(key, () -> range.putIfAbsent(key, value), key, value)) {
+      return null;
+    }
     requireNonNull(value);
     V present = get(key);
     return present != null
@@ -135,7 +153,8 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable V remove(Object key) {
-    return containsKey(key) ? this.<@Nullable V>change(() -> range.remove(key)) : null;
+    Supplier<@Nullable V> remove = () -> range.remove(key);
+    return !defers(key, remove) && containsKey(key) ? this.<@Nullable V>change(remove) : null;
   }
 
   @Override
