@@ -2,7 +2,7 @@
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
-`inner-write-splits-block` is fixed for an addition whose result is unused: see the last section. For any other inner write it is open.
+`inner-write-splits-block` is fixed for an addition, a `set`, a `put` or a volatile write whose result is unused: see [the last section](#sets-puts-and-volatile-writes). For any other inner write it is open.
 
 **How it shows.** `synchronized (bank) { from -= 10; numbers.incrementAndGet(); to += 10; }`, and the node dies after the increment. The next holder finds 90 of 100.
 
@@ -82,4 +82,25 @@ The calls that shipping knows as a logger's or a meter's now let them wait. So d
 
 ## A second reading
 
-A second, model-run reading found that the argument holds only for a block that signals and waits, or uses the result. A `set`, `put` or volatile write whose result is unused could be put off as additions are. That is untried.
+A second, model-run reading found that the argument holds only for a block that signals and waits, or uses the result. A `set`, `put` or volatile write whose result is unused could be put off as additions are.
+
+## Sets, puts and volatile writes
+
+They now wait by the same mechanism. It was a wrong guess that only writes which commute could: Java lets later plain accesses move ahead of any volatile write, and every other synchronizing action saves first.
+So the run equals one in which the thread made its plain accesses, and then all its waiting writes in their order. These things were new.
+
+| Problem | Answer | Not chosen |
+|---|---|---|
+| A view of a map, such as its key set, counts as quiet code, and would not show the thread's own `put` | The runtime's reads of volatile state and of concurrent collections save first, whoever calls them | Serving the read from the waiting writes. A read of any other key must save in any case, or two threads could each miss the other's flag |
+| A function of `compute` keeps its key while it waits for a flag. A block sets that flag and then puts that key. One batch needs both locks, so both would hang | After 5 s without a lock, while its stripe serves, the writes are made one by one. That outlasts a dead node's lease | Never waiting for a key's lock, which would split blocks under any contention |
+| Puts that each fit a batch could pass 64 MiB together, and be refused | They are saved once the thread has shared 8 MiB, or has 1,024 locks | |
+| A program may change a key after `remove`, or after a `put` that found an equal key | Such a `remove` does not wait. Such a `put` looks the key up, and waits with the stored one | Only immutable keys, which leaves out every bean |
+| `List.add` and `Map.put` are common, and mostly not concurrent | Their hook remembers a quiet class, as that of other interface calls does, and does nothing outside a shared lock | |
+
+**Cost.** A flag that a block sets is seen by others at the block's end, its next signal, or after 1 s at a sleep or a clock. A block that only computes hides it for longer. A `put` with a changeable key reads that key first.
+The lost-update check and the refusal of a key that another version hashes otherwise now come at the save, and fail the section.
+
+**Left.** A write whose result is used, or that the block follows with a signal, a wait or a read of volatile state. No fix can exist for those, by the argument at the top.
+The calls that take a function, `compareAndSet`, bulk calls and `heap.cache` do not wait either: a function would run late, on variables that may have changed, and the others have not been tried.
+
+**Tests.** `DeferredAdditionsIT`: the new kinds in `anAdditionIsSavedWithTheWholeBlockOrNotAtAll`, and one test for each of the first four rows. The case `inner-write-splits-block` now passes.
