@@ -36,4 +36,18 @@ For subclasses, hook the application's calls by the receiver's type. For a slow 
 
 ## A second reading
 
-A second, model-run reading found that the argument holds for a block that awaits its reader. It does not cover subclasses, whose hooks are untried.
+A second, model-run reading found that the argument holds for a block that awaits its reader. It does not cover subclasses.
+
+## Subclasses of the JDK's queues
+
+The application's subclass of a concurrent queue now has the hooks of that queue's substitute. `QueueWeaver` overrides the methods that pass items, and sends those and each `super` call through a private method with the hooks.
+
+| Not chosen | Why |
+|---|---|
+| Hooks at the application's calls, by the receiver's type | A pool takes from its queue in the JDK's code, which has no such calls |
+| Hooks in the JDK's six classes | Every queue in the JVM would pay, the node's own among them |
+| Having the subclass extend the substitute | That forwards each method, so `add` would no longer call the subclass's `offer` |
+
+**Left.** A reader that finds the item by `forEach`, a stream or `contains`. A library's subclass. Subclasses of concurrent maps and of locks.
+
+**Tests.** `OrderingsIT`, with the four ways from `SUBCLASS_OF_A_QUEUE` on, and `RethrownRefusalsIT.aTaskThatIsStillRunningCountsToo`.

@@ -82,6 +82,9 @@ public final class ClassWeaver {
       shipping.outlineBlocks();
     }
     List.copyOf(node.methods).forEach(method -> weaveOrRefuse(reader, node, method));
+    if (shipping != null && !hierarchy.keepsMembers()) {
+      QueueWeaver.weave(node);
+    }
     if (outline.shareable()) {
       new Accessors(hierarchy, outline).addTo(node);
       IdentityHashWeaver.addHashCode(node, hierarchy);

@@ -131,7 +131,7 @@ class RethrownRefusalsIT {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"future", "stage", "pool", "submit", "thread", "fork", "queue", "plain item"})
+      strings = {"future", "stage", "pool", "submit", "thread", "fork", "queue", "plain item", "subclass"})
   void aTaskThatIsStillRunningCountsToo(String kind) {
     node.run(
         heap ->
@@ -209,12 +209,12 @@ class RethrownRefusalsIT {
 
   @Test
   @ExpectedToFail(
-      value = "plain-exception-hides-set-off-work: a subclass of a queue has no hook",
+      value = "plain-exception-hides-set-off-work: a counter looks like a meter",
       withExceptions = AssertionError.class)
-  void workThatIsLeftWhereTheAgentHasNoHookCountsToo() {
+  void workThatAWorkerFindsByPollingACounterCountsToo() {
     node.run(
         heap ->
-            assertThat(failAheadOfATask(heap.root("unseen", Order::new), "unseen"))
+            assertThat(failAheadOfATask(heap.root("polled", Order::new), "polled"))
                 .isInstanceOf(LaterBatchRefusedException.class));
   }
 
@@ -228,7 +228,7 @@ class RethrownRefusalsIT {
           debited.complete(true);
         };
     ExecutorService pool = Executors.newCachedThreadPool();
-    Executor executor = executorOf(kind, pool);
+    Executor executor = kind.equals("polled") ? polling(pool, slow) : executorOf(kind, pool);
     Throwable thrown =
         catchThrowable(
             () -> {
@@ -395,8 +395,8 @@ class RethrownRefusalsIT {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private static Executor executorOf(String kind, ExecutorService pool) {
-    var queue = kind.equals("unseen") ? new Mailbox() : new LinkedBlockingQueue<Object>();
-    if (List.of("queue", "plain item", "unseen").contains(kind)) {
+    var queue = kind.equals("subclass") ? new Mailbox() : new LinkedBlockingQueue<Object>();
+    if (List.of("queue", "plain item", "subclass").contains(kind)) {
       pool.submit(Executors.callable(() -> takeFrom(queue).run()));
     }
     return switch (kind) {
@@ -409,6 +409,19 @@ class RethrownRefusalsIT {
       case "plain item" -> task -> queue.add(new Item(task));
       default -> queue::add;
     };
+  }
+
+  /** Its worker runs the one job once a counter has moved. */
+  private static Executor polling(ExecutorService pool, Runnable job) {
+    AtomicInteger due = new AtomicInteger();
+    pool.execute(
+        () -> {
+          while (due.get() == 0) {
+            Thread.yield();
+          }
+          job.run();
+        });
+    return same -> due.incrementAndGet();
   }
 
   record Item(Runnable work) {}

@@ -1,5 +1,8 @@
 package io.oneheap.systemtests.tasks;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.ArrayList;
 import io.oneheap.unwoven.Pool;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -83,6 +86,10 @@ final class Orderings {
     SEMAPHORE,
     POOL,
     TRANSFER_POOL,
+    SUBCLASS_OF_A_QUEUE,
+    OVERRIDDEN_QUEUE,
+    DRAINED_SUBCLASS,
+    WALKED_SUBCLASS,
     LIBRARYS_POOL,
     MAP,
     SET,
@@ -94,20 +101,30 @@ final class Orderings {
   }
 
   @SuppressWarnings("serial")
-  static final class Jobs extends ConcurrentLinkedQueue<String> {}
+  static final class Jobs extends ConcurrentLinkedQueue<Object> {}
+
+  @SuppressWarnings("serial")
+  static final class Newest extends LinkedBlockingDeque<Object> {
+    @Override
+    public boolean offer(Object job) {
+      return super.offerFirst(job);
+    }
+
+    @Override
+    public @Nullable Object poll() {
+      return super.pollFirst();
+    }
+  }
 
   /** The ways for which the agent has no hook. */
   enum Unseen {
     LIBRARYS_MONITOR,
-    SUBCLASS_OF_A_QUEUE,
     PIPE;
 
     Signal signal() {
       List<Boolean> vector = new Vector<>();
-      Queue<String> jobs = new Jobs();
       return switch (this) {
         case LIBRARYS_MONITOR -> new Signal(() -> vector.add(true), () -> !vector.isEmpty());
-        case SUBCLASS_OF_A_QUEUE -> new Signal(() -> jobs.add("job"), () -> jobs.poll() != null);
         case PIPE -> {
           Pipe pipe = unchecked(Pipe::open);
           yield new Signal(
@@ -146,6 +163,8 @@ final class Orderings {
     CompletableFuture<Integer> derived = future.thenApply(String::length);
     CompletableFuture<Void> both = CompletableFuture.allOf(future, second);
     FutureTask<String> task = new FutureTask<>(() -> "");
+    Jobs jobs = new Jobs();
+    Newest newest = new Newest();
     return switch (way) {
       case VOLATILE_FIELD -> new Signal(() -> flag.count = 1, () -> flag.count > 0);
       case VOLATILE_FLAG -> new Signal(() -> flag.isSet = true, () -> flag.isSet);
@@ -169,6 +188,14 @@ final class Orderings {
       case SEMAPHORE -> new Signal(() -> permits.release(), () -> permits.tryAcquire());
       case POOL -> givingBack(new ArrayBlockingQueue<>(1, false, List.of(flag)));
       case TRANSFER_POOL -> givingBack(new LinkedTransferQueue<>(List.of(flag)));
+      case SUBCLASS_OF_A_QUEUE -> new Signal(() -> jobs.add(flag), () -> jobs.poll() != null);
+      case OVERRIDDEN_QUEUE -> new Signal(() -> newest.offer(flag), () -> newest.poll() != null);
+      case DRAINED_SUBCLASS ->
+          new Signal(() -> newest.push(flag), () -> newest.drainTo(new ArrayList<>()) > 0);
+      case WALKED_SUBCLASS ->
+          new Signal(
+              () -> jobs.addAll(List.of(flag)),
+              () -> jobs.iterator().hasNext() && jobs.iterator().next() == flag);
       case LIBRARYS_POOL -> new Signal(() -> pool.giveBack(flag), () -> pool.borrow() != null);
       case MAP -> new Signal(() -> map.put("paid", 1), () -> map.get("paid") != null);
       case SET -> new Signal(() -> set.add(way), () -> !set.isEmpty());
