@@ -93,7 +93,8 @@ final class QueueWeaver {
   private static void weave(ClassNode node, Method method, Class<?>[] exceptions) {
     String name = method.getName();
     String descriptor = method.getDescriptor();
-    if (node.methods.stream().noneMatch(own -> name.equals(own.name) && descriptor.equals(own.desc))) {
+    if (node.methods.stream()
+        .noneMatch(own -> name.equals(own.name) && descriptor.equals(own.desc))) {
       Type[] thrown = Arrays.stream(exceptions).map(Type::getType).toArray(Type[]::new);
       GeneratorAdapter code =
           new GeneratorAdapter(ACC_PUBLIC | ACC_BRIDGE | ACC_SYNTHETIC, method, null, thrown, node);

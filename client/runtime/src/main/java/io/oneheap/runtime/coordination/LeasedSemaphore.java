@@ -3,6 +3,7 @@ package io.oneheap.runtime.coordination;
 import static io.oneheap.runtime.coordination.ShareableSemaphore.requireNotNegative;
 import static java.util.Objects.requireNonNullElse;
 
+import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.section.Strand;
@@ -13,6 +14,8 @@ import io.oneheap.runtime.shipping.Traps;
 import io.oneheap.runtime.spi.HeapBacked;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What {@link io.oneheap.Heap#permits} returns. Threads wait by watching the ledger's object. */
 @SuppressWarnings("serial") // It belongs to one node, so serializing it throws.
@@ -24,6 +27,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
 
   private final String name;
   private final WaitingLine line;
+  private final ReturnedPermits returned = new ReturnedPermits();
 
   LeasedSemaphore(String name, Gauge stored) {
     super(0);
@@ -47,7 +51,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
 
   private boolean await(int permits, TimeLimit limit) throws InterruptedException {
     begin(permits);
-    return line.await(() -> ledger.take(available -> permits), limit) != null;
+    return line.await(() -> take(available -> permits), limit) != null;
   }
 
   @Override
@@ -78,7 +82,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
   @Override
   public boolean tryAcquire(int permits) {
     begin(permits);
-    return ledger.take(available -> permits) != null;
+    return take(available -> permits) != null;
   }
 
   @Override
@@ -106,8 +110,39 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
         node.publication.save(strand); // The next holder must see the thread's writes.
       }
     } finally {
-      ledger.giveBack(permits);
+      giveBack(returned.leftToRelease(permits));
     }
+  }
+
+  private @Nullable Integer take(IntUnaryOperator wanted) {
+    Integer taken = ledger.take(wanted);
+    if (taken != null) {
+      returned.acquired(taken);
+      BodyPermits.count(this, taken);
+    }
+    return taken;
+  }
+
+  private void giveBack(int permits) {
+    BodyPermits.count(this, -permits);
+    ledger.giveBack(permits);
+  }
+
+  /** Gives back what a failed atomic body has taken, if that is positive. Returns how many. */
+  @SuppressWarnings("EmptyCatch")
+  int takeBack(int permits) {
+    if (permits <= 0) {
+      return 0;
+    }
+    try {
+      ledger.giveBack(permits);
+    } catch (IllegalStateException e) {
+      return 0; // Another thread has released them.
+    } catch (HeapException e) {
+      // They have ended with the lease, or the ledger's keeper will save their release.
+    }
+    returned.add(permits);
+    return permits;
   }
 
   @Override
@@ -119,7 +154,7 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
   @Override
   public int drainPermits() {
     begin(0);
-    return requireNonNullElse(ledger.take(available -> Math.max(0, available)), 0);
+    return requireNonNullElse(take(available -> Math.max(0, available)), 0);
   }
 
   @Override

@@ -59,7 +59,10 @@ public final class LockOperations {
         }
       }
     }
-    return Sequels.<T>around(body, undoable -> underLocks(first, gates, undoable));
+    BodyPermits permits = new BodyPermits();
+    return Sequels.<T>around(
+        body,
+        undoable -> permits.around(() -> underLocks(first, gates, () -> permits.inBody(undoable))));
   }
 
   private static <T extends @Nullable Object> T underLocks(

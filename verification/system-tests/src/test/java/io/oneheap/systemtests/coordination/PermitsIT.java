@@ -16,6 +16,7 @@ import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -150,11 +151,59 @@ class PermitsIT {
   }
 
   @Test
-  @ExpectedToFail(value = "failed-body-keeps-root-or-permit", withExceptions = AssertionError.class)
   void aBodyThatThrowsKeepsNoPermit() {
     first.run(heap -> failAfter(heap, heap.permits("undone", 1)::acquireUninterruptibly));
     int available = second.call(heap -> heap.permits("undone", 1).availablePermits());
     assertThat(available).isOne();
+  }
+
+  @Test
+  void aLaterReleaseOfThatPermitFreesNoOther() {
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("released late", 3);
+          permits.acquire();
+          failAfter(heap, permits::acquireUninterruptibly);
+          assertThat(permits.availablePermits()).isEqualTo(2);
+          permits.acquire();
+          permits.release();
+          assertThat(permits.availablePermits()).isEqualTo(2);
+          permits.release(); // That of a finally clause around the body.
+          assertThat(permits.availablePermits()).isEqualTo(2);
+
+          failAfter(heap, permits::acquireUninterruptibly);
+          CompletableFuture.runAsync(permits::release).join(); // A worker that was handed it.
+          assertThat(permits.availablePermits()).isEqualTo(2);
+          permits.release();
+          assertThat(permits.availablePermits()).isEqualTo(3);
+          assertThatThrownBy(permits::release).isInstanceOf(IllegalStateException.class);
+        });
+  }
+
+  @Test
+  void onlyWhatTheFailedBodyItselfStillHoldsGoesBack() {
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("nested", 4);
+          List<int[]> lock = List.of(heap.root("failing", () -> new int[1]));
+          Runnable acquire = permits::acquireUninterruptibly;
+          heap.atomically(
+              lock,
+              () -> {
+                acquire.run();
+                failAfter(heap, acquire);
+              });
+          assertThat(permits.availablePermits()).isEqualTo(3);
+          failAfter(heap, () -> heap.atomically(lock, acquire));
+          assertThat(permits.availablePermits()).isEqualTo(3);
+          failAfter(
+              heap,
+              () -> {
+                acquire.run();
+                permits.release();
+              });
+          assertThat(permits.availablePermits()).isEqualTo(3);
+        });
   }
 
   @Test

@@ -131,7 +131,17 @@ class RethrownRefusalsIT {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"future", "stage", "pool", "submit", "thread", "fork", "queue", "plain item", "subclass"})
+      strings = {
+        "future",
+        "stage",
+        "pool",
+        "submit",
+        "thread",
+        "fork",
+        "queue",
+        "plain item",
+        "subclass"
+      })
   void aTaskThatIsStillRunningCountsToo(String kind) {
     node.run(
         heap ->
