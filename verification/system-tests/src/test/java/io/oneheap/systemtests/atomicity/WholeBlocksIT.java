@@ -416,7 +416,7 @@ class WholeBlocksIT {
   private static void payFee(Ledger ledger, Runnable meanwhile) {
     synchronized (ledger) {
       ledger.from -= 10;
-      ledger.attempts.set(1);
+      ledger.attempts.getAndSet(1); // A set would wait, and be saved elsewhere.
       meanwhile.run();
       ledger.to += 10;
     }
