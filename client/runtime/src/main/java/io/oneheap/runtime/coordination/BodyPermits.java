@@ -2,7 +2,6 @@ package io.oneheap.runtime.coordination;
 
 import io.oneheap.OutcomeUnknownException;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class BodyPermits {
   private static final ThreadLocal<@Nullable BodyPermits> INNERMOST = new ThreadLocal<>();
 
-  private @Nullable Map<LeasedSemaphore, Integer> taken;
+  private @Nullable IdentityHashMap<LeasedSemaphore, Integer> taken;
   private boolean hasReturned;
 
   /** Follows an acquire, or with a negative number a release. */
