@@ -16,11 +16,12 @@ import promises.judge.Ledgers.Ledger;
 record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterChecks counters) {
   /** What is wrong with a cut. Each is null if nothing is. */
   private static final class Flaws {
-    String torn, stale, old, outOfOrder, neverExisted;
+    String damaged, torn, stale, old, outOfOrder, neverExisted;
   }
 
   void check() {
     record.all("cut").forEach(this::checkCut);
+    record.all("slow-rendering").forEach(this::checkSlowRendering);
     List<String> restored = record.all("restored").stream().map(line -> line.word(1)).toList();
     Stream.concat(record.all("backup").stream(), record.all("followed").stream())
         .filter(backup -> restored.contains(backup.word(1)))
@@ -37,14 +38,19 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
     long end = line.number(3);
     Flaws flaws = inspect(cut, start, end);
     if (line.word(4).contains("false")) {
-      flaws.torn = "a cell disagrees with itself";
+      flaws.damaged = "a cell disagrees with itself";
     }
     if (line.word(1).startsWith("snapshot")) {
-      expectNone("snapshot", line, start, flaws.torn, flaws.stale, flaws.neverExisted);
+      expectNone(
+          "snapshot", line, start, flaws.damaged, flaws.torn, flaws.stale, flaws.neverExisted);
       return;
     }
+    if (rendering && flaws.damaged == null) {
+      judgeSplit(cut, start, end, flaws);
+    }
     boolean overlaid = line.word(1).endsWith("locked"); // Unsaved batches may lie over its moment.
-    expectNone("moment", line, start, flaws.torn, overlaid ? null : flaws.outOfOrder);
+    expectNone(
+        "moment", line, start, flaws.damaged, flaws.torn, overlaid ? null : flaws.outOfOrder);
     if (!overlaid) {
       expectNone("moment-existed", line, start, flaws.neverExisted);
     }
@@ -52,6 +58,42 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
     if (rendering) {
       expectNone("fresh-in-rendering", line, start, flaws.stale);
     }
+  }
+
+  /**
+   * The load's renderings take each cell's lock, so they may show several moments, but only as one
+   * JVM could. No other cut takes its cells' locks.
+   */
+  private void judgeSplit(Map<String, Integer> cut, long start, long end, Flaws flaws) {
+    String impossible = new OneJvm(record, ledgers).whyNot(cut, start, end);
+    boolean passes = impossible == null && (flaws.torn != null || flaws.neverExisted != null);
+    String cells = "renderings from " + cut.keySet().iterator().next() + " on";
+    verdicts.reach(cells, true);
+    verdicts.reach(cells + " that passed with several moments, as in one JVM", passes);
+    verdicts.reach(cells + " that passed with part of a batch", passes && flaws.torn != null);
+    flaws.torn = impossible == null ? null : "no JVM prints this, since " + impossible;
+    if (passes) {
+      flaws.outOfOrder = flaws.neverExisted = null;
+    }
+  }
+
+  /**
+   * The rendering of busy locks was not served within a minute of a fault. That passes only if it
+   * was queueing for those locks: it threw nothing, and then printed, which is judged as any cut.
+   */
+  private void checkSlowRendering(Line slow) {
+    long node = slow.number(1), from = slow.number(2), to = slow.number(3);
+    boolean printed =
+        record.all("cut").stream()
+            .filter(cut -> cut.node() == node && cut.word(1).equals("rendering"))
+            .filter(cut -> !cut.word(4).startsWith("shown"))
+            .anyMatch(cut -> cut.number(2) >= from && cut.number(3) <= to);
+    boolean threw =
+        record.all("threw").stream()
+            .filter(line -> line.node() == node && line.word(4).equals("rendering"))
+            .anyMatch(line -> line.number(2) >= from && line.number(2) <= to);
+    verdicts.that("recovering", printed && !threw, from, "it threw, or printed nothing", slow);
+    verdicts.reach("renderings that passed over a minute after a fault", printed && !threw);
   }
 
   private void checkBackup(Line backup) {
@@ -86,7 +128,7 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
     // A booking or a cart that it lacks has no writes there.
     ledgers.byKey.keySet().forEach(key -> cut.putIfAbsent(key, 0));
     Flaws flaws = inspect(cut, start, end);
-    expectNone(check, backup, start, flaws.torn, flaws.stale, flaws.neverExisted);
+    expectNone(check, backup, start, flaws.damaged, flaws.torn, flaws.stale, flaws.neverExisted);
   }
 
   private void expectNone(String check, Line line, long time, String... flaws) {
@@ -124,7 +166,7 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
         (key, count) -> {
           Ledger ledger = ledgers.of(key);
           if (count > ledger.ids.length || ledger.begun[count] > end) {
-            flaws.torn = key + " has a write that was never saved";
+            flaws.damaged = key + " has a write that was never saved";
             return;
           }
           long age = start - ledger.restAcknowledged[count];

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Doctors one line of a real record for each check, and expects that check to find one more
@@ -29,6 +31,24 @@ public final class SelfTest {
       "unwound PartlySavedException LeaseExpiredException 99999999999999 ";
   private static final String RESULT = "awaited (\\d+) \\d+ (\\d+)$";
   private static final String PUT = "call 7 put 1 brief0 0\nlife 7 1000000\ndone 7 ok 2 0\n";
+
+  /** One batch on the cells a, b and c, from time 10 to 20. */
+  private static final String BATCH = write(7, 10, 20, "a,b,c") + ledgers("a 7", "b 7", "c 7");
+
+  /** A write to b that returns before one to a begins. */
+  private static final String B_THEN_A =
+      write(7, 10, 20, "b") + write(8, 21, 25, "a") + ledgers("a 8", "b 7");
+
+  /** Two writes that overlap in time. Only the cell c shows that b's came before a's. */
+  private static final String ORDERED_BY_C =
+      write(7, 10, 20, "b,c") + write(8, 10, 20, "a,c") + ledgers("a 8", "b 7", "c 7 8");
+
+  /** One JVM can print these, so each must pass, and be counted. */
+  private static final List<Lie> SPLITS =
+      List.of(
+          cut("moment", BATCH, "rendering 5 30 a:0:true,b:1:true,c:1:true"),
+          cut("moment-existed", B_THEN_A, "rendering 5 30 b:0:true,a:1:true"));
+
   private static final List<Lie> LIES =
       List.of(
           new Lie("saved", "final", "(ledger own0 .*)( \\d+){3}$", "$1"),
@@ -171,6 +191,28 @@ public final class SelfTest {
               "node",
               "(cut rendering (\\d+) (\\d+) shown0):(\\d+)(.*)",
               "$1:0$5\ninside shown1 $2\noutside shown1 $2 $3"),
+          // Tears that no JVM prints under those locks: new and then old, in three ways.
+          cut("moment", BATCH, "rendering 5 30 a:1:true,b:0:true"),
+          cut("moment", BATCH, "rendering 5 30 a:0:true,b:1:true,c:0:true"),
+          cut("moment-existed", B_THEN_A, "rendering 5 30 a:1:true,b:0:true"),
+          cut("moment", ORDERED_BY_C, "rendering 5 30 a:1:true,b:0:true"),
+          // A batch from before the rendering or after it, and a tear under one lock.
+          cut("moment", BATCH, "rendering 21 30 a:0:true,b:1:true"),
+          cut("moment", BATCH, "rendering 5 9 a:0:true,b:1:true"),
+          cut("moment", BATCH, "rendering 5 30 a:0:true,b:1:false"),
+          // What a rendering may print, a read without those locks may not.
+          cut("moment", BATCH, "call 5 30 a:0:true,b:1:true"),
+          cut("moment", BATCH, "call-locked 5 30 a:0:true,b:1:true"),
+          cut("moment-existed", B_THEN_A, "call 5 30 b:0:true,a:1:true"),
+          cut("snapshot", BATCH, "snapshot 5 30 a:0:true,b:1:true"),
+          // A late rendering that never prints, and one that throws first.
+          new Lie("recovering", "run", "stopped", "slow-rendering 99 1 2\nstopped"),
+          new Lie(
+              "recovering",
+              "run",
+              "stopped",
+              "slow-rendering 0 1 9\nthrew LeaseExpiredException 2 3 rendering 0 why\n"
+                  + "cut rendering 4 5 a:0:true 4\nstopped"),
           // Bookings and purses.
           new Lie("saved", "final", "ledger booking\\d+ true 0 \\d.*", "lost"),
           new Lie("saved", "final", "(ledger stamp\\d+ true 0 \\d.*) \\d+$", "$1"),
@@ -244,6 +286,22 @@ public final class SelfTest {
               "two-copies -1 (\\d) (\\d+) (\\d+)",
               "two-copies -1 $1 1 $3\ncall 7 bystander $2 solo$1.0 0\ndone 7 ok $2 solo$1.0:1:0:0:0"));
 
+  /** Adds these writes, and a cut of them: HOW START END CELLS. */
+  private static Lie cut(String check, String writes, String cut) {
+    return new Lie(check, "node", LAST, writes + "cut " + cut + " " + cut.split(" ")[1]);
+  }
+
+  private static String write(int id, int start, int end, String keys) {
+    return "call %d write %d %s 0\ndone %1$d ok %d\n".formatted(id, start, keys, end);
+  }
+
+  /** Each is a key and its writes. */
+  private static String ledgers(String... ledgers) {
+    return Stream.of(ledgers)
+        .map(ledger -> "ledger " + ledger.replaceFirst(" ", " true 0 ") + "\n")
+        .collect(Collectors.joining());
+  }
+
   /** A call fails while only the stripes are cut from one another. */
   private static Lie unspared(String check, String kind, String key) {
     return new Lie(
@@ -303,9 +361,26 @@ public final class SelfTest {
         missed.add(lie.check);
       }
     }
+    for (Lie split : SPLITS) {
+      Verdicts verdicts = Judge.check(new Record(doctor(files, split)));
+      boolean counted =
+          verdicts.scores.get(split.check).broken == honest.scores.get(split.check).broken
+              && splits(verdicts) == splits(honest) + 1;
+      System.out.printf("%-8s a split that one JVM prints%n", counted ? "counted" : "MISSED");
+      if (!counted) {
+        missed.add(split.check);
+      }
+    }
     System.out.println(
         missed.isEmpty() ? "Every check caught its lie." : "NOT SHOWN: " + missed + "; see " + dir);
     return missed.isEmpty() ? 0 : 2;
+  }
+
+  private static long splits(Verdicts verdicts) {
+    return verdicts.reached.entrySet().stream()
+        .filter(situation -> situation.getKey().contains("several moments"))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   private static Map<String, List<String[]>> doctor(Map<String, List<String[]>> files, Lie lie) {

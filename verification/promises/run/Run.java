@@ -160,6 +160,9 @@ public final class Run {
   private static boolean recover(String fault) throws Exception {
     long over = now();
     boolean settled = Cluster.settle(), served = within(60, () -> Node.allUnserved(over).isEmpty());
+    if (!served && onlyRenderingsAreLate(over)) {
+      served = awaitRenderings(over);
+    }
     holds("recovering", settled, over, "the servers were not in step a minute after " + fault);
     holds(
         "recovering",
@@ -176,6 +179,24 @@ public final class Run {
     // That stays broken. But if it was only slow, the other faults can still be judged.
     System.out.println("Over a minute to recover from " + fault);
     return Cluster.settle() && within(120, () -> Node.allUnserved(over).isEmpty());
+  }
+
+  private static boolean onlyRenderingsAreLate(long over) throws IOException {
+    List<String> late = Node.allUnserved(over);
+    return !late.isEmpty() && late.stream().allMatch(loop -> loop.endsWith("/rendering"));
+  }
+
+  /** A rendering of busy locks may run nine times, and queues for every lock in each run. */
+  private static boolean awaitRenderings(long over) throws Exception {
+    List<Node> late = new ArrayList<>();
+    for (Node node : Node.all) {
+      if (!node.unserved(over).isEmpty()) {
+        late.add(node);
+      }
+    }
+    boolean served = within(120, () -> Node.allUnserved(over).isEmpty());
+    late.forEach(node -> note("slow-rendering", node.number, over, now()));
+    return served;
   }
 
   private static void finish() throws Exception {
