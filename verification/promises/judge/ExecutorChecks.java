@@ -11,12 +11,22 @@ import java.util.Map;
 final class ExecutorChecks {
   private final Record record;
   private final Verdicts verdicts;
+  private final Ledgers ledgers;
   private final Map<Long, Line> dues = new HashMap<>();
   private final Map<Long, Long> firstStarts = new HashMap<>();
 
-  ExecutorChecks(Record record, Verdicts verdicts) {
+  /** For each run, when its future first gave an answer. */
+  private final Map<Long, Long> firstAnswers = new HashMap<>();
+
+  ExecutorChecks(Record record, Verdicts verdicts, Ledgers ledgers) {
     this.record = record;
     this.verdicts = verdicts;
+    this.ledgers = ledgers;
+    for (Line awaited : record.all("awaited")) {
+      if (!awaited.word(2).equals("unfinished")) {
+        firstAnswers.merge(awaited.number(1), awaited.number(3), Math::min);
+      }
+    }
     record.all("due").forEach(due -> dues.put(due.number(1), due));
   }
 
@@ -43,8 +53,10 @@ final class ExecutorChecks {
     boolean dropped = !scheduled && (scheduling.failed() || run.after != 0);
     if (dropped || fails) {
       verdicts.that("scheduled", run.places.isEmpty(), "dropped or failed, and took effect", run);
-    } else if (scheduled && !mayBeCancelled(run, NEVER)) {
-      verdicts.that("scheduled", run.places.size() == run.keys.size(), "it has no effect", run);
+    }
+    if (scheduled && !mayBeCancelled(run, NEVER)) {
+      boolean ran = fails ? began(run, NEVER) : run.places.size() == run.keys.size();
+      verdicts.that("scheduled", ran, "it never ran, or has no effect", run);
     }
   }
 
@@ -67,11 +79,24 @@ final class ExecutorChecks {
     long end = awaited.number(3);
     boolean right =
         switch (awaited.word(2)) {
+          case "unfinished" -> awaited.node() != 0 && !hadEnded(run, awaited.number(4));
           case "cancelled" -> run.places.isEmpty() && mayBeCancelled(run, end);
           case "Boom" -> dues.get(run.id).flag(3) && began(run, end);
           default -> awaited.word(2).equals("" + run.places.getOrDefault(run.key(), -1));
         };
     verdicts.that("futures", right, end, () -> awaited + ", but its places are " + run.places);
+  }
+
+  /** A run's writes are saved in the batch that ends its task, so whoever saw one saw it end. */
+  private boolean hadEnded(Call run, long by) {
+    return firstAnswers.getOrDefault(run.id, NEVER) < by
+        || cancels(run).stream().anyMatch(cancel -> cancel.end < by && foundOrMadeAnEnd(cancel))
+        || run.places.entrySet().stream()
+            .anyMatch(place -> ledgers.of(place.getKey()).seen.maxBefore(by) >= place.getValue());
+  }
+
+  private static boolean foundOrMadeAnEnd(Call cancel) {
+    return cancel.ok() || cancel.failed() && cancel.answer.word(4).equals("ended");
   }
 
   private boolean began(Call run, long by) {

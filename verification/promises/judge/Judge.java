@@ -40,7 +40,7 @@ public final class Judge {
     new DiskChecks(record, verdicts).check();
     new WatchChecks(record, verdicts).check();
     new PermitChecks(record, verdicts).check();
-    new ExecutorChecks(record, verdicts).check();
+    new ExecutorChecks(record, verdicts, ledgers).check();
     new CacheChecks(record, verdicts).check();
     new Handovers(record, verdicts).count(ledgers.byKey);
     for (Call turn : record.callsOn("fair-lock")) {

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  *   marked KEY FROM TO                    a block had a draft there
  *   mark KEY VALUE START END BLOCK COUNT  what another thread read, and which block had told it
  *   loaded, cached, cleared VERSION START END   a cache's load, answer and clear
+ *   remaining CLEAR COUNT BEFORE          the entries that a clear left in a node's own map
  *   hash NAME VALUE TIME                  final KEY RIGHT START END
  *   holds CHECK TRUE START END TEXT       what one thread, or the run, could judge by itself
  *   stalled FROM TO                       the process was not run, or the disk forced nothing
@@ -41,7 +42,7 @@ import java.util.stream.Stream;
  *   permit COUNT ENTERED LEFT END         a hold whose release returned
  *   lost-permit CLASS CAUSE END           a release that threw
  *   due RUN TIME FAILS SCHEDULING         ran RUN START       a run of the shared executor
- *   awaited RUN ANSWER END                what its future gave
+ *   awaited RUN ANSWER END START          what its future gave, or "unfinished"
  *   life PUT LENGTH                       found KEY VALUE START END   a shared cache; 0 is a miss
  *   statistics NAME COUNT...              every count of NodeStatistics
  *   http PATH 200|failed START END        a request to a web node, whose visitors write its file

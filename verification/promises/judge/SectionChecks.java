@@ -33,6 +33,9 @@ final class SectionChecks {
   /** For each call that handed over a task and did not wait for it, when that task ended. */
   private final Map<Long, Long> taskEnds = new HashMap<>();
 
+  /** For each clear of a node's own map, how many entries it left, and of how many. */
+  private final Map<Long, Line> remaining = new HashMap<>();
+
   SectionChecks(Record record, Verdicts verdicts) {
     this.record = record;
     this.verdicts = verdicts;
@@ -48,10 +51,18 @@ final class SectionChecks {
     for (Line rang : record.all("rang")) {
       found.add(rang.number(1));
     }
+    record.all("remaining").forEach(left -> remaining.put(left.number(1), left));
   }
 
   void check() {
     record.all("unwound").forEach(this::check);
+    for (Line left : record.all("remaining")) {
+      Call clear = record.calls.get(left.number(1));
+      verdicts.that("cleared", !clear.ok() || left.number(2) == 0, "it left entries", clear);
+      verdicts.reach(
+          "clears that said that nothing was saved", clear.failed() && !clear.claimsASave());
+      verdicts.reach("clears that said that a part was saved", clear.claimsASave());
+    }
   }
 
   private void check(Line unwound) {
@@ -71,7 +82,7 @@ final class SectionChecks {
     } else if (REASONS.containsKey(type)) {
       boolean mayBeSaved =
           unwound.word(4).endsWith("+signal")
-              || calls.stream().anyMatch(call -> taskWentOn(call, time))
+              || calls.stream().anyMatch(call -> taskWentOn(call, time) || isUncounted(call))
               || tasks.stream().anyMatch(task -> !task.failed());
       verdicts.that(
           "truthful", saved || mayBeSaved, time, "none of it is saved", unwound + " " + calls);
@@ -83,7 +94,17 @@ final class SectionChecks {
   private boolean isSaved(Call call) {
     return !call.places.isEmpty()
         || call.kind.equals("draw") && call.ok()
-        || call.kind.equals("wait") && found.contains(call.id);
+        || call.kind.equals("wait") && found.contains(call.id)
+        || call.kind.equals("clear") && hasRemoved(remaining.get(call.id));
+  }
+
+  private static boolean hasRemoved(Line left) {
+    return left != null && left.number(2) < left.number(3);
+  }
+
+  /** Its node died, or the run ended, before it could count what the clear had left. */
+  private boolean isUncounted(Call call) {
+    return call.kind.equals("clear") && !remaining.containsKey(call.id);
   }
 
   private boolean taskWentOn(Call parent, long time) {

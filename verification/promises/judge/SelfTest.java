@@ -29,7 +29,8 @@ public final class SelfTest {
   private static final String LAST = "ended write0 true";
   private static final String CLAIM =
       "unwound PartlySavedException LeaseExpiredException 99999999999999 ";
-  private static final String RESULT = "awaited (\\d+) \\d+ (\\d+)$";
+  private static final String RESULT = "awaited (\\d+) \\d+ (\\d+) \\d+$";
+  private static final String CLEAR = "call 7 clear 1 cleared0 0\n";
   private static final String PUT = "call 7 put 1 brief0 0\nlife 7 1000000\ndone 7 ok 2 0\n";
 
   /** One batch on the cells a, b and c, from time 10 to 20. */
@@ -252,6 +253,28 @@ public final class SelfTest {
               "cancelled", "node", RESULT, "$0\ncall 7 cancel 1 run$1 0\ndone 7 failed 2 ended"),
           new Lie("futures", "node", RESULT, "awaited $1 0 $2"),
           new Lie("futures", "node", RESULT, "awaited $1 cancelled $2"),
+          // A future is unfinished after its result, after its write was seen, or at the end.
+          new Lie("futures", "node", RESULT, "$0\nawaited $1 unfinished $29 $29"),
+          new Lie(
+              "futures",
+              "node",
+              LAST,
+              "call 7 run 1 a 0\n"
+                  + ledgers("a 7")
+                  + "read fresh a 1 7 2 3 0 0 true\nawaited 7 unfinished 5 4"),
+          new Lie("futures", "final", "awaited (\\d+) .*", "awaited $1 unfinished 2 1"),
+          // A task that is to throw never runs.
+          new Lie("scheduled", "node", WRITE, "$0\ncall 7 run $2 roam0 $1\ndue 7 $2 true $1"),
+          // A clear leaves entries, claims a save that it did not make, or hides one.
+          new Lie("cleared", "node", LAST, CLEAR + "done 7 ok 2 0\nremaining 7 1 24"),
+          new Lie("truthful", "node", LAST, CLEAR + "remaining 7 24 24\n" + CLAIM + "own-clear 7"),
+          new Lie(
+              "truthful",
+              "node",
+              LAST,
+              CLEAR
+                  + "remaining 7 23 24\n"
+                  + "unwound LeaseExpiredException LeaseExpiredException 2 own-clear 7"),
           // A cache loses an entry or a count, or gives what was removed or has expired.
           new Lie("cached", "node", LAST, PUT + "found brief0 0 3 4"),
           new Lie("cached", "final", "total cached \\d+", "total cached 1"),

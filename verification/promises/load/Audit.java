@@ -56,6 +56,7 @@ final class Audit {
     Purses.audit();
     Seats.audit();
     Caches.audit();
+    Chores.audit();
     log("total", FairTurns.PERMITS, World.<Semaphore>thing(FairTurns.PERMITS).availablePermits());
     for (int i = 0; i < Bells.RUNG; i++) {
       log("asked", 0, World.<Bell>thing("bell" + i).asked);

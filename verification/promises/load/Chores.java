@@ -213,11 +213,21 @@ final class Chores {
     if (random(2) == 0) {
       cancel(run, future);
     } else {
-      String answer = Journal.timed(() -> await(future));
-      if (answer != null) {
-        log("awaited", run, answer, now());
-      }
+      await(run, future, 300);
     }
+  }
+
+  /** By the end of a run, every task has had its time. */
+  static void audit() throws InterruptedException {
+    for (Stored stored : futures().values()) {
+      await(stored.id, stored.future, 0);
+    }
+  }
+
+  private static void await(long run, Future<Long> future, int millis) throws InterruptedException {
+    long start = now();
+    String answer = Journal.timed(() -> answer(future, millis));
+    log("awaited", run, answer, now(), start);
   }
 
   private static void cancel(long run, Future<Long> future) {
@@ -235,12 +245,11 @@ final class Chores {
     }
   }
 
-  /** Returns null if the task has not ended. */
-  private static String await(Future<Long> future) throws InterruptedException {
+  private static String answer(Future<Long> future, int millis) throws InterruptedException {
     try {
-      return String.valueOf(future.get(300, MILLISECONDS));
+      return String.valueOf(future.get(millis, MILLISECONDS));
     } catch (TimeoutException e) {
-      return null;
+      return "unfinished";
     } catch (CancellationException e) {
       return "cancelled";
     } catch (ExecutionException e) {

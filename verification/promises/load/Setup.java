@@ -220,6 +220,8 @@ final class Setup {
       add("bell" + i, nextStripe(), new World.Bell());
     }
     for (int node = 0; node < Keys.WRITERS; node++) {
+      add("cleared" + node, node, new ConcurrentHashMap<Integer, Long>());
+      add("filling" + node, node, new Object());
       for (int i = 0; i < 3; i++) {
         add("wrong" + node + i, node + i, new Object());
       }
