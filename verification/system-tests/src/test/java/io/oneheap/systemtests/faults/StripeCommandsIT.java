@@ -71,25 +71,30 @@ class StripeCommandsIT {
     output("stripes", "readdress", from, to);
     serve(first.replace(from, to), 0, old.index(), "moved");
     Program moved = started.get(started.size() - 1);
-    assertThat(
-            Await.within(PATIENCE, () -> begin("switchover", "--to", to).finish().exitCode() == 0))
-        .isTrue();
+    assertThat(Await.within(PATIENCE, () -> switchesOverOnceInStep(to))).isTrue();
     assertThat(moved.printed()).contains(to + " is active in view");
 
     assertThat(output("stripes", "remove", "--stripe", "1")).contains("Stripe 1 is removed.");
     assertThat(output("stripes", "remove", "--stripe", "1")).contains("removed already");
     assertThat(refusal(add)).contains("is or was part of a heap");
-    String status = output("status");
-    // On starved cores a new JVM is much slower than the warm ones, and then it must hand over.
-    String role =
-        moved.printed().contains("gave up the role of active") ? "(active|mirror)" : "active";
-    assertThat(status).containsPattern(to + " +" + role).doesNotContain(from, "Stripe 1");
+    assertThat(output("status")).containsPattern(to + " +active").doesNotContain(from, "Stripe 1");
+    assertThat(moved.printed()).doesNotContain("gave up the role of active");
 
     node.run(heap -> Cue.give("stop"));
     work.get();
     long rounds = node.call(heap -> Tally.of(heap, "rounds").read());
     assertThat(cluster.node().<Long>call(heap -> Tally.of(heap, "rounds").read()))
         .isEqualTo(rounds);
+  }
+
+  /** Only a refusal may be repeated. A switchover that has begun must succeed. */
+  private boolean switchesOverOnceInStep(String to) {
+    Program.Outcome outcome = begin("switchover", "--to", to).finish();
+    if (outcome.err().contains("so nothing was changed")) {
+      return false;
+    }
+    assertThat(outcome.succeeded().out()).contains(to + " is the active of stripe 0");
+    return true;
   }
 
   /** A map's size and a snapshot need every stripe. */
