@@ -165,6 +165,7 @@ public final class SelfTest {
           new Lie("evict", "run", "evicted \\d+", "evicted 99"),
           denial("stops", "run"),
           denial("freed", "run"),
+          new Lie("freed", "run", "store 0 .*", "store 0 200000000 1"),
           new Lie("backup", "restored", "(ledger own0 true \\d+ \\d+) .*", "$1"),
           new Lie("restored-tokens", "restored", "(ledger own0 true) \\d+", "$1 1"),
           denial("deltas", "free"),

@@ -15,6 +15,9 @@ final class ServiceChecks {
    */
   private static final long STALL = 7 * SECOND;
 
+  /** What a store of 64 MB has room for when the load starts. */
+  private static final long MOST_GARBAGE_MEGABYTES = 62;
+
   private final Record record;
   private final Verdicts verdicts;
   private final List<Window> away, faults, full, apart;
@@ -45,6 +48,7 @@ final class ServiceChecks {
       verdicts.reach("actives that were killed during a move", kill.flag(1));
     }
     record.all("rang").forEach(this::checkWaking);
+    record.all("store").forEach(this::checkGarbage);
     for (Line thread : record.all("ended")) {
       verdicts.that(
           thread.word(1).startsWith("wait") ? "woken" : "recovering",
@@ -205,6 +209,20 @@ final class ServiceChecks {
             .limit(1)
             .toList();
     verdicts.that("revoked", served.isEmpty(), window.from(), "saved during " + window, served);
+  }
+
+  /** The load's live data only grows, so whatever a store later lacks was garbage. */
+  private void checkGarbage(Line store) {
+    long time = store.number(3);
+    long garbage =
+        record.all("store").stream()
+            .filter(later -> later.number(1) == store.number(1) && later.number(3) >= time)
+            .mapToLong(later -> (store.number(2) - later.number(2)) >> 20)
+            .max()
+            .orElseThrow();
+    verdicts.that(
+        "freed", garbage < MOST_GARBAGE_MEGABYTES, time, garbage + " MB of garbage", store);
+    verdicts.reached.merge("MB of garbage in one store, at the most", garbage, Math::max);
   }
 
   /** Time inside faults does not count here. A wait that outlasts its fault breaks "recovering". */

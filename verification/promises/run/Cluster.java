@@ -41,6 +41,27 @@ final class Cluster {
     return added;
   }
 
+  /**
+   * A store has 64 MB for garbage, and its share of room for the ledgers. Those only grow, since
+   * the final audit reads them all.
+   */
+  static long capacityMegabytes() {
+    return 64 + 192 / stripes;
+  }
+
+  /** Notes what each stripe's fullest server holds, and returns the most. */
+  static long noteStores() {
+    long most = 0;
+    for (int stripe = 0; stripe < stripes; stripe++) {
+      long bytes = stripe(stripe).stream().mapToLong(s -> s.metric("store_bytes")).max().orElse(-1);
+      if (bytes >= 0) {
+        Shell.note("store", stripe, bytes, Shell.now());
+      }
+      most = Math.max(most, bytes);
+    }
+    return most;
+  }
+
   static List<Server> stripe(int stripe) {
     return servers.subList(3 * stripe, 3 * stripe + 3);
   }

@@ -145,10 +145,19 @@ public final class Run {
           scene.stripe,
           "node",
           scene.node.number);
+      long megabytes = Cluster.noteStores() >> 20;
       System.out.printf(
-          "%-36s %5.1f s, and %4.1f s until all were served%s%n",
-          name, (over - scene.start) / 1e6, (now() - over) / 1e6, recovered ? "" : ": NO RECOVERY");
+          "%-36s %5.1f s, and %4.1f s until all were served, %3d MB%s%n",
+          name,
+          (over - scene.start) / 1e6,
+          (now() - over) / 1e6,
+          megabytes,
+          recovered ? "" : ": NO RECOVERY");
       if (!recovered) {
+        break;
+      }
+      if (megabytes > Cluster.capacityMegabytes() - 16) {
+        System.out.println("The run ends here, since a store is nearly full.");
         break;
       }
       sleep(1000);
@@ -224,6 +233,7 @@ public final class Run {
       throw new IOException("the final heap could not be read");
     }
     Visitor.audit(Cluster.layout(), "carts");
+    Cluster.noteStores();
     long start = now(), before = Cluster.most("objects");
     Node.begin("free", "free", Cluster.layout(), roots()).succeeds();
     Backups.restore();

@@ -80,7 +80,7 @@ final class Server extends Party {
             "--dir",
             home(),
             "--capacity",
-            "64m",
+            Cluster.capacityMegabytes() + "m",
             "--http",
             "127.0.0.1:" + (port + 300),
             Credentials.USED ? List.of("--credentials", Credentials.handTo(this)) : List.of());

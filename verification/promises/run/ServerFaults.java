@@ -142,8 +142,9 @@ final class ServerFaults {
   }
 
   private static void fullStore(Scene s) throws Exception {
+    long before = Cluster.most("store_bytes"), full = (Cluster.capacityMegabytes() - 2) << 20;
     Node hog = Node.begin("hog", "hog", Cluster.layout(), "");
-    within(30, () -> !hog.isAlive() || Cluster.most("store_bytes") > 62 << 20);
+    within(30, () -> !hog.isAlive() || Cluster.most("store_bytes") > full);
     sleep(1500);
     kill(s.active);
     sleep(1000);
@@ -154,7 +155,7 @@ final class ServerFaults {
     long removed = now();
     holds(
         "freed",
-        within(90, () -> Cluster.most("store_bytes") < 48 << 20),
+        within(90, () -> Cluster.most("store_bytes") < before + (16 << 20)),
         removed,
         "a full store stayed full");
     note("full", s.start, now());
