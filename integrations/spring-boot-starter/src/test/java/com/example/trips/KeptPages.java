@@ -1,14 +1,16 @@
 package com.example.trips;
 
-import static com.example.trips.TripSite.note;
+import static com.example.trips.TripSite.attempt;
 import static com.example.trips.TripSite.pause;
 
 import com.example.trips.Trip.Train;
 import io.oneheap.Heap;
+import io.oneheap.UnlockedWriteException;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.http.HttpSession;
 import java.lang.ref.WeakReference;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.springframework.util.function.ThrowingSupplier;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -101,27 +103,29 @@ class KeptPages {
         (Runnable)
             () -> {
               pause(gate);
-              try {
-                work.run();
-                note("saved " + gate);
-              } catch (RuntimeException e) {
-                note("refused " + gate);
-              }
+              attempt(gate, work);
             });
   }
 
-  private CharSequence savedSeats(String id) {
-    return sessions.findById(id).<Trip>getAttribute("trip").seats;
+  @GetMapping("/buy")
+  void buy(HttpSession session, boolean fromRoot) {
+    Trip.of(session).extra = product(fromRoot);
   }
 
-  @GetMapping("/buy")
-  void buy(HttpSession session) {
-    Trip.of(session).extra = product;
+  private StringBuilder product(boolean fromRoot) {
+    return fromRoot ? heap.root("product", StringBuilder::new) : product;
   }
 
   @GetMapping("/view")
-  String view() {
-    return product.replace(0, product.length(), "viewed").toString();
+  String view(boolean fromRoot, boolean writes) {
+    StringBuilder text = product(fromRoot);
+    synchronized (text) {
+      try {
+        return Objects.toString(writes ? text.replace(0, text.length(), "viewed") : text);
+      } catch (UnlockedWriteException e) {
+        return e.getMessage();
+      }
+    }
   }
 
   @GetMapping("/holdSession")
@@ -130,60 +134,34 @@ class KeptPages {
     pause(gate);
   }
 
-  @GetMapping("/addInHalves")
-  void addInHalves(HttpSession session, String gate) {
-    Trip trip = Trip.of(session);
-    String id = session.getId();
-    later(
-        gate,
-        () -> {
-          trip.seats.append("1");
-          note(gate + (savedSeats(id).isEmpty() ? " saw nothing" : " saw half"));
-          trip.seats.append("A");
-        });
-  }
-
+  /** After the response, a worker adds a seat in one of the ways that work in one JVM. */
   @GetMapping("/work")
-  void work(HttpSession session, String gate, String how) {
-    Trip trip = Trip.of(session);
-    later(
-        gate,
-        () -> {
-          if (how.equals("snapshot")) {
-            heap.snapshot(() -> trip.seats.append("1A"));
-          } else {
-            for (int i = 0; i < 1_000_000; i++) {
-              trip.extra = i;
-            }
-            trip.seats.append("1A");
-          }
-          note("changed " + gate);
-          session.setAttribute("trip", trip);
-        });
-  }
-
-  @GetMapping("/addUnderMutex")
-  void addUnderMutex(HttpSession session, String gate) {
-    Object mutex = WebUtils.getSessionMutex(session);
-    later(
-        gate,
-        () -> {
-          synchronized (mutex) {
-            Trip trip = Trip.of(session);
-            trip.seats.append("1A");
-            while (savedSeats(session.getId()).isEmpty()) { // Until the node has looked.
-              LockSupport.parkNanos(1_000_000);
-            }
-            session.setAttribute("trip", trip);
-          }
-        });
-  }
-
-  @GetMapping("/takeSlowly")
-  void takeSlowly(HttpSession session, String gate) {
+  void work(HttpSession session, String gate, String how, boolean locks) {
     Trip trip = Trip.of(session);
     Train train = Trip.train(session);
-    later(gate, () -> take(trip, train, () -> pause(gate)));
+    Object mutex = WebUtils.getSessionMutex(session);
+    String id = session.getId();
+    Supplier<Object> work =
+        () -> {
+          switch (how) {
+            case "snapshot" -> heap.snapshot(() -> trip.seats.append("1A"));
+            case "block" -> take(trip, train, () -> {});
+            case "mutex" -> {
+              synchronized (mutex) {
+                trip.seats.append("1A");
+              }
+            }
+            default -> {
+              for (int i = 0; i < 1_000_000; i++) {
+                trip.extra = i;
+              }
+              trip.seats.append("1A");
+            }
+          }
+          session.setAttribute("trip", trip);
+          return trip;
+        };
+    later(gate, locks ? () -> sessions.withLock(id, any -> work.get()) : work::get);
   }
 
   @GetMapping("/takeAndWait")
@@ -229,7 +207,7 @@ class KeptPages {
           taken.release();
           pause(gate);
         };
-    CompletableFuture.runAsync(() -> take(trip, train, rest)).thenRun(() -> note("saved " + gate));
+    CompletableFuture.runAsync(() -> attempt(gate, () -> take(trip, train, rest)));
     taken.acquireUninterruptibly();
   }
 

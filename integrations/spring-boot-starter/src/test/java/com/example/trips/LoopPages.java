@@ -61,7 +61,9 @@ class LoopPages {
 
   @GetMapping("/loop/choose")
   void choose(HttpSession session, String seat) {
-    cached.seats.append(seat == null ? "" : seat);
+    if (seat != null) {
+      cached.seats.append(seat);
+    }
     session.setAttribute("chosen", cached);
   }
 

@@ -28,7 +28,8 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Has an application with web sessions tell {@link WatchedWrites} of each write to a field or an
  * array, and of each call that changes an object of the JDK or a library. Such a call is known by
- * its name. Any other call of their code may change what it is given, so that is told too.
+ * its name. Any other call of their code may change what it is given, so that is told too. So is
+ * its receiver, unless that is of a JDK's type whose changes are all known by name.
  */
 public final class ChangeWeaver {
   /** An application that lacks this class has no copies, and gets no hooks. */
@@ -43,6 +44,10 @@ public final class ChangeWeaver {
       Pattern.compile(
           "java/lang/(StringBuilder|Appendable)|java/util/(concurrent/)?"
               + "\\w*(Collection|List|Set|SetView|Map|Queue|Deque|Iterator|Date)(\\$\\w+)?");
+
+  /** No method of these changes its receiver. */
+  private static final Pattern READ_ONLY_TYPES =
+      Pattern.compile("java/lang/(Object|CharSequence|Iterable|Comparable)|\\[.*");
 
   private static final Pattern STATIC_CHANGES =
       Pattern.compile(
@@ -135,7 +140,9 @@ public final class ChangeWeaver {
     boolean hasReceiver =
         call.getOpcode() != INVOKESTATIC
             && !call.name.equals("<init>")
-            && mayLeadToCopy(Type.getObjectType(call.owner));
+            && mayLeadToCopy(Type.getObjectType(call.owner))
+            && !COPIED_JDK_TYPES.matcher(call.owner).matches()
+            && !READ_ONLY_TYPES.matcher(call.owner).matches();
     if (!hasReceiver && types.stream().noneMatch(ChangeWeaver::mayLeadToCopy)) {
       return;
     }

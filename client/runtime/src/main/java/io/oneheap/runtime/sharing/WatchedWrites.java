@@ -8,6 +8,8 @@ import io.oneheap.runtime.types.JdkState;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.Buffer;
+import java.util.AbstractCollection;
+import java.util.AbstractMap;
 import java.util.Formatter;
 import java.util.Optional;
 import java.util.Set;
@@ -85,9 +87,17 @@ public final class WatchedWrites {
     Watcher watcher = HashHeaders.isUnhashed(object) ? null : watcherOf(object);
     if (watcher != null) {
       watcher.handing(object);
-    } else if (object instanceof Buffer || object instanceof Formatter) {
+    } else if (mayWrap(object)) {
       handing(ownerOf(object));
     }
+  }
+
+  /** Spares most operands the look-up of their class. */
+  private static boolean mayWrap(Object object) {
+    return object instanceof Buffer
+        || object instanceof Formatter
+        || object instanceof AbstractCollection
+        || object instanceof AbstractMap;
   }
 
   private static void changingThrough(Object object, @Nullable Object stored) {

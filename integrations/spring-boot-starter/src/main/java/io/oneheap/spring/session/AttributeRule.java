@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import org.springframework.util.ClassUtils;
 
 /**
- * Decides whether a new attribute is shared, copied or refused. Nothing tells of a change to a
- * copy, so the program's own attributes are shared or refused, unless it has asked for copies.
+ * Decides whether a new attribute is shared, copied or refused. A library can change a copy unseen,
+ * so the program's own attributes are shared or refused, unless it has asked for copies.
  */
 record AttributeRule(Store store, Copies copies) {
   private static final String SPRING = "org.springframework.";
@@ -56,7 +56,7 @@ record AttributeRule(Store store, Copies copies) {
   }
 
   /** A program may keep a login's objects under names of its own. */
-  private static boolean isPrincipal(Object value) {
+  static boolean isPrincipal(Object value) {
     return value instanceof Principal
         || Copier.isSecuritys(value)
         || ClassUtils.getAllInterfacesAsSet(value).stream()

@@ -3,6 +3,7 @@ package io.oneheap.spring.session;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.FrameworkHooks.Participant;
 import io.oneheap.UnshareableException;
+import io.oneheap.spring.copy.Copier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a block's change to a copy in that block's batch, however its thread came by the copy. The
- * first write makes a {@link Claim}, and nobody else saves the copy until that ends. Thread-safe.
+ * Saves a change to a copy in the batch of the block that made it, if a request's task runs that
+ * block. Its first use of the copy makes a {@link Claim}. Thread-safe.
  */
 final class BlockCopies {
   /** How long to wait for another thread's claim. That thread may be waiting for this one. */
@@ -39,43 +40,26 @@ final class BlockCopies {
   /** Spares other threads' releases the look-up. */
   private final AtomicInteger claimants = new AtomicInteger();
 
-  private final Contacts contacts = new Contacts();
-
   BlockCopies(Visits visits, FrameworkHooks hooks) {
     this.visits = visits;
     this.hooks = hooks;
   }
 
-  /** This thread is about to change an object of that copy. */
-  void writing(CopyWatcher copy, Object object) {
-    for (Contact contact : copy.origin.contacts) {
-      if (contact.isOthers()) {
-        contact.name(object);
-      }
-    }
+  /**
+   * A request's task is about to use that copy.
+   *
+   * @param isWrite false if it hands an object to a library
+   */
+  void claimIfInBlock(CopyWatcher copy, Loan loan, boolean isWrite) {
     Claim claim = copy.origin.claim.get();
-    if (claim == null || !claim.thread.equals(Thread.currentThread())) {
-      if (!isInBlock() || hasAsDispatcher(copy)) {
-        if (claim != null) {
-          claim.isMixed = true;
-        }
+    if (claim == null || claim.isOthers()) {
+      if (!isInBlock() || Copier.isAtWork()) {
         return;
       }
-      claim = claim(copy);
+      // The block's batch will need the session's lock, unless it only reads.
+      copy.store.locks().letDispatchEnd(copy.session, isWrite ? PATIENCE : SessionLocks.SOON);
+      claim(copy, loan);
     }
-    claim.add(object);
-    markBodies();
-  }
-
-  /** This thread is about to give an object of that copy to code whose writes run no hook. */
-  void handing(CopyWatcher copy, Object object) {
-    if (isInBlock() && !hasAsDispatcher(copy)) {
-      contacts.handing(copy, object);
-      markBodies();
-    }
-  }
-
-  private void markBodies() {
     for (Body each = body.get(); each != null; each = each.outer) {
       each.hasClaimed = true;
     }
@@ -101,7 +85,7 @@ final class BlockCopies {
   boolean hasBlockChanged() {
     Visit visit = visits.current();
     return visits.blockFollowers().hasBlockWritten(visit)
-        || !own().isEmpty()
+        || own().stream().anyMatch(Claim::hasUnsaved)
         || (visit != null
             && visit.isDispatching()
             && visit.allSessions().anyMatch(OneHeapSession::hasUnwritten));
@@ -113,32 +97,22 @@ final class BlockCopies {
     return visit != null && visit.requestsLocks() > 0 && hooks.situation().canSave();
   }
 
-  /** Such a thread has the session's lock, and saves the copy with each batch anyway. */
-  private boolean hasAsDispatcher(CopyWatcher copy) {
-    Visit visit = visits.current();
-    Copies copies =
-        visit == null || !visit.keeps(copy.session) ? null : visit.copiesOf(copy.session);
-    return copies != null && copies.has(copy.loan());
-  }
-
-  private Claim claim(CopyWatcher copy) {
-    // So that it can save its own changes.
-    copy.store.locks().letDispatchEnd(copy.session, PATIENCE);
+  private void claim(CopyWatcher copy, Loan loan) {
     while (true) {
       if (!holdsWithin(PATIENCE, () -> copy.origin.claim.get() == null)) {
         throw new UnshareableException(
-            "Another thread's block is changing this copied session attribute, and a copy is saved"
+            "Another thread's block is using this copied session attribute, and a copy is saved"
                 + " only whole."
                 + REMEDY);
       }
-      Claim claim = new Claim(copy);
+      Claim claim = new Claim(copy, loan);
       if (copy.origin.claim.compareAndSet(null, claim)) {
         if (claims.get() == null) {
           claims.set(new ArrayList<>(1));
           claimants.incrementAndGet();
         }
         claims.get().add(claim);
-        return claim;
+        return;
       }
     }
   }
@@ -162,19 +136,12 @@ final class BlockCopies {
 
   /** Writes this thread's claimed copies, and then runs {@code rest}, all for one batch. */
   void publishing(Runnable rest) {
-    for (Contact contact : contacts.own()) {
-      Claim claim = contact.watcher.origin.claim.get();
-      if ((claim == null || !claim.thread.equals(contact.thread)) && contact.hasChanged()) {
-        claim(contact.watcher);
-      }
-    }
     List<Claim> own = own();
     if (own.isEmpty()) {
       rest.run();
       return;
     }
     write(own.stream().filter(Claim::hasUnsaved).toList(), rest);
-    contacts.own().forEach(Contact::lookAgain);
     own.forEach(Claim::end);
   }
 
@@ -202,9 +169,10 @@ final class BlockCopies {
     try {
       OneHeapSession session = copy.store.view(copy.session, null);
       if (session != null && session.copies().isInSession(copy.origin)) {
-        if (claim.loan == null || !claim.loan.isGood()) {
+        if (!claim.loan.isGood()) {
           throw refusal("the object is outdated, or left from a failed save");
         }
+        claim.isWritten = true;
         session.writeClaimed(claim.loan);
       }
       write(unsaved.subList(1, unsaved.size()), rest);
@@ -224,24 +192,20 @@ final class BlockCopies {
 
   /** The heap has dropped this thread's writes. */
   void failed() {
-    contacts.dropChanged();
-    own().forEach(Claim::drop);
+    own().stream().filter(Claim::hasChanged).forEach(Claim::drop);
   }
 
   /** A block that has published nothing leaves its change to whoever saves the copy next. */
   void left() {
     if (hasAny() && body.get() == null && !isInBlock()) {
-      contacts.end();
-      if (!own().isEmpty()) {
-        own().forEach(Claim::end);
-        claims.remove();
-        claimants.decrementAndGet();
-      }
+      own().forEach(Claim::end);
+      claims.remove();
+      claimants.decrementAndGet();
     }
   }
 
   private boolean hasAny() {
-    return !own().isEmpty() || !contacts.own().isEmpty();
+    return !own().isEmpty();
   }
 
   /** Any lock that this thread has lost without a release took its writes with it. */
@@ -280,7 +244,6 @@ final class BlockCopies {
     @Override
     public void close() {
       if (hasClaimed && !hasReturned) {
-        contacts.dropChanged();
         own().stream().filter(Claim::hasUnsaved).forEach(Claim::drop);
       }
       body.set(outer);

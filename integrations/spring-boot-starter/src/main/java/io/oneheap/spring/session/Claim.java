@@ -1,64 +1,67 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.copy.Watch;
 import io.oneheap.spring.session.Loan.Graph;
-import java.util.Collections;
 import java.util.ConcurrentModificationException;
-import java.util.IdentityHashMap;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says that a block has changed a copy without the session's lock. Only that block's batch may save
- * the change. See {@link BlockCopies}.
+ * Says that a block in a request's task is using a copy. Until it ends, only that block's batch may
+ * save a change to the copy, whichever thread made it. See {@link BlockCopies}.
  */
 final class Claim {
   final Thread thread = Thread.currentThread();
   final CopyWatcher watcher;
+  final Loan loan;
+  private final Graph saved;
 
-  /** Null if the node has let the attribute's object go. */
-  final @Nullable Loan loan;
+  /** How the objects were at first. Null if they were as saved. */
+  private final @Nullable Watch atFirst;
 
-  private final @Nullable Graph before;
-  private final Set<Object> written =
-      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+  /** Set once the change is in a batch, which may yet fail. Only its thread uses it. */
+  boolean isWritten;
 
-  /** Whether the copy also has an unsaved change that is not the block's. */
-  volatile boolean isMixed;
-
-  /** A change cannot be saved, since a block's change is mixed with it. */
+  /** A change cannot be saved, since a block's change may be mixed with it. */
   static final class Clash extends ConcurrentModificationException {
     private static final long serialVersionUID = 1;
 
     Clash() {
       super(
-          "Another thread has changed this copied session attribute in a block that is unfinished"
-              + " or has failed, and a copy is saved only whole. Get the attribute again, and make"
-              + " each change in OneHeapSessionRepository.withLock.");
+          "This copied session attribute has changed during a task's block that is unfinished or"
+              + " has failed, and a copy is saved only whole. Wait for the task, or have it make"
+              + " its change in OneHeapSessionRepository.withLock.");
     }
   }
 
-  Claim(CopyWatcher watcher) {
+  Claim(CopyWatcher watcher, Loan loan) {
     this.watcher = watcher;
-    loan = watcher.loan();
-    before = loan == null ? null : loan.graph;
-    isMixed = loan != null && loan.differs();
+    this.loan = loan;
+    saved = loan.graph;
+    atFirst = loan.hasChanged() ? look() : null;
   }
 
-  void add(Object object) {
-    written.add(object);
+  private @Nullable Watch look() {
+    try {
+      return watcher.store.copier().watch(saved.watch().root(), watcher.store.hooks()::isShared);
+    } catch (ConcurrentModificationException | IndexOutOfBoundsException changingNow) {
+      return null; // Then each unsaved change counts.
+    }
   }
 
-  boolean isOpen() {
-    return equals(watcher.origin.claim.get());
+  boolean isOthers() {
+    return !thread.equals(Thread.currentThread());
   }
 
+  /** Returns whether the copy has changed since this claim began, and is not yet saved. */
   boolean hasUnsaved() {
-    return isOpen() && (loan == null || loan.differs());
+    return equals(watcher.origin.claim.get())
+        && loan.hasChanged()
+        && (atFirst == null || atFirst.hasChanged());
   }
 
-  /** Returns whether the block has made all of the unsaved changes. */
-  boolean covers(Graph graph) {
-    return !isMixed && !graph.watch().hasChangedBeside(written::contains);
+  /** The same, counting a change that has been written for a batch. */
+  boolean hasChanged() {
+    return hasUnsaved() || isWritten;
   }
 
   void end() {
@@ -67,12 +70,9 @@ final class Claim {
 
   /** Keeps the objects from ever being saved. A request that has them then fails. */
   void drop() {
-    watcher.origin.dropWithBlock();
-    if (before != null) {
-      for (Loan each : before.loans()) {
-        each.origin.dropWithBlock();
-        each.graph = before;
-      }
+    for (Loan each : saved.loans()) {
+      each.origin.dropWithBlock();
+      each.graph = saved;
     }
   }
 }

@@ -1,25 +1,42 @@
 package io.oneheap.spring.session;
 
 import io.oneheap.FrameworkHooks.Watcher;
+import io.oneheap.UnlockedWriteException;
 import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.Watch;
 import io.oneheap.spring.session.Loan.Graph;
 import io.oneheap.spring.stored.StoredSession;
 import java.lang.ref.WeakReference;
 import java.util.ConcurrentModificationException;
-import java.util.concurrent.locks.Lock;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Hears of the application's writes to the objects of one copy, and keeps none of them alive. */
-final class CopyWatcher implements Watcher {
+/**
+ * Lets a thread change the objects of one copy, or hand them to a library, only if a save is sure
+ * to follow. So the thread must hold the session's lock, or work for a request that has the copy
+ * and has yet to end. It keeps none of the objects alive. Thread-safe.
+ */
+final class CopyWatcher {
   final Store store;
   final StoredSession session;
   final Origin origin;
-  private final Watcher unpacked = new Unpacked();
+  private final Guard unpacked = new Guard(Kind.UNPACKED);
+  private final Guard brought = new Guard(Kind.BROUGHT);
+  private final Guard login = new Guard(Kind.LOGIN);
   private volatile WeakReference<@Nullable Loan> loan = new WeakReference<>(null);
 
-  /** What {@link Leftovers#recalls} was when a write last fetched the session's lock. */
-  private volatile int recallsAtFetch = -1;
+  /** Decides who else may hand an object to a library, which nearly always just reads it. */
+  private enum Kind {
+    /** The node made it from the stored copy. Nobody else may. */
+    UNPACKED,
+    /**
+     * The program made it, and may use it elsewhere too, as a product in a catalog. Any thread may,
+     * but the tasks that a request has left behind.
+     */
+    BROUGHT,
+    /** Any thread may. */
+    LOGIN
+  }
 
   private CopyWatcher(Store store, StoredSession session, Origin origin) {
     this.store = store;
@@ -34,132 +51,153 @@ final class CopyWatcher implements Watcher {
     CopyWatcher known = first.origin.watcher;
     CopyWatcher watcher = known != null ? known : new CopyWatcher(store, session, first.origin);
     first.origin.watcher = watcher;
-    if (!first.equals(watcher.loan()) || first.watched != graph) {
+    if (!first.equals(watcher.loan.get()) || first.watched != graph) {
       watcher.loan = new WeakReference<>(first);
       first.watched = graph;
-      Watcher forNew = known == null && first.isUnpacked ? watcher.unpacked : watcher;
-      for (Object object : graph.watch().leadingToChange()) {
-        if (!watcher.unpacked.equals(store.hooks().watcherOf(object))) {
-          store.hooks().watchWrites(object, forNew);
-        }
-      }
+      watcher.guard(graph, known == null && first.isUnpacked);
+    }
+  }
+
+  private void guard(Graph graph, boolean isUnpacked) {
+    Watch watch = graph.watch();
+    Set<Object> ofLogin =
+        watch.reachedFrom(
+            graph.loans().stream().map(it -> it.value).filter(AttributeRule::isPrincipal).toList());
+    for (Object object : watch.leadingToChange()) {
+      boolean isNodes = isUnpacked || unpacked.equals(store.hooks().watcherOf(object));
+      Guard guard = isNodes ? unpacked : brought;
+      store.hooks().watchWrites(object, ofLogin.contains(object) ? login : guard);
     }
   }
 
   /** Stops watching the parts that have left a copy. */
   static void forgetRemoved(Store store, Watch before, Watch now) {
-    before
-        .changeable()
-        .filter(object -> !now.hasChangeable(object))
-        .forEach(object -> store.hooks().watchWrites(object, null));
-  }
-
-  @Nullable Loan loan() {
-    return loan.get();
-  }
-
-  @Override
-  public void writing(Object object, @Nullable Object stored) {
-    writing(object, stored, false);
-  }
-
-  private void writing(Object object, @Nullable Object stored, boolean isUnpacked) {
-    if (!store.hooks().isShared(object)) {
-      if (wouldBeLost(object, isUnpacked)) {
-        throw new ConcurrentModificationException(
-            ("This %s is part of a copied session attribute, which another request has changed"
-                    + " since. Get the attribute again, and change it in"
-                    + " OneHeapSessionRepository.withLock.")
-                .formatted(object.getClass().getTypeName()));
-      }
-      store.visits().blocks().writing(this, object);
-      Loan now = loan();
-      if (stored != null && now != null) {
-        new NewParts(now.graph).watchFrom(stored);
-      }
-    }
-  }
-
-  @Override
-  public void handing(Object object) {
-    if (!store.hooks().isShared(object)) {
-      store.visits().blocks().handing(this, object);
-    }
+    before.objectsBeside(now).forEach(object -> store.hooks().watchWrites(object, null));
   }
 
   /**
-   * Tells whether no save could take or refuse a write. An object that the program made may be its
-   * own too, such as a product in a catalog. So that counts only in a task of a request that had
-   * it.
+   * Returns the request that will save this thread's change, or null if there is none.
+   *
+   * @param isWrite false for a hand-over
    */
-  private boolean wouldBeLost(Object object, boolean isUnpacked) {
+  private @Nullable Visit admit(Loan now, boolean isWrite) {
     Visit visit = store.visits().workedFor();
     Copies copies = visit == null ? null : visit.copiesOf(session);
-    boolean wasLent = copies != null && copies.has(loan());
-    return ((visit != null && wasLent) ? !visit.isOpen() : isUnpacked)
-        && !Copier.isSecuritys(
-            object) // A task may change its inherited context, to run as another.
-        && !store.visits().blocks().isInBlock()
-        && !store.hooks().situation().isInMoment()
-        && store.hooks().isServed()
-        && store.hooks().ownReads(this::isOutdated);
-  }
-
-  /**
-   * The first write since the session's lock has left fetches that. Another node then has to recall
-   * it, and so gets the change.
-   */
-  private boolean isOutdated() {
-    Leftovers left = store.locks().local(session).left;
-    int recalls = left.recalls.get();
-    boolean fetches =
-        recalls != recallsAtFetch && store.hooks().situation().locks() == 0; // A release saves.
-    if ((!fetches || store.locks().isHeldByDispatchHere(session)) && origin.isCurrent()) {
-      return false;
-    } else if (!fetches) {
-      return store.locks().ifFree(session, this::hasNewerVersion);
-    }
-    store.lateChanges().expect(store, session, left);
-    Lock lock = store.locks().of(session);
-    if (SessionLocks.isTakenWithin(BlockCopies.PATIENCE, lock)) {
-      try {
-        if (hasNewerVersion()) {
-          return true;
+    if (visit == null || copies == null) {
+      return null;
+    } else if (visit.isOpen() && visit.keeps(session)) {
+      if (!copies.has(now) && !Copier.isAtWork()) {
+        if (!isInSession() || (isWrite && !now.isGood())) {
+          return null;
         }
-      } finally {
-        lock.unlock();
+        copies.takeKept(now);
       }
+      return visit;
+    } else if (!copies.has(now) || !visit.admitsChanges()) {
+      return null;
     }
-    recallsAtFetch =
-        recalls; // Also after a wait in vain, since the holder may wait for this thread.
-    return false;
+    store.visits().blocks().claimIfInBlock(this, now, isWrite);
+    return visit.admitsChanges() ? visit : null; // The claim may have waited.
   }
 
-  /** Needs the lock, since this node may be saving these very objects. */
-  private boolean hasNewerVersion() {
-    OneHeapSession view = origin.isCurrent() ? null : store.view(session, null);
-    return view != null && view.copies().isInSession(origin);
+  private void writing(Object object, @Nullable Object stored) {
+    Loan now = loan.get();
+    Visit visit = now == null ? null : admit(now, true);
+    if (now == null || visit == null) {
+      refuse("changed", object);
+    } else if (stored != null) {
+      new NewParts(now.graph, visit).watchFrom(stored);
+    }
   }
 
-  /** Watches the objects that the node has made from the stored copy. */
-  private final class Unpacked implements Watcher {
+  private void handing(Object object, Kind kind) {
+    Loan now = loan.get();
+    if (kind != Kind.LOGIN
+        && (now == null || admit(now, false) == null)
+        && (kind == Kind.UNPACKED || isOfEndedRequest(now))) {
+      refuse("handed to a library or the JDK, which may change it", object);
+    }
+  }
+
+  private boolean isOfEndedRequest(@Nullable Loan now) {
+    Visit visit = store.visits().workedFor();
+    Copies copies = visit == null ? null : visit.copiesOf(session);
+    return copies != null && copies.has(now);
+  }
+
+  /** Lets it pass if the object has left the session. Otherwise the thread's block fails too. */
+  private void refuse(String action, Object object) {
+    if (!isInSession() || Copier.isAtWork()) {
+      return;
+    }
+    String type = object.getClass().getTypeName();
+    RuntimeException refusal =
+        store.locks().isHeld(session)
+            ? new ConcurrentModificationException(
+                ("This %s is part of a copied session attribute, and is left from an earlier"
+                        + " request or a failed save. Get the attribute again, in the request or"
+                        + " in OneHeapSessionRepository.withLock.")
+                    .formatted(type))
+            : new UnlockedWriteException(
+                ("This %s is part of a copied session attribute. Outside a request that has got it,"
+                        + " and that request's tasks, it cannot be %s. Get the attribute and use"
+                        + " it in OneHeapSessionRepository.withLock. Keep an object that sessions"
+                        + " have in common in heap.root.")
+                    .formatted(type, action));
+    if (store.visits().blockFollowers().hasBlockWritten(store.visits().current())) {
+      store.hooks().refuseBatch(refusal);
+    }
+    throw refusal;
+  }
+
+  /** The listeners that hear of a session's end may tidy its objects up. */
+  private boolean isInSession() {
+    return !Thread.currentThread().equals(store.locks().local(session).ending.get())
+        && store
+            .hooks()
+            .ownReads(
+                () -> {
+                  OneHeapSession view = store.view(session, null);
+                  return view != null && view.copies().isInSession(origin);
+                });
+  }
+
+  /** Hears of the objects of one kind. One that has become shared follows the heap's own rules. */
+  private class Guard implements Watcher {
+    private final Kind kind;
+
+    Guard(Kind kind) {
+      this.kind = kind;
+    }
+
+    boolean isInForce() {
+      return true;
+    }
+
     @Override
     public void writing(Object object, @Nullable Object stored) {
-      CopyWatcher.this.writing(object, stored, true);
+      if (isInForce() && !store.hooks().isShared(object)) {
+        CopyWatcher.this.writing(object, stored);
+      }
     }
 
     @Override
     public void handing(Object object) {
-      CopyWatcher.this.handing(object);
+      if (isInForce() && !store.hooks().isShared(object)) {
+        CopyWatcher.this.handing(object, kind);
+      }
     }
   }
 
-  /** Watches what has been put in a copy, until the next save tells what the copy really has. */
-  private final class NewParts implements Watcher {
+  /** Watches what a request has put in a copy, until a save tells what the copy really has. */
+  private final class NewParts extends Guard {
     private final WeakReference<Graph> since;
+    private final WeakReference<Visit> request;
 
-    NewParts(Graph graph) {
+    NewParts(Graph graph, Visit visit) {
+      super(Kind.BROUGHT);
       since = new WeakReference<>(graph);
+      request = new WeakReference<>(visit);
     }
 
     void watchFrom(Object start) {
@@ -171,9 +209,8 @@ final class CopyWatcher implements Watcher {
     }
 
     private boolean isKnown(Object part) {
-      Watcher watcher = store.hooks().watcherOf(part);
       return store.hooks().isShared(part)
-          || (watcher instanceof NewParts parts ? parts.isInForce() : watcher != null);
+          || (store.hooks().watcherOf(part) instanceof Guard guard && guard.isInForce());
     }
 
     /** Returns false, for the search to go on. */
@@ -184,23 +221,11 @@ final class CopyWatcher implements Watcher {
       return false;
     }
 
-    private boolean isInForce() {
-      Loan now = loan();
-      return now != null && since.refersTo(now.graph);
-    }
-
     @Override
-    public void writing(Object object, @Nullable Object stored) {
-      if (isInForce()) {
-        CopyWatcher.this.writing(object, stored);
-      }
-    }
-
-    @Override
-    public void handing(Object object) {
-      if (isInForce()) {
-        CopyWatcher.this.handing(object);
-      }
+    boolean isInForce() {
+      Loan now = loan.get();
+      Visit visit = request.get();
+      return now != null && since.refersTo(now.graph) && visit != null && visit.isOpen();
     }
   }
 }

@@ -109,6 +109,7 @@ final class SessionRequest extends HttpServletRequestWrapper implements AsyncLis
   /** The container itself completes a request at a time-out or an error. */
   @Override
   public void onComplete(AsyncEvent event) {
+    exchange.visit().beginEnd();
     try {
       if (!exchange.visit().hasFailed()) {
         exchange.visit().save();

@@ -15,12 +15,6 @@ final class TaskCopies implements Participant {
   TaskCopies(Visit visit) {
     this.visit = visit;
     changes = CopyChanges.fromNow(visit);
-    changes.tests().keySet().forEach(copies -> copies.left().bodies.incrementAndGet());
-  }
-
-  @Override
-  public void close() {
-    changes.tests().keySet().forEach(copies -> copies.left().bodies.decrementAndGet());
   }
 
   /** The release does that. */
