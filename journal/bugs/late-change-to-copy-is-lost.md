@@ -74,3 +74,30 @@ Now the first write since the lock has left takes that lock, for up to 2 s, and 
 
 Commit 55db88d6 tried waiting for the whole lock timeout, and then throwing. It failed a right program, `aRequestOnAnotherNodeMayWaitForOne`, after a stall of 30 s, and was removed.
 The expected failure did not pass in that one run either. Its page does not catch that exception.
+
+## A change needs the session's lock
+
+All the attempts above tried to keep the late write working, and so had to learn afterwards who had written and where its change ended. Two of their tests demanded opposite things of runs that look alike
+(`aRequestOnAnotherNodeMayWaitForOne` and `oneThatRacesWithAnotherNodesRequestIsSavedOrRefused`), so one program had to be refused. Shared attributes already refuse it.
+
+**The rule.** `CopyWatcher` lets a write or a hand-over pass only under the session's lock, or in a task of a request that has the copy and has not begun its last save. Anything else throws first, and names `withLock`.
+A block that has already written is refused with it. That removed `LateChanges`, `Contact` and `Contacts`, and the sets of written objects by which a `Claim` told two threads' changes apart.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Remove copies of the program's objects altogether | Judged by reading | No: it strands classes that cannot be shared |
+| A request's tasks | Refuse them, as for shared attributes | Let them pass: a `Callable`, a stream and a parallel stream are ordinary requests |
+| A task's block | Have it take the session's lock at its first write | A slim `Claim` stays. With the lock, a request could not wait for a block that only reads the copy |
+| `list.size()` on a kept copy | Each call of the JDK was a hand-over, which would now throw | A receiver whose changes are all known by name is no hand-over. Its views count, when they are arguments |
+| A catalog's object in a cart | Let strangers write the objects that the program made | They throw, and the message names `heap.root`. A webhook that marks a kept order as paid looks the same, and would be lost in silence. Strangers may still hand such an object to a library, or no page could show the product |
+| A kept object in `withLock` | Refuse it | The job takes it over if it is up to date, so that wrapping the old code is enough |
+| `Leftovers` | Delete it | It stays as a cache, or each request would unpack its login |
+
+**The price.** "Get, change, `setAttribute`" after the response throws, and so does logging a kept copy there. So does a task that changes its inherited security context after the response.
+A request that ends amid its task's change in a block is now refused with that block, where the change used to be left to the block.
+
+**Tests.** `HandedCopiesIT.afterTheResponseAChangeOrAHandOverIsRefused_butUnderTheLock`, `anyThreadMayReadACopyOrALogin_andChangeWhatHasLeftTheSession`, and in `CopiesIT` `aLateChangeThatRacesWithAnotherNodesRequestIsRefused_orWaitsForTheLock` and `aWorkerMayChangeAKeptCopyOnlyUnderTheSessionsLock`.
+
+**Left.** The hook precedes the write. If the request ends between the two, as during a task's long call of a library, the change misses the last save. The node's next request saves it, unless another node changes the attribute first.
+A task that makes two writes around the request's end has the first saved, and the second refused. `HandedCopiesIT.aTasksCallThatOutlastsItsRequestIsSavedOrRefused` is expected to fail.
+A second hook after each write and call could report it, though no longer before the harm. It would double the hooks in every method of a web application, and was not built.

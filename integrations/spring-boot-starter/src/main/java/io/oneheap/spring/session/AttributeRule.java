@@ -33,7 +33,7 @@ record AttributeRule(Store store, Copies copies) {
             name,
             reason,
             "A copy can miss a change, so it must be asked for: if the attribute changes only in"
-                + " its session's requests, or is set again after each change, add its name to"
+                + " its session's requests, or in withLock, add its name to"
                 + " oneheap.session.copied-attributes.");
       }
       put.accept(copy(name, value, reason));
