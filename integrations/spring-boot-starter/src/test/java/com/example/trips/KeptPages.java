@@ -164,6 +164,13 @@ class KeptPages {
     later(gate, locks ? () -> sessions.withLock(id, any -> work.get()) : work::get);
   }
 
+  @GetMapping("/takeSlowly")
+  void takeSlowly(HttpSession session, String gate) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    later(gate, () -> take(trip, train, () -> pause(gate)));
+  }
+
   @GetMapping("/takeAndWait")
   void takeAndWait(HttpSession session, String gate) {
     Trip trip = Trip.of(session);

@@ -79,7 +79,7 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
           (name, value) -> {
             if (value != null
                 && !AttributeRule.isSprings(name)
-                && exchange.visit().hasChangeableCopy(value)) {
+                && exchange.visit().allSessions().anyMatch(it -> it.copies().canChange(value))) {
               throw refusal(name, value);
             }
           });

@@ -129,6 +129,7 @@ public final class OneHeapSessionRepository
       }
       return body.apply(session);
     } finally {
+      visit.beginEnd();
       visit.endDispatch(true);
     }
   }
