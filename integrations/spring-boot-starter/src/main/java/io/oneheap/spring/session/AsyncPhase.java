@@ -64,7 +64,7 @@ final class AsyncPhase {
 
   void begin(AsyncContext wrapped, ServletRequest request, ServletResponse response) {
     if (hasErrorPage && isErrorPageAlone) {
-      visit.pardonAllThreads();
+      visit.failure().pardonAllThreads();
     }
     fence.beginAsync();
     started = new AsyncEvent(wrapped, request, response);

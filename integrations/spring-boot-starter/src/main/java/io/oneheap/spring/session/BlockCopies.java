@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,10 +147,7 @@ final class BlockCopies {
   /** Returns whether {@link #publishing} may need a session's lock that this thread lacks. */
   boolean needOtherLocks() {
     return hasAny()
-        && Stream.concat(
-                own().stream().map(claim -> claim.watcher),
-                contacts.own().stream().map(contact -> contact.watcher))
-            .anyMatch(copy -> !copy.store.locks().isHeld(copy.session));
+        && own().stream().anyMatch(it -> !it.watcher.store.locks().isHeld(it.watcher.session));
   }
 
   /** Leaving a session's lock publishes, so each is kept until all is written or refused. */
