@@ -21,9 +21,9 @@ It is narrow on purpose. Any other change of id is still saved at once: its requ
 - **Cost:** a stop takes up to 1 s longer after a login. Each release on a request's thread reads one more thread-local. A login makes one save, where it made three, and two with `migrateSession`.
 - **Tests:** `LostLoginsIT`, and `ContainersIT.aContainerThatIsStoppedAnswersARequestThatHasChangedAnId`.
 
-## What is left
+## What that left
 
-The answer can still be lost after that batch: by a kill in those milliseconds, after a listener's own block, or in the network. `LostLoginsIT.aLoginWhoseAnswerIsLostLeavesTheCart` is expected to fail.
+The answer could still be lost after that batch: by a kill in those milliseconds, after a listener's own block, or in the network.
 
 ### The old id alone allows no safe fix
 
@@ -51,3 +51,32 @@ These were judged by reasoning, and not built:
 ## A second reading
 
 A second, model-run reading found that the two runs prove no impossibility. A fresh secret that comes with the login form, or a repeat of the credentials, would tell them apart. Neither was tried.
+
+One study then called the rest the same as in one JVM, by a run that dropped a login's answer. But the complaint is a node's crash, which one JVM's sessions do not outlive at all.
+That study also ruled out the secret: whoever can plant an id can plant that too.
+
+## The second fix: repeat the credentials
+
+A session notes digests of the ids that its visitor had before, in the batch that gives it its own. It forgets them at the first request with that id, once it has a user. Until then it is an *orphan*.
+A session that is begun for a dead id notes that id too, since a login page replaces the visitor's cookie. A login with a dead id looks for orphans among its user's sessions, takes their attributes, and ends them.
+The old id alone gets an empty session, so the argument above stands. `LostLogins` has the code.
+
+It covers a first and a second login, `migrateSession`, a program's `changeSessionId` on a session with a user, and a repeated login that is itself lost.
+
+| Choice | Why, and what lost (by reasoning) |
+|---|---|
+| Find orphans by the index of users | A map from old ids would cost each login one more key, and need its own cleaning |
+| Move the attributes | Adopting the orphan would swap the session under a login that has it in hand |
+| Tell no attribute's listener | `valueUnbound` would free the cart's seats |
+| Look before the login is listed | Otherwise two logins with one stale cookie could each wait for the other's lock |
+| Leave an orphan out of `maximumSessions` | With `maxSessionsPreventsLogin`, it kept its own user out until it expired |
+| A new attribute wins, unless it is empty | The visitor saw it last. But a login page that shows a session-scoped cart makes an empty one |
+| Only from level 3 | An older node would use the new id and leave the note, so a session in use would pass for an orphan |
+
+- **Cost:** one small save at the first request after a login. A login with a dead id reads each of its user's sessions.
+- **Tests:** `LostLoginsIT`.
+
+## What is left
+
+A session that has no user when its change of id is saved is lost with that answer. That is a program's `changeSessionId` for an anonymous visitor, or a login outside a login filter whose node dies between the change and storing the user.
+No password can then tell the visitor from whoever planted the id, so the two runs above apply. `LostLoginsIT.aChangeOfIdWithNoUserWhoseAnswerIsLostLeavesTheCart` is expected to fail.

@@ -4,10 +4,13 @@ import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
 import io.oneheap.spring.session.OneHeapSessionRepository;
+import jakarta.annotation.PreDestroy;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpSession;
 import java.io.Serializable;
 import java.security.Principal;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,19 +21,25 @@ import org.springframework.security.authentication.UsernamePasswordAuthenticatio
 import org.springframework.security.authentication.event.InteractiveAuthenticationSuccessEvent;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.core.Authentication;
+import org.springframework.security.core.context.SecurityContext;
 import org.springframework.security.core.context.SecurityContextHolder;
 import org.springframework.security.core.userdetails.User;
 import org.springframework.security.web.SecurityFilterChain;
+import org.springframework.session.events.SessionExpiredEvent;
+import org.springframework.stereotype.Component;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.annotation.SessionScope;
 
 /** Logins of the application's own kinds, and what it does after one. */
 @RestController
 class LoginPages {
   private final OneHeapSessionRepository sessions;
   private final HttpServletRequest request;
+  private final Basket basket;
 
-  LoginPages(OneHeapSessionRepository sessions, HttpServletRequest request) {
+  LoginPages(OneHeapSessionRepository sessions, HttpServletRequest request, Basket basket) {
+    this.basket = basket;
     this.sessions = sessions;
     this.request = request;
   }
@@ -156,6 +165,39 @@ class LoginPages {
     Trip.Train train = Trip.train(session);
     synchronized (train) {
       train.free--;
+    }
+  }
+
+  @Component
+  @SessionScope
+  static class Basket {
+    private final List<String> seats = new ArrayList<>();
+
+    List<String> add(String[] more) {
+      seats.addAll(List.of(more));
+      return List.copyOf(seats);
+    }
+
+    @PreDestroy
+    void destroy() {
+      note("destroyed " + seats);
+    }
+  }
+
+  @GetMapping("/basket")
+  String basket(String[] add) {
+    return basket.add(add == null ? new String[0] : add).toString();
+  }
+
+  @GetMapping("/names")
+  String names(HttpSession session) {
+    return Collections.list(session.getAttributeNames()).toString();
+  }
+
+  @EventListener
+  void expired(SessionExpiredEvent event) {
+    if (event.getSession().getAttribute("SPRING_SECURITY_CONTEXT") instanceof SecurityContext it) {
+      note("ended of " + it.getAuthentication().getName());
     }
   }
 

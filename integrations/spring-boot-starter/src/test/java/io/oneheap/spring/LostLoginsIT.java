@@ -8,6 +8,7 @@ import io.oneheap.cluster.Await;
 import java.io.IOException;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,10 +162,109 @@ class LostLoginsIT extends OnTripSite {
     assertThat(hasEnded).isTrue();
   }
 
+  /** Under "/own" and at the root, a limit of one session refuses a further login. */
+  @CartesianTest
+  void aLoginWhoseAnswerIsLostLeavesTheCart(
+      @Values(strings = {"", "/ousting", "/migrating", "/own", "/unlimited"}) String area,
+      @Values(booleans = {false, true}) boolean seesLoginPage) {
+    String name = "customer" + gate;
+    user.get(a, "/add?seat=4C");
+    Client lost = user.copy();
+    for (SiteNode node : List.of(a, b)) {
+      lost = user.copy();
+      logInAs(name, area, lost, node, "").join();
+      assertThat(user.get(b, "/id")).isEqualTo("none");
+      if (seesLoginPage) {
+        user.get(b, "/timeout?seconds=600");
+        assertThat(user.get(b, "/ousting/name")).isEqualTo("nobody");
+      }
+    }
+    Client planter = user.copy();
+    assertThat(location(logInAs(name, area, user, b, "then=write").join())).endsWith("/");
+
+    assertEverywhere("9 4C");
+    user.get(a, "/add?seat=5D");
+    assertEverywhere("9 4C5D");
+    assertThat(List.of(planter, lost)).map(it -> it.get(a, "/id")).containsOnly("none");
+    assertThat(user.get(a, "/ousting/name")).isEqualTo(name);
+    assertThat(a.number("/sessionsOf?name=" + name)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/ousting/login", "/migrating/login", "/rotate"})
+  void soDoesALaterChangeOfIdWhoseAnswerIsLost(String page) {
+    logInAs(gate, "/ousting", user, a, "").join();
+    user.get(b, "/add?seat=4C");
+    String query = "?" + Client.credentials(gate);
+    Client lost = user.copy();
+    if (page.endsWith("login")) {
+      lost.post(a, page + query, "none", "");
+    } else {
+      lost.get(a, page);
+    }
+    assertThat(user.get(b, "/ousting/name")).isEqualTo("nobody");
+
+    logInAs(gate, "/ousting", user, b, "").join();
+    assertEverywhere("10 4C");
+  }
+
   @Test
-  @ExpectedToFail("crashed-login-loses-cart")
-  void aLoginWhoseAnswerIsLostLeavesTheCart() {
+  void theOldIdGetsNothingAsAnotherUser_norOnceTheNewIdIsUsed() {
+    Client stranger = user.copy();
+    Client late = user.copy();
+    logIn(user, a, "").join();
+    logInAs(gate, "/ousting", stranger, b, "").join();
+    assertEverywhere("10 ");
+    logIn(late, b, "").join();
+
+    assertThat(List.of(stranger, late))
+        .map(it -> it.get(a, "/names"))
+        .noneMatch(it -> it.contains("train"));
+    assertEverywhere("10 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBasketThatWasMadeSinceIsKept_unlessItIsEmpty(boolean isFilled) {
+    user.get(a, "/basket?add=" + gate);
     logIn(user.copy(), a, "").join();
+    user.get(a, isFilled ? "/basket?add=5D" : "/basket");
+    logIn(user, b, "").join();
+
+    assertThat(user.get(a, "/basket")).isEqualTo(isFilled ? "[5D]" : "[" + gate + "]");
+    assertThat(b.events("destroyed %5B" + gate + "%5D")).isEqualTo(isFilled ? 1 : 0);
+    assertEverywhere("10 ");
+  }
+
+  @Test
+  void aNodeThatDiesDuringARepeatedLoginLeavesTheCartToo() throws Exception {
+    user.get(a, "/add?seat=4C");
+    try (SiteNode doomed = third()) {
+      logIn(user.copy(), a, "").join();
+      user.get(doomed, "/names");
+      var login = logIn(user, doomed, "then=block&after=" + gate);
+      await(() -> doomed.events("at " + gate) == 1);
+      doomed.process().kill();
+      await(login::isDone);
+    }
+    logIn(user, b, "").join();
+    assertEverywhere("9 4C");
+  }
+
+  @Test
+  void anOrphanExpires() {
+    user.get(a, "/timeout?seconds=3");
+    logInAs(gate, "/ousting", user.copy(), a, "").join();
+    await(() -> a.events("ended of " + gate) + b.events("ended of " + gate) == 1);
+
+    logInAs(gate, "/ousting", user, b, "").join();
+    assertThat(user.get(a, "/names")).doesNotContain("train");
+  }
+
+  @Test
+  @ExpectedToFail(value = "crashed-login-loses-cart", withExceptions = AssertionError.class)
+  void aChangeOfIdWithNoUserWhoseAnswerIsLostLeavesTheCart() {
+    user.copy().get(a, "/rotate");
     logIn(user, b, "").join();
     assertEverywhere("10 ");
   }

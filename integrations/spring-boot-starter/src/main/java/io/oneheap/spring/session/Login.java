@@ -26,6 +26,11 @@ record Login(@Nullable String name, @Nullable Object principal) {
     return login == null ? new Login(null, null) : new Login(login.getName(), login.getPrincipal());
   }
 
+  static boolean isUnchecked(@Nullable Object context) {
+    Authentication login = context instanceof SecurityContext it ? it.getAuthentication() : null;
+    return login != null && !login.isAuthenticated();
+  }
+
   /** Different users may have an alias in common. */
   boolean isOf(Object user) {
     return user.equals(principal);

@@ -97,11 +97,26 @@ final class LoginIndex {
 
   /** Lists the session under its present login, unless that would save a change of id early. */
   private void index(boolean isSetAnew) {
+    Runnable takeOver = isSetAnew ? findOrphans() : () -> {};
     if (visit != null && visit.hasUnsavedLogin(session)) {
       isIndexPutOff = true;
     } else {
       indexNow(isSetAnew);
     }
+    takeOver.run();
+  }
+
+  /** Returns what takes them over. A login that is yet to be checked proves nothing. */
+  private Runnable findOrphans() {
+    if (visit != null && visit.lostLogins().mayHaveOrphans()) {
+      OneHeapSession view = session.underAnyId();
+      String name = PRINCIPALS.resolveIndexValueFor(view);
+      if (name != null
+          && !(HAS_SECURITY && Login.isUnchecked(view.getAttribute(SECURITY_CONTEXT)))) {
+        return visit.lostLogins().logIn(session, name);
+      }
+    }
+    return () -> {};
   }
 
   void indexIfPutOff() {

@@ -61,13 +61,14 @@ public final class OneHeapSessionRepository
     Map<String, OneHeapSession> found = new HashMap<>();
     if (PRINCIPAL_NAME_INDEX_NAME.equals(index)) {
       takeTurnIfLoggingIn(value);
+      List<StoredSession> orphans = orphansIfLoggingIn(value);
       Visit visit = store.visits().current();
       if (visit != null) {
         visit.indexLogin();
       }
       for (StoredSession stored : store.table().findByPrincipal(value)) {
         OneHeapSession session = viewIfLive(stored);
-        if (session != null) {
+        if (session != null && !orphans.contains(stored)) {
           found.put(session.getId(), session);
         }
       }
@@ -82,6 +83,7 @@ public final class OneHeapSessionRepository
     return aliases.stream()
         .flatMap(alias -> store.table().findByAlias(alias).stream())
         .distinct()
+        .filter(stored -> !orphansIfLoggingIn(stored.principal()).contains(stored))
         .flatMap(stored -> Stream.ofNullable(viewIfLive(stored)))
         .filter(session -> session.index().login().isOf(principal))
         .toList();
@@ -105,10 +107,28 @@ public final class OneHeapSessionRepository
    * same time would all pass {@code maximumSessions}. A page that only lists them holds up nobody.
    */
   private void takeTurnIfLoggingIn(String principal) {
-    Visit visit = store.visits().current();
-    if (visit != null && visit.isDispatching() && LoginStep.COUNT_SESSIONS.isUnderWay()) {
+    Visit visit = countingLogin();
+    if (visit != null) {
       visit.holdAlso(store.locks().named("web sessions/logins of " + principal));
     }
+  }
+
+  /**
+   * A login that repeats a lost one replaces that, so its user has no more sessions than before.
+   */
+  private List<StoredSession> orphansIfLoggingIn(@Nullable String principal) {
+    Visit visit = countingLogin();
+    return visit == null || principal == null
+        ? List.of()
+        : visit.lostLogins().reserve(principal, visit);
+  }
+
+  /** Returns the request whose login is counting its user's sessions on this thread. */
+  private @Nullable Visit countingLogin() {
+    Visit visit = store.visits().current();
+    return visit != null && visit.isDispatching() && LoginStep.COUNT_SESSIONS.isUnderWay()
+        ? visit
+        : null;
   }
 
   /**

@@ -37,7 +37,7 @@ record SessionEvents(
   private static final Log LOG = LogFactory.getLog(SessionEvents.class);
 
   /** Spelt out, since an application without Spring MVC lacks the class. */
-  private static final String DESTRUCTION_CALLBACK_NAME_PREFIX =
+  static final String DESTRUCTION_CALLBACK_NAME_PREFIX =
       "org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK.";
 
   void created(OneHeapSession session) {

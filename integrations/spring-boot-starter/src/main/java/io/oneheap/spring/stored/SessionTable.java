@@ -45,6 +45,11 @@ public final class SessionTable {
         new Timetable(heap, heap.root(prefix + "/timetable", ConcurrentHashMap::new), hooks, clock);
   }
 
+  /** Returns whether every node clears {@link StoredSession#earlierIds} at the use of an id. */
+  public boolean knowsEarlierIds() {
+    return hooks.isAtThirdLevel(byId);
+  }
+
   public Timetable timetable() {
     return timetable;
   }
@@ -216,6 +221,19 @@ public final class SessionTable {
 
   public List<StoredSession> findByPrincipal(String principal) {
     return listedUnder(principal).filter(it -> principal.equals(it.principal())).toList();
+  }
+
+  /** Does the same, but makes no batch. */
+  public List<StoredSession> peekByPrincipal(String principal) {
+    List<StoredSession> listed = new ArrayList<>();
+    Lock key = hooks.lockOfKey(byPrincipal, principal);
+    key.lock();
+    try {
+      listed.addAll(byPrincipal.getOrDefault(principal, Set.of()));
+    } finally {
+      key.unlock();
+    }
+    return listed.stream().filter(it -> principal.equals(it.principal())).toList();
   }
 
   public List<StoredSession> findByAlias(String alias) {

@@ -35,6 +35,12 @@ public final class StoredSession {
   /** Further keys under which its login is listed. Most have none, which is null. */
   private @Nullable List<String> aliases;
 
+  /**
+   * Digests of the ids that its visitor had before this one. Null if there were none, or once it
+   * has a user and its id has been used.
+   */
+  private @Nullable List<String> earlierIds;
+
   /** How often the timeout has changed. Only the timetable's entry for the latest one counts. */
   private int timeoutChanges;
 
@@ -130,6 +136,14 @@ public final class StoredSession {
 
   public List<String> aliases() {
     return aliases == null ? List.of() : aliases;
+  }
+
+  public List<String> earlierIds() {
+    return earlierIds == null ? List.of() : earlierIds;
+  }
+
+  public void earlierIds(List<String> digests) {
+    earlierIds = digests.isEmpty() ? null : digests;
   }
 
   /** Returns all the keys under which its login is listed. */
