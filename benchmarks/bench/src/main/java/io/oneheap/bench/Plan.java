@@ -30,7 +30,8 @@ public record Plan(
   /** Has a phase for each pair of a number of threads and a rate, where 0 is a closed loop. */
   public static Plan of(
       WorkloadKind workload, Scale scale, int seconds, List<Integer> threads, List<Double> rates) {
-    double chores = workload == WorkloadKind.DAY ? FARE_CHANGES_PER_SECOND : 0;
+    boolean hasFares = workload == WorkloadKind.DAY || workload == WorkloadKind.SHOP;
+    double chores = hasFares ? FARE_CHANGES_PER_SECOND : 0;
     List<Phase> phases = new ArrayList<>();
     for (int count : threads) {
       for (double rate : rates) {

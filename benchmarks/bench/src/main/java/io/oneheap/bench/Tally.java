@@ -66,10 +66,15 @@ final class Tally {
         .sum();
   }
 
-  /** The latencies of all requests, misses included. */
+  /** The latencies of all requests but payments, misses included. */
   Latencies latencies() {
     Histogram all = new Histogram(SIGNIFICANT_DIGITS);
-    servedMicros.values().forEach(all::add);
+    servedMicros.forEach(
+        (kind, micros) -> {
+          if (kind != RequestClass.PAYMENT) {
+            all.add(micros);
+          }
+        });
     if (failed + unserved > 0) {
       all.recordValueWithCount(MISS_MICROS, failed + unserved);
     }

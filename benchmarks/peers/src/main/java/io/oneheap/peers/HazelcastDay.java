@@ -1,8 +1,8 @@
 package io.oneheap.peers;
 
 import com.hazelcast.map.EntryProcessor;
-import com.larkspur.Session;
 import io.oneheap.bench.workload.DayDesk;
+import io.oneheap.bench.workload.RandomSessions;
 import java.util.Map;
 import java.util.Objects;
 
@@ -29,8 +29,8 @@ record HazelcastDay(HazelcastMaps maps) implements DayDesk {
   }
 
   @Override
-  public void admit(int id, Session session) {
-    maps.sessions().set(id, SessionBytes.encode(session));
+  public void admit(int id, long seed) {
+    maps.sessions().set(id, SessionBytes.encode(RandomSessions.create(seed, id)));
   }
 
   @Override

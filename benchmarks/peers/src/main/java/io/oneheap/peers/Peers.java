@@ -4,6 +4,8 @@ import io.oneheap.bench.servers.Peer;
 import io.oneheap.bench.servers.Servers;
 import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.Desk;
+import io.oneheap.bench.workload.Scale;
+import io.oneheap.bench.workload.Workload;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
 import io.oneheap.protocol.net.Address;
@@ -44,6 +46,7 @@ public final class Peers implements Peer.Catalog {
       return switch (workload) {
         case BOOKING, ROAMING, HOT -> true;
         case DAY -> style == Style.HAZELCAST_PROCESSORS;
+        case SHOP -> nearCache && (style == Style.HAZELCAST_LOCKS || style == Style.VALKEY_LOCKS);
         default -> false;
       };
     }
@@ -59,6 +62,16 @@ public final class Peers implements Peer.Catalog {
                 workspace, jvm, /* forLocks= */ false, /* fewThreads= */ nearCache);
         case VALKEY_LOCKS, VALKEY_SCRIPTS -> ValkeyServers.start(workload, workspace, jvm);
       };
+    }
+
+    @Override
+    public Workload open(WorkloadKind kind, Scale scale, List<Address> servers, long cacheBytes) {
+      if (kind != WorkloadKind.SHOP) {
+        return Peer.super.open(kind, scale, servers, cacheBytes);
+      }
+      Shelves shelves =
+          style == Style.VALKEY_LOCKS ? new ValkeyShelves(servers) : new HazelcastShelves(servers);
+      return WorkloadKind.shop(new PeerShop(shelves, cacheBytes), scale);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.oneheap.peers;
 
 import com.larkspur.SeatMap;
-import io.oneheap.bench.workload.Desk;
+import io.oneheap.bench.workload.BookingDesk;
 import java.nio.ByteBuffer;
 
 /**
@@ -38,11 +38,11 @@ final class SeatBytes {
     return HOLDERS_AT + Integer.BYTES * number;
   }
 
-  static Desk.Seats decode(byte[] seatMap) {
+  static BookingDesk.Seats decode(byte[] seatMap) {
     ByteBuffer in = ByteBuffer.wrap(seatMap);
     int[] holders = new int[SeatMap.SEATS];
     in.position(HOLDERS_AT).asIntBuffer().get(holders);
-    return new Desk.Seats(in.getLong(0), in.getInt(FREE_COUNT_AT), holders);
+    return new BookingDesk.Seats(in.getLong(0), in.getInt(FREE_COUNT_AT), holders);
   }
 
   /** Changes the bytes, and returns the number of the seat that changed, or {@link #NONE}. */

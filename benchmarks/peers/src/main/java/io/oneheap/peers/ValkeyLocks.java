@@ -19,7 +19,7 @@ import redis.clients.jedis.Protocol.Command;
  * is free before the replica has the change, and waiters poll in no order.
  */
 final class ValkeyLocks extends LockingStore {
-  private static final int LEASE_MILLIS = 30_000;
+  static final int LEASE_MILLIS = 30_000;
   private static final long FIRST_PAUSE_NANOS = 100_000;
   private static final long LONGEST_PAUSE_NANOS = 4_000_000;
 
@@ -98,7 +98,7 @@ final class ValkeyLocks extends LockingStore {
   }
 
   /** Tries until the first reply is not nil, and returns the last. */
-  private static Object acquire(Supplier<List<Object>> attempt) {
+  static Object acquire(Supplier<List<Object>> attempt) {
     long deadlineNanos = System.nanoTime() + LEASE_MILLIS * 1_000_000L;
     long pauseNanos = FIRST_PAUSE_NANOS;
     while (System.nanoTime() - deadlineNanos < 0) {

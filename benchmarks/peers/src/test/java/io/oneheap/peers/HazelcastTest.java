@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hazelcast.client.HazelcastClient;
 import com.hazelcast.core.HazelcastInstance;
 import io.oneheap.bench.servers.Peer;
-import io.oneheap.bench.workload.Desk;
 import io.oneheap.bench.workload.Findings;
 import io.oneheap.bench.workload.Ledger;
 import io.oneheap.bench.workload.Ledgers;
@@ -36,6 +35,7 @@ class HazelcastTest {
   @ParameterizedTest
   @CsvSource({
     "hazelcast-locks-cached, BOOKING",
+    "hazelcast-locks-cached, SHOP",
     "hazelcast-processors-cached, BOOKING",
     "hazelcast-processors-cached, DAY"
   })
@@ -43,8 +43,8 @@ class HazelcastTest {
     List<Address> members = List.of(new Address(Ports.HOST, Ports.free(1)));
     HazelcastInstance member = HazelcastMember.join(members, 0, name.contains("locks"));
     try {
-      Desk desk = Peer.named(name).connect(members, 1 << 20);
-      Workload booking = kind.open(desk, new Scale(1, 30, 2, 7, true));
+      Workload booking =
+          Peer.named(name).open(kind, new Scale(1, 30, 2, 7, true), members, 1 << 20);
       IntStream.range(0, booking.items()).forEach(booking::load);
       Path file = directory.resolve("ledger");
       Workload.Post post = new Workload.Post(0, Ledger.open(file, booking.counters()), age -> {});

@@ -1,6 +1,8 @@
 package io.oneheap.bench.servers;
 
 import io.oneheap.bench.workload.Desk;
+import io.oneheap.bench.workload.Scale;
+import io.oneheap.bench.workload.Workload;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
 import io.oneheap.protocol.net.Address;
@@ -47,4 +49,9 @@ public interface Peer {
 
   /** Called on a node. A near cache may take up to {@code cacheBytes}. */
   Desk connect(List<Address> servers, long cacheBytes);
+
+  /** Does {@link #connect}, and returns a workload that it {@link #runs}. */
+  default Workload open(WorkloadKind kind, Scale scale, List<Address> servers, long cacheBytes) {
+    return kind.open(connect(servers, cacheBytes), scale);
+  }
 }

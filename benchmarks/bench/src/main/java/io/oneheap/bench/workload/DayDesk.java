@@ -1,8 +1,8 @@
 package io.oneheap.bench.workload;
 
-import com.larkspur.Session;
-
-/** What the workload {@code day} needs of a product, beyond its {@link Desk}. Thread-safe. */
+/**
+ * What the workload {@code day} needs of a product, beyond its {@link BookingDesk}. Thread-safe.
+ */
 public interface DayDesk {
   void addFare(int fare, long cents);
 
@@ -14,8 +14,8 @@ public interface DayDesk {
   /** Takes no lock, and may be stale. */
   int freeCount(int train);
 
-  /** Opens a session, unless an earlier try has. */
-  void admit(int id, Session session);
+  /** Opens the session that the seed gives, unless an earlier try has. */
+  void admit(int id, long seed);
 
   boolean isOpen(int id);
 

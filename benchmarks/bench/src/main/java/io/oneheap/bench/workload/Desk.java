@@ -1,54 +1,23 @@
 package io.oneheap.bench.workload;
 
 import com.larkspur.Page;
-import com.larkspur.Seat;
 import com.larkspur.Session;
-import java.util.NoSuchElementException;
-import java.util.Optional;
 import java.util.function.IntConsumer;
 
-/**
- * The booking job as one product does it. The calls mean what they do in {@link
- * com.larkspur.BookingService}, return once two servers have the change, and throw {@link
- * NoSuchElementException} for what does not exist. Thread-safe.
- */
-public interface Desk {
-  /** How many trains the booking job has. */
-  int TRAINS = 2000;
-
-  /** A seat map as the audit reads it. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared or kept.
-  record Seats(long revision, int freeCount, int[] holders) {}
-
+/** A {@link BookingDesk} whose sessions are Larkspur's {@link Session}. */
+public interface Desk extends BookingDesk {
   void open(int id, Session session);
-
-  void schedule(int train);
-
-  void view(int id, Page page);
-
-  void advance(int id, int step, Page page);
-
-  Optional<Seat> takeSeat(int id, int step, Seat preferred, Page page);
-
-  void freeSeat(int id, int step, Seat seat, Page page);
 
   /** Returns what blocks a free seat of this train, given its number, or frees a blocked one. */
   IntConsumer blocker(int train);
 
-  Seats seats(int train);
-
-  /** Only for a product that runs the workload {@code day}. */
-  default DayDesk day() {
-    throw new UnsupportedOperationException("This product does not run day");
+  @Override
+  default void create(int id, long seed) {
+    open(id, RandomSessions.create(seed, id));
   }
 
-  /** Returns false if each node has only what it has created itself. */
-  default boolean isShared() {
-    return true;
-  }
-
-  /** Frees the seats that a crash left in no cart, if that can happen, and returns how many. */
-  default int freeStrandedSeats(int train) {
-    return 0;
+  @Override
+  default void showAsCreated(int id, long seed, Page page) {
+    RandomSessions.create(seed, id).show(page);
   }
 }

@@ -40,7 +40,7 @@ public final class Findings {
   }
 
   /** Checks a seat map's count of changes, and its count of free seats. */
-  void seatMap(int train, Desk.Seats seats, Expected expected) {
+  void seatMap(int train, BookingDesk.Seats seats, Expected expected) {
     count("the seat map of train " + train, seats.revision(), expected);
     long free = Arrays.stream(seats.holders()).filter(holder -> holder == SeatMap.FREE).count();
     if (free != seats.freeCount()) {

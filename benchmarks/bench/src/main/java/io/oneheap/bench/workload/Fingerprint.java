@@ -12,11 +12,11 @@ final class Fingerprint implements Page {
   private long hash;
 
   /** Reads a session, and reports it if it does not hold the data that the seed gives. */
-  static Fingerprint audit(Desk desk, long seed, int id, Findings findings) {
+  static Fingerprint audit(BookingDesk desk, long seed, int id, Findings findings) {
     Fingerprint stored = new Fingerprint();
     desk.view(id, stored);
     Fingerprint created = new Fingerprint();
-    RandomSessions.create(seed, id).show(created);
+    desk.showAsCreated(id, seed, created);
     if (stored.hash != created.hash) {
       findings.problem("damaged: session " + id + " does not hold the data it was created with");
     }

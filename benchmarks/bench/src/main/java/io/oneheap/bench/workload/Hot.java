@@ -77,7 +77,7 @@ final class Hot implements Workload {
 
   @Override
   public void audit(int item, Ledgers ledgers, Findings findings) {
-    Desk.Seats seats = desk.seats(TRAIN);
+    BookingDesk.Seats seats = desk.seats(TRAIN);
     int[] holders = seats.holders();
     Expected total = Expected.ZERO;
     for (int number = 0; number < holders.length; number++) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Fills sessions with data that does not compress well: texts of 8 to 64 letters, and numbers. */
-final class RandomSessions {
+public final class RandomSessions {
   private static final int SHORTEST_TEXT = 8;
   private static final int LONGEST_TEXT = 64;
 
@@ -29,7 +29,7 @@ final class RandomSessions {
   private RandomSessions() {}
 
   /** The same seed and id give the same session, so that the audit can make it again. */
-  static Session create(long seed, int id) {
+  public static Session create(long seed, int id) {
     Session session = new Session();
     try {
       fill(session, new SplittableRandom(seed + id));
@@ -51,7 +51,7 @@ final class RandomSessions {
     }
   }
 
-  private static String text(SplittableRandom random) {
+  static String text(SplittableRandom random) {
     byte[] letters = new byte[random.nextInt(SHORTEST_TEXT, LONGEST_TEXT + 1)];
     for (int i = 0; i < letters.length; i++) {
       letters[i] = (byte) random.nextInt('a', 'z' + 1);

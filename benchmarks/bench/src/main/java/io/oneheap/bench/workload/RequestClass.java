@@ -8,6 +8,8 @@ public enum RequestClass {
   AWAY_READ("awayRead", 1),
   AWAY_CHANGE("awayChange", 1),
   AWAY_SEAT("awaySeat", 2),
+  /** It waits for a provider, so it is in the rates, but not in the overall latencies. */
+  PAYMENT("payment", 1),
   CREATE("create", 1),
   REMOVE("remove", 1),
   HOT("hot", 1),

@@ -2,6 +2,8 @@ package io.oneheap.bench.workload;
 
 import com.larkspur.BookingService;
 import com.larkspur.SeatStep;
+import com.larkspur.bench.shop.Shop;
+import com.larkspur.bench.shop.Storefront;
 import io.oneheap.Heap;
 import java.util.List;
 import java.util.Locale;
@@ -11,6 +13,7 @@ public enum WorkloadKind {
   BOOKING(8, 32),
   ROAMING(8, 32),
   DAY(8, 32),
+  SHOP(8, 32),
   HOT(8, 25),
   FANOUT(8, 32),
   /** With one thread, whatever a node receives during a read is for that read. */
@@ -50,6 +53,8 @@ public enum WorkloadKind {
     SeatStep seatStep = scale.plain() ? SeatStep.PLAIN : SeatStep.DELEGATED;
     if (this == WEB) {
       return open(WebSite.load().start(heap, seatStep), scale);
+    } else if (this == SHOP) {
+      return shop(new Shop(heap), scale);
     }
     BookingService service = new BookingService(heap, seatStep);
     Desk desk = new HeapDesk(service);
@@ -59,6 +64,11 @@ public enum WorkloadKind {
       case SPILL -> new Spill(service, desk, heap::statistics, scale);
       default -> open(desk, scale);
     };
+  }
+
+  /** Returns {@code day}'s requests, made to a shop. */
+  public static Workload shop(Storefront shop, Scale scale) {
+    return new Day(new ShopDesk(shop), scale);
   }
 
   public Workload open(Desk desk, Scale scale) {

@@ -47,6 +47,16 @@ class BenchIT {
   }
 
   @Test
+  void shopPassesItsAuditThoughANodeIsKilled() {
+    JsonObject result = bench("shop --seconds 6 --warm-up 0 --fault kill-node");
+
+    assertThat(result.get("errors").getAsLong()).isZero();
+    assertThat(result.get("seatsInCarts").getAsInt()).isPositive();
+    assertThat(result.getAsJsonObject("classes").keySet())
+        .contains("change", "seat", "payment", "create");
+  }
+
+  @Test
   void hotMovesOneLockBetweenNodesAndPassesItsAudit() {
     JsonObject result = bench("hot --delegated --seconds 2 --warm-up 0");
 
