@@ -5,7 +5,7 @@
 - **Cause:** the caller barred every lock that the section had taken until it had printed. So the lock waited for the stream, and the stream for the lock.
 - **Fix:** it bars only the locks that the section held at some line.
 - **Test:** `StripeCallScenariosTest.oneThatWasLeftBeforeTheLineDoesNotWaitForIt`.
-- **Cost:** a line from before an inner lock was taken can follow a line of that lock's next holder.
+- **Cost:** a line from before an inner lock was taken could follow a line of that lock's next holder, [until later](inner-lock-output-out-of-order.md#the-rest-of-it).
 - **`LoggingIT`** once shipped nothing after its rush of tickets, on overloaded cores. By reading, the rush had marked the holder as slow for a minute, so it now runs last.
 
 ## Two streams

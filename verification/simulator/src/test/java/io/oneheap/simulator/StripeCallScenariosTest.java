@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.node.object.OutputTurn;
+import io.oneheap.node.object.Waiter;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
@@ -16,8 +18,11 @@ import io.oneheap.simulator.workload.Payer;
 import io.oneheap.simulator.workload.Transfers;
 import io.oneheap.simulator.workload.Transfers.Transfer;
 import io.oneheap.simulator.world.FakeProcess;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node {@code a} holds a wallet on stripe 1, and ships to {@code b}, which has a lock on 0. */
@@ -401,55 +406,92 @@ class StripeCallScenariosTest extends StripesStory {
     assertThat(who.failures).isEmpty();
   }
 
-  @Test
-  void anInnerLockAdmitsNobodyUntilItsSectionsCallerHasPrinted() {
-    printsBeforeTheNextHolderOf(Transfers.LEDGER, false);
+  @ParameterizedTest
+  @ValueSource(strings = {"before", "inside"})
+  void anInnerLockAdmitsNobodyUntilItsSectionsCallerHasPrinted(String where) {
+    heatTheLock();
+    printAround(Transfers.LEDGER, where);
+    isShipped();
+    SimulatedThread next = a.thread().lock(Transfers.LEDGER).unlock(Transfers.LEDGER);
+    aWhile();
+    assertThat(next.isIdle()).as("the next holder has passed the printer").isFalse();
+
+    a.execute(payer.strand.waiter.outputTurn::end);
+    succeeds(next);
   }
 
   @Test
   void oneThatWasLeftBeforeTheLineDoesNotWaitForIt() {
     heatTheLock();
-    transfer = sim.transfers.newTransfer(0, HOT, Transfers.LEDGER);
-    transfer.printsAfterInnerLock = true;
-    payer.strand.waiter.mayPrint = true;
-    payer.make(transfer);
-    takesEffect();
+    printAround(Transfers.LEDGER, "after");
+    isShipped();
     succeeds(a.thread().lock(Transfers.LEDGER).unlock(Transfers.LEDGER));
     a.execute(payer.strand.waiter.outputTurn::end);
   }
 
   @Test
-  void anInnerLockOnAnotherStripeWaitsForItsLineToo() {
-    printsBeforeTheNextHolderOf(OTHER_ACCOUNT, false);
+  void butTheLineWaitsForThoseOfThatLocksEarlierSections() {
+    heatTheLock();
+    Payer earlier = sim.transfers.payer(a);
+    for (Payer each : List.of(earlier, earlier, sim.transfers.payer(b))) {
+      pay(each, 0, Transfers.LEDGER);
+    }
+    earlier.strand.waiter.printsLate = answer -> {};
+    pay(earlier, 0, Transfers.LEDGER);
+    printAround(Transfers.LEDGER, "after");
+    isShipped();
+    OutputTurn turn = payer.strand.waiter.outputTurn;
+    assertThat(turn.isDue()).isFalse();
+
+    a.execute(earlier.strand.waiter.outputTurn::end);
+    aWhile();
+
+    assertThat(turn.isDue()).isTrue();
+    a.execute(turn::end);
+  }
+
+  /** That stripe's grant could reach the caller's node before the answer does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"before", "inside", "after"})
+  void aSectionThatPrintsRunsInPlaceIfAnInnerLockIsOnAnotherStripe(String where) {
+    heatTheLock();
+    printAround(OTHER_ACCOUNT, where);
+    takesEffect();
+    assertThat(shipped()).isOne();
+    a.execute(payer.strand.waiter.outputTurn::end);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "inner-lock-output-out-of-order: another stripe's grant passes the answer",
-      withExceptions = AssertionError.class)
-  void evenIfTheAnswerIsLate() {
-    printsBeforeTheNextHolderOf(OTHER_ACCOUNT, true);
+  void theNodePrintsForACallerThatHasGivenUp() {
+    begin(TWO_STRIPES.withTimeLimit(100 * MILLISECOND));
+    heatTheLock();
+    List<Object[]> printed = new ArrayList<>();
+    payer.strand.waiter.printsLate = printed::add;
+    Runnable save = holdSaves(0);
+    payer.make(transfer);
+    sim.await("the caller to give up", payer::isIdle);
+    assertThat(payer.failures).singleElement().isInstanceOf(OutcomeUnknownException.class);
+    payer.strand.waiter.printsLate = null;
+    save.run();
+    sim.await("the leases", () -> a.hasLease() && b.hasLease());
+    aWhile();
+
+    Waiter thread = new Waiter(() -> {});
+    for (Runnable lines; (lines = a.core.strayLines.next(thread)) != null; ) {
+      lines.run();
+    }
+    assertThat(printed).hasSize(1);
+    pay(sim.transfers.payer(a), WALLET, HOT);
+    assertThat(transfer.tookEffect()).isTrue();
   }
 
-  private void printsBeforeTheNextHolderOf(long inner, boolean isAnswerLate) {
-    heatTheLock();
-    transfer = sim.transfers.newTransfer(0, HOT, inner);
-    transfer.prints = true;
-    payer.strand.waiter.mayPrint = true;
-    if (isAnswerLate) {
-      holdMessagesTo(a, 0);
-    }
+  private void printAround(long inner, String where) {
+    transfer = sim.transfers.newTransfer(WALLET, HOT, inner);
+    transfer.printsBeforeInnerLock = where.equals("before");
+    transfer.prints = where.equals("inside");
+    transfer.printsAfterInnerLock = where.equals("after");
+    payer.strand.waiter.printsLate = answer -> {};
     payer.make(transfer);
-    aWhile();
-    SimulatedThread next = a.thread().lock(inner).unlock(inner);
-    aWhile();
-    boolean hasPassed = next.isIdle();
-
-    sim.faults.healAll();
-    takesEffect();
-    a.execute(payer.strand.waiter.outputTurn::end);
-    succeeds(next);
-    assertThat(hasPassed).as("the next holder has passed the printer").isFalse();
   }
 
   private void takesEffect() {

@@ -23,6 +23,8 @@ public final class OutputTurn {
   /** The caller's thread, once its turn has come. */
   private volatile @Nullable Thread printer;
 
+  private boolean hasEnded;
+
   /** Joins the line of the section's own lock. */
   public OutputTurn(Waiter caller, Handle handle, LockTables tables, Consumer<Lock> afterLast) {
     this.caller = caller;
@@ -44,6 +46,13 @@ public final class OutputTurn {
     }
   }
 
+  /** Joins a lock's line only if others are in it. */
+  public void follow(Handle handle) {
+    if (tables.firstPrinterOf(handle) != null) {
+      join(handle);
+    }
+  }
+
   /** Returns whether the caller may print. If not, it is woken when it may. */
   public boolean isDue() {
     return locks.stream().allMatch(handle -> tables.firstPrinterOf(handle) == caller);
@@ -61,6 +70,11 @@ public final class OutputTurn {
 
   public void end() {
     locks.forEach(this::leave);
+    hasEnded = true;
+  }
+
+  public boolean hasEnded() {
+    return hasEnded;
   }
 
   private void leave(Handle handle) {

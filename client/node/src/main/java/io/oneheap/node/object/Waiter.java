@@ -1,6 +1,7 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Mode;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What wakes one strand, and its place in the queue of the lock that it waits for. */
@@ -14,8 +15,11 @@ public final class Waiter {
 
   public boolean servesCalls;
 
-  /** Whether its thread has offered a section that may log or print, and is not done with it. */
-  public boolean mayPrint;
+  /**
+   * Set while its thread offers a section that may log or print. It prints the lines of an answer
+   * that the thread has stopped waiting for.
+   */
+  public @Nullable Consumer<@Nullable Object[]> printsLate;
 
   /** Set once that section's answer has come. */
   public @Nullable OutputTurn outputTurn;

@@ -28,8 +28,13 @@ public final class ShippedBody {
 
   public Mode missingMode = Mode.NONE;
 
-  /** The locks that it has printed under, apart from its own and its caller's. */
-  private List<Handle> inner = List.of();
+  /** Prints its lines on this node, should its caller be gone. */
+  public @Nullable Runnable lines;
+
+  // What makes its LineOrder.
+  private boolean hasPrinted;
+  private List<Handle> barred = List.of();
+  private List<Handle> passed = List.of();
 
   private final Handle hotLock;
   private final List<HeldLock> callersLocks;
@@ -60,22 +65,31 @@ public final class ShippedBody {
     return own;
   }
 
-  public void took(Handle lock) {
+  /** Notes an inner lock. The runtime's own order no lines, unless one is printed under them. */
+  public void took(Handle lock, boolean isPrograms) {
     taken.add(lock);
+    if (isPrograms && hasPrinted) {
+      bar(lock);
+    } else if (isPrograms && !passed.contains(lock)) {
+      passed = Lists.plus(passed, lock);
+    }
   }
 
-  /** Only the locks that are held now may wait for this line. Any other could deadlock. */
   public void printsLine() {
+    hasPrinted = true;
     for (Handle lock : taken) {
-      if (!lock.equals(hotLock) && callers(lock) == null && !inner.contains(lock)) {
-        inner = Lists.plus(inner, lock);
+      if (!lock.equals(hotLock) && callers(lock) == null) {
+        bar(lock);
       }
     }
   }
 
-  /** Returns the inner locks whose order its lines must follow. */
-  public List<Handle> orderingOutput() {
-    return inner;
+  private void bar(Handle lock) {
+    barred = barred.contains(lock) ? barred : Lists.plus(barred, lock);
+  }
+
+  public LineOrder lineOrder() {
+    return hasPrinted ? new LineOrder(barred, passed) : LineOrder.NONE;
   }
 
   /** Returns false if the body is not inside the lock. */

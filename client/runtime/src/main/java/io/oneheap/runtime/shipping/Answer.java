@@ -67,6 +67,13 @@ final class Answer {
     }
   }
 
+  /** Makes only the recorded calls, for a caller that has stopped waiting. */
+  static void makeCalls(Parcel parcel, Site site, @Nullable Object[] answer) {
+    RecordedCalls recorded = new RecordedCalls();
+    recorded.unpack(Arrays.asList(answer).iterator(), parcel, site);
+    recorded.make();
+  }
+
   private static Throwable unreadable(Site site, HeapException e) {
     String message =
         "The call of %s took effect, but this node cannot read its outcome. %s"

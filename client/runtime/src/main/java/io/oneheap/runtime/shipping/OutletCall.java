@@ -1,6 +1,7 @@
 package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import io.oneheap.runtime.types.StableHash;
 import java.lang.reflect.InvocationTargetException;
@@ -71,6 +72,13 @@ record OutletCall(Method method, List<@Nullable Object> arguments) {
       actual[i] = OutletArguments.restore(types[i], arguments.get(i));
     }
     return invoke(method, outlet, actual);
+  }
+
+  /** Returns it much as the program has written it, with the arguments' values. */
+  String describe() {
+    return arguments.stream()
+        .map(String::valueOf)
+        .collect(joining(", ", method.getName() + "(", ")"));
   }
 
   void packInto(List<@Nullable Object> answer, Parcel parcel, Site site) throws Parcel.CannotSend {

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import io.oneheap.runtime.sharing.BlockExposure;
 import java.util.ArrayList;
@@ -19,15 +20,15 @@ final class RecordedCalls {
    * @param outlet the outlet, or on a holder its {@linkplain OutletField#key key}
    * @param chain each call after the first is on the result of the last
    */
-  private record Statement(Object outlet, List<OutletCall> chain) {}
+  private record Statement(OutletField field, Object outlet, List<OutletCall> chain) {}
 
   private final List<Statement> statements = new ArrayList<>(0);
   private boolean prints;
 
-  void add(OutletType type, Object outlet, List<OutletCall> chain) {
+  void add(OutletField field, Object outlet, List<OutletCall> chain) {
     if (!chain.isEmpty()) {
-      prints |= type.prints();
-      statements.add(new Statement(outlet, chain));
+      prints |= field.type.prints();
+      statements.add(new Statement(field, outlet, chain));
     }
   }
 
@@ -68,16 +69,37 @@ final class RecordedCalls {
         chain.add(call);
         type = call.method().getReturnType();
       }
-      add(outlet.field().type, outlet.value(), chain);
+      add(outlet.field(), outlet.value(), chain);
     }
   }
 
   void make() {
     for (Statement statement : statements) {
       BlockExposure.expose(); // The section is saved, but a block around it still runs.
-      Object receiver = statement.outlet;
-      for (OutletCall call : statement.chain) {
-        receiver = call.makeOn(requireNonNull(receiver));
+      makeOn(statement.outlet, statement.chain);
+    }
+  }
+
+  private static void makeOn(Object outlet, List<OutletCall> chain) {
+    Object receiver = outlet;
+    for (OutletCall call : chain) {
+      receiver = call.makeOn(requireNonNull(receiver));
+    }
+  }
+
+  /**
+   * Prints the lines on the holder. A static outlet is there too. One in an input is gone with the
+   * caller, so its calls are logged as text.
+   */
+  void printForLostCaller() {
+    for (Statement statement : statements) {
+      OutletField field = statement.field;
+      Object own = field.valueIn(null);
+      if (field.type.prints() && own != null) {
+        makeOn(own, statement.chain);
+      } else if (field.type.prints()) {
+        String calls = statement.chain.stream().map(OutletCall::describe).collect(joining("."));
+        System.getLogger(field.name).log(System.Logger.Level.WARNING, calls);
       }
     }
   }

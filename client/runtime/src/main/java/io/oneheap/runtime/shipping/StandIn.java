@@ -63,7 +63,7 @@ final class StandIn {
       chain.add(render(method, arguments));
     }
     if (result == void.class) {
-      body.record(field.type, outlet, chain);
+      body.record(field, outlet, chain);
       return null;
     }
     return proxy(result, (event, next, values) -> takeFluent(chain, event, next, values));
@@ -78,7 +78,7 @@ final class StandIn {
     if (method.getReturnType() != void.class) {
       return event;
     }
-    body.record(field.type, outlet, chain);
+    body.record(field, outlet, chain);
     return null;
   }
 
@@ -134,12 +134,12 @@ final class StandIn {
               text.endsWith(end)
                   ? render(PRINTLN, text.substring(0, text.length() - end.length()))
                   : render(PRINT, text));
-      body.record(field.type, outlet, call);
+      body.record(field, outlet, call);
     }
 
     @Override
     public void flush() {
-      body.record(field.type, outlet, List.of(render(FLUSH)));
+      body.record(field, outlet, List.of(render(FLUSH)));
     }
   }
 
@@ -177,7 +177,7 @@ final class StandIn {
               source.substring(dot + 1),
               line.getMessage(),
               line.getThrown() == null ? parameters : line.getThrown());
-      body.record(field.type, outlet, List.of(call));
+      body.record(field, outlet, List.of(call));
     }
   }
 }

@@ -24,6 +24,10 @@ public final class DelegationCodec {
   private static final int ASK_ANSWER = Tags.DELEGATION + 12;
   private static final int ANSWER_FORGOTTEN = Tags.DELEGATION + 13;
   private static final int REST = Tags.DELEGATION + 14;
+  private static final int CONFIRM_FORMER_CALLS = Tags.DELEGATION + 15;
+
+  /** The question has this tag, and so has its answer. */
+  private static final int CALL_FATES = Tags.DELEGATION;
 
   private DelegationCodec() {}
 
@@ -61,6 +65,16 @@ public final class DelegationCodec {
     default void askAnswer(long incarnation, long number) {
       begin(ASK_ANSWER).writeFixed(incarnation).writeVar(number);
     }
+
+    @Override
+    default void confirmFormerCalls(long incarnation, long through, long[] open) {
+      Ids.writeAll(begin(CONFIRM_FORMER_CALLS).writeFixed(incarnation).writeVar(through), open);
+    }
+
+    @Override
+    default void askCallFates(long caller, long[] numbers) {
+      Ids.writeAll(begin(CALL_FATES).writeFixed(caller), numbers);
+    }
   }
 
   static void readToStripe(int tag, Input in, DelegationMessages.ToStripe to) {
@@ -72,6 +86,9 @@ public final class DelegationCodec {
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
       case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
       case ASK_ANSWER -> to.askAnswer(in.readFixed(), in.readVar());
+      case CONFIRM_FORMER_CALLS ->
+          to.confirmFormerCalls(in.readFixed(), in.readVar(), Ids.readAll(in));
+      case CALL_FATES -> to.askCallFates(in.readFixed(), Ids.readAll(in));
       default -> throw Tags.unknown(tag);
     }
   }
@@ -122,6 +139,11 @@ public final class DelegationCodec {
     default void answerForgotten(long number) {
       begin(ANSWER_FORGOTTEN).writeVar(number);
     }
+
+    @Override
+    default void callFates(long caller, long[] done, long[] orphaned) {
+      Ids.writeAll(Ids.writeAll(begin(CALL_FATES).writeFixed(caller), done), orphaned);
+    }
   }
 
   static void readToNode(int tag, Input in, DelegationMessages.ToNode to) {
@@ -137,6 +159,7 @@ public final class DelegationCodec {
       case ANSWERS_FORGOTTEN -> to.answersForgotten();
       case CLAIMED -> to.claimed(in.readVar());
       case ANSWER_FORGOTTEN -> to.answerForgotten(in.readVar());
+      case CALL_FATES -> to.callFates(in.readFixed(), Ids.readAll(in), Ids.readAll(in));
       default -> throw Tags.unknown(tag);
     }
   }

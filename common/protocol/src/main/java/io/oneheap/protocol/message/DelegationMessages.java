@@ -47,6 +47,12 @@ public final class DelegationMessages {
 
     /** Asks for the answer to a call that was {@linkplain ToNode#claimed claimed} at an expiry. */
     void askAnswer(long incarnation, long number);
+
+    /** Does {@link #confirmCalls} for an incarnation that has expired. From level 3 on. */
+    void confirmFormerCalls(long incarnation, long through, long[] open);
+
+    /** Asks for the {@link ToNode#callFates} of calls that this node has run. From level 3 on. */
+    void askCallFates(long caller, long[] numbers);
   }
 
   /** From a server to a node. */
@@ -89,5 +95,13 @@ public final class DelegationMessages {
 
     /** The stripe has dropped the answer that the node has asked for. */
     void answerForgotten(long number);
+
+    /**
+     * Says what has become of calls. It leaves out those that may yet be answered or confirmed.
+     *
+     * @param done those that are confirmed or forgotten, or never take effect
+     * @param orphaned those that took effect, and whose caller has expired without confirming them
+     */
+    void callFates(long caller, long[] done, long[] orphaned);
   }
 }

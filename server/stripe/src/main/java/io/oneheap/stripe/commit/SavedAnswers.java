@@ -36,6 +36,16 @@ public final class SavedAnswers {
   private static final int CLAIM = 5;
   private static final int STAMP = 6;
 
+  /** What has become of a call, as its holder sees it. */
+  public enum Fate {
+    /** It may yet be answered, or confirmed by the incarnation that made it. */
+    OPEN,
+    /** It is confirmed or forgotten, or never takes effect. */
+    DONE,
+    /** It took effect, and its caller has expired without confirming it. */
+    ORPHANED
+  }
+
   /** One incarnation's part in calls. */
   private static final class Account {
     /** It has the answer to every call up to this number, except those in {@link #open}. */
@@ -238,6 +248,17 @@ public final class SavedAnswers {
   public boolean isClaimed(long caller, long number) {
     Account account = accounts.get(caller);
     return account != null && account.claimed.contains(number);
+  }
+
+  public Fate fateOf(long caller, long number) {
+    Account account = accounts.get(caller);
+    if (account != null && account.isConfirmed(number)) {
+      return Fate.DONE;
+    } else if (roster.isLive(caller) || isClaimed(caller, number)) {
+      return Fate.OPEN;
+    }
+    Input answer = unconfirmed(caller, number);
+    return answer != null && answer.hasRemaining() ? Fate.ORPHANED : Fate.DONE;
   }
 
   /** Returns a call's answer, if that is kept. */

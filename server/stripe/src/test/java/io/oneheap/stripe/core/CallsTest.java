@@ -15,6 +15,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.List;
@@ -72,6 +73,35 @@ class CallsTest {
     caller.heard();
     caller.say(s -> s.decline(CALLER, 1));
     caller.hears("answered 1 sold");
+  }
+
+  @Test
+  void aCallIsOrphanedIfItTookEffectAndItsCallerExpiredWithoutConfirmingIt() {
+    for (long number = 1; number <= 4; number++) {
+      call(number);
+    }
+    run(1, "printed", 0, edits().set(id(LOCK), 1));
+    run(2, "not printed", 0, edits().set(id(LOCK), 2));
+    holder.say(s -> s.decline(CALLER, 3));
+    caller.say(s -> s.confirmCalls(4, new long[] {2, 3, 4}));
+    requireFates("done [1] orphaned []");
+
+    caller.say(ToStripe::leave);
+    requireFates("done [1, 3, 4] orphaned [2]");
+
+    stripe.failOver();
+    holder.checkIn(s -> {});
+    requireFates("done [1, 3, 4] orphaned [2]");
+
+    holder.say(s -> s.confirmFormerCalls(CALLER, 4, new long[0]));
+    requireFates("done [1, 2, 3, 4] orphaned []");
+  }
+
+  private void requireFates(String fates) {
+    holder.heard();
+    holder.say(s -> s.askCallFates(CALLER, new long[] {1, 2, 3, 4}));
+    stripe.pass(100);
+    assertThat(holder.heard()).contains(fates);
   }
 
   @Test

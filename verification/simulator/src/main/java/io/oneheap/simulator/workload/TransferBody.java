@@ -4,6 +4,7 @@ import static io.oneheap.simulator.workload.Transfers.MARKER_SLOT;
 import static io.oneheap.simulator.workload.Transfers.TRANSFER_SLOT;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.ShippedBody;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Cues;
@@ -11,6 +12,7 @@ import io.oneheap.simulator.workload.Transfers.Body;
 import io.oneheap.simulator.workload.Transfers.Transfer;
 import io.oneheap.simulator.world.World;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,10 @@ record TransferBody(Worker worker, Strand strand, Transfers transfers) {
         acquire(transfer.inner, Mode.READ);
         release(transfer.inner);
       }
+      printIf(transfer.printsBeforeInnerLock);
+      worker.run(strand::takesProgramsLock);
       acquire(transfer.inner, Mode.WRITE);
+      worker.run(strand::tookProgramsLock);
       replaceMarker(transfer.inner, body);
       printIf(transfer.prints);
       release(transfer.inner);
@@ -76,7 +81,7 @@ record TransferBody(Worker worker, Strand strand, Transfers transfers) {
 
   private void printIf(boolean prints) {
     if (prints) {
-      worker.run(() -> Objects.requireNonNull(strand.shipped).printsLine());
+      worker.run(() -> Optional.ofNullable(strand.shipped).ifPresent(ShippedBody::printsLine));
     }
   }
 

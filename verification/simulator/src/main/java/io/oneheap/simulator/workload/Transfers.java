@@ -55,6 +55,7 @@ public final class Transfers {
     /** A script sets this for a section that prints inside its inner lock. */
     public boolean prints;
 
+    public boolean printsBeforeInnerLock;
     public boolean printsAfterInnerLock;
 
     /** A script has the holder undo the body. */

@@ -22,11 +22,13 @@ import io.oneheap.node.engine.delegation.Calls;
 import io.oneheap.node.engine.delegation.CarriedDrafts;
 import io.oneheap.node.engine.delegation.DoubtfulCalls;
 import io.oneheap.node.engine.delegation.InnerLocks;
+import io.oneheap.node.engine.delegation.KeptLines;
 import io.oneheap.node.engine.delegation.NewObjects;
 import io.oneheap.node.engine.delegation.Offers;
 import io.oneheap.node.engine.delegation.RunBatches;
 import io.oneheap.node.engine.delegation.SetAsideCalls;
 import io.oneheap.node.engine.delegation.Speculations;
+import io.oneheap.node.engine.delegation.StrayLines;
 import io.oneheap.node.engine.garbage.GcReporter;
 import io.oneheap.node.engine.garbage.Revalidation;
 import io.oneheap.node.engine.link.Lease;
@@ -91,6 +93,8 @@ final class NodeAssembly {
   final ObjectAccess objects;
   final CallExecutors executors;
   final Calls calls;
+  final StrayLines strayLines = new StrayLines();
+  final KeptLines keptLines;
   final Offers offers;
   final Speculations speculations;
   final InnerLocks innerLocks;
@@ -144,6 +148,7 @@ final class NodeAssembly {
     objects = newObjectAccess();
     innerLocks = new InnerLocks(checks, locks, sections, clock);
     CallNeeds needs = new CallNeeds(memberships, cache, copies);
+    keptLines = new KeptLines(strayLines, clock);
     executors = newExecutors(dependents, needs, callCheck);
     calls =
         new Calls(
@@ -158,6 +163,7 @@ final class NodeAssembly {
             changes,
             callCheck,
             draftWaits,
+            strayLines,
             clock);
     offers = newOffers(needs);
     speculations =
@@ -223,6 +229,7 @@ final class NodeAssembly {
         doubtful,
         brought,
         needs,
+        keptLines,
         clock);
   }
 
@@ -288,6 +295,7 @@ final class NodeAssembly {
       gcReporter.tick();
       revalidation.tick();
       calls.tick();
+      keptLines.tick();
       offers.tick();
       executors.tick();
       grants.tick(occupants);
@@ -344,6 +352,8 @@ final class NodeAssembly {
   }
 
   void leave() {
+    calls.confirmAll();
+    keptLines.printOrphaned();
     memberships.stopDialling();
     for (Membership membership : memberships.all()) {
       membership.leave();

@@ -87,7 +87,7 @@ public final class InnerLocks {
     }
     boolean taken = (hold != null && covered) ? reuse(hold) : enter(strand, lock, mode);
     if (taken) {
-      body.took(lock);
+      body.took(lock, strand.mayOnlyRead);
       strand.restartMoment();
     }
     return taken;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.LineOrder;
 import io.oneheap.node.section.ShippedReads;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * comes each object that the call wrote, as a {@code Long} and its slots. The last part, if the
  * call reports its reads, has the id and the stamp of each, and the {@link ShippedReads#bitOf bits}
  * of the slots that later calls of the run have written. From level 2 on, a section that prints has
- * the ids of its inner locks ahead of that part, which is then always there.
+ * the ids of its {@link LineOrder} ahead of that part, which is then always there.
  */
 final class Receipt {
   /** Hears of one slot that a call wrote, or of {@link Edit#ANY_SLOT}. */
@@ -45,8 +46,9 @@ final class Receipt {
   private static final int SAVED = 1;
   private static final Composite[] BARE = {new Composite(READ_ONLY), new Composite(SAVED)};
 
-  /** The type of the part that names inner locks. */
-  private static final int INNER_LOCKS = 1;
+  // The types of the parts that name inner locks.
+  private static final int BARRED_LOCKS = 1;
+  private static final int PASSED_LOCKS = 2;
 
   /** Beyond this, an object counts as written whole. */
   private static final int MAX_SLOTS = 32;
@@ -64,7 +66,7 @@ final class Receipt {
   static Composite of(
       boolean saved,
       List<Handle> fetched,
-      List<Handle> ordering,
+      LineOrder ordering,
       long otherStripes,
       Long2ObjectMap<int[]> written,
       Long2LongMap reads,
@@ -91,15 +93,20 @@ final class Receipt {
           parts.add(id);
           addLasting(parts, id, slots, later);
         });
-    if (!ordering.isEmpty()) {
-      parts.add(new Composite(INNER_LOCKS, ordering.stream().map(Handle::id).toArray()));
-    }
+    addLocks(parts, BARRED_LOCKS, ordering.barred());
+    addLocks(parts, PASSED_LOCKS, ordering.passed());
     if (!reads.isEmpty() || !ordering.isEmpty()) {
       List<Long> triples = new ArrayList<>(3 * reads.size());
       reads.forEach((id, stamp) -> Collections.addAll(triples, id, stamp, later.bitsOf(id)));
       parts.add(new Composite(0, triples.toArray()));
     }
     return new Composite(kind, parts.toArray());
+  }
+
+  private static void addLocks(List<Object> parts, int type, List<Handle> locks) {
+    if (!locks.isEmpty()) {
+      parts.add(new Composite(type, locks.stream().map(Handle::id).toArray()));
+    }
   }
 
   private static void addLasting(List<Object> parts, long id, int[] slots, LaterWrites later) {
@@ -158,10 +165,19 @@ final class Receipt {
     }
   }
 
-  /** Reports the inner locks of a section that prints. */
-  void forEachInnerLock(LongConsumer action) {
+  /** Reports {@link LineOrder#barred}. */
+  void forEachBarredLock(LongConsumer action) {
+    forEachLock(BARRED_LOCKS, action);
+  }
+
+  /** Reports {@link LineOrder#passed}. */
+  void forEachPassedLock(LongConsumer action) {
+    forEachLock(PASSED_LOCKS, action);
+  }
+
+  private void forEachLock(int type, LongConsumer action) {
     for (Object part : value.parts()) {
-      if (part instanceof Composite locks && locks.type() == INNER_LOCKS) {
+      if (part instanceof Composite locks && locks.type() == type) {
         locks.parts().forEach(id -> action.accept((Long) requireNonNull(id)));
       }
     }

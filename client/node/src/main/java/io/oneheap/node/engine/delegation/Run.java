@@ -2,12 +2,14 @@ package io.oneheap.node.engine.delegation;
 
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.LineOrder;
 import io.oneheap.node.section.ServedWrites;
 import io.oneheap.node.section.ShippedBody;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.Shipment;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -55,6 +58,7 @@ public final class Run {
   private final Handle lock;
   private final List<ServedCall> calls;
   private final RunBatches batches;
+  private final Memberships memberships;
   private final LongSupplier clock;
   private final long startNanos;
 
@@ -94,6 +98,7 @@ public final class Run {
     this.lock = lock;
     this.calls = calls;
     this.batches = batches;
+    this.memberships = memberships;
     this.clock = clock;
     this.startNanos = clock.getAsLong();
   }
@@ -167,6 +172,11 @@ public final class Run {
         || (strand.shipped != null && strand.shipped.trap != null);
   }
 
+  /** Takes what prints the present section's lines here. See {@link KeptLines}. */
+  public void keepLines(Runnable lines) {
+    Objects.requireNonNull(strand.shipped).lines = lines;
+  }
+
   /** Answers with one or more slot values, unless the body was stopped or they are too large. */
   public void answer(@Nullable Object... values) {
     ServedCall call = calls.get(position);
@@ -176,6 +186,9 @@ public final class Run {
       return;
     } else if (!reads.isEmpty() && !Collections.disjoint(reads.keySet(), call.origin.unsaved())) {
       sendBack(null, "reads what a block on its caller's node has yet to save");
+      return;
+    } else if (body != null && !canOrder(body.lineOrder(), call)) {
+      sendBack("logs, and takes another lock whose order its lines could not keep");
       return;
     } else if (!call.goesOn) {
       reads.clear();
@@ -196,6 +209,7 @@ public final class Run {
     } else {
       core.execute(() -> batches.undoCall(strand)); // Its caller keeps its drafts.
     }
+    call.lines = wrote && body != null ? body.lines : null;
     answered.add(call);
     if (wrote) {
       holdings.addAll(call.origin.locks());
@@ -203,6 +217,13 @@ public final class Run {
     }
     results.add(values);
     end();
+  }
+
+  /** Another stripe's grant could reach the caller's node ahead of the answer. */
+  private boolean canOrder(LineOrder order, ServedCall call) {
+    return order.isEmpty()
+        || (call.membership.level() >= Release.SECOND_LEVEL
+            && order.locks().allMatch(inner -> memberships.of(inner.id()) == call.membership));
   }
 
   /** Undoes the present call, and returns true, if its writes could have the run refused. */

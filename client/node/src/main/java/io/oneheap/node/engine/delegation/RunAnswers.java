@@ -3,12 +3,12 @@ package io.oneheap.node.engine.delegation;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Drafts;
+import io.oneheap.node.section.LineOrder;
 import io.oneheap.node.section.ShippedBody;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
-import io.oneheap.protocol.Release;
 import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -33,7 +33,7 @@ final class RunAnswers {
       ServedCall call,
       boolean saved,
       List<Handle> fetched,
-      List<Handle> ordering,
+      LineOrder ordering,
       Long2ObjectMap<int[]> written,
       Long2LongMap reads,
       @Nullable Object[] values) {}
@@ -64,10 +64,7 @@ final class RunAnswers {
     Long2LongMap read =
         reads.isEmpty() ? Long2LongMaps.EMPTY_MAP : new Long2LongLinkedOpenHashMap(reads);
     List<Handle> fetched = body == null ? List.of() : body.fetched;
-    List<Handle> ordering =
-        body == null || call.membership.level() < Release.SECOND_LEVEL
-            ? List.of()
-            : body.orderingOutput();
+    LineOrder ordering = body == null ? LineOrder.NONE : body.lineOrder();
     Answer answer = new Answer(call, drafts != null, fetched, ordering, written, read, values);
     // The bits for each read may yet grow to a whole number.
     if (!write(answer, none)

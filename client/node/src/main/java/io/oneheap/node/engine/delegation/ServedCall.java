@@ -51,6 +51,9 @@ final class ServedCall {
   /** Whether it has been among the {@link DoubtfulCalls}. */
   boolean wasDoubted;
 
+  /** Prints its lines on this node, if it has written and has any. */
+  @Nullable Runnable lines;
+
   /** The strand that got what the call last lacked, and may be holding it. */
   @Nullable Strand fetcher;
 
