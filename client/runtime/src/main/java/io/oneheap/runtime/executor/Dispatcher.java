@@ -55,6 +55,7 @@ final class Dispatcher {
   private final String claimant = UUID.randomUUID().toString();
   private final Agenda agenda;
   private final Failures failures;
+  private final Tidying tidying;
   private final Runnable afterStep;
   private final Map<Page, Sheet> sheets = new ConcurrentHashMap<>();
 
@@ -69,6 +70,7 @@ final class Dispatcher {
     this.afterStep = afterStep;
     this.failures = failures;
     filing = new Filing(this, workers);
+    tidying = new Tidying(name, agenda, workers, failures);
     thread = new NodeThread(this::dispatch, "oneheap-agenda-" + name);
   }
 
@@ -144,6 +146,7 @@ final class Dispatcher {
       }
     }
     workers.interruptCancelled();
+    tidying.startRoundIfDue();
     boolean claims = claimedRuns < MOST_RUNS && workers.hasTimeFor(agenda.nextNanos(), now);
     boolean renews = !sheets.isEmpty() && Math.abs(now - visitedNanos) > RENEWAL_NANOS;
     boolean reaps = !workers.isStopping() && agenda.nextLapseNanos() <= now;

@@ -61,6 +61,22 @@ public final class Agenda {
     noteNext();
   }
 
+  /** Returns the first group of waiting tickets that begins after this time, or none. */
+  public List<Ticket> groupAfter(long nanos) {
+    Long start = waiting.higherKey(nanos);
+    return start == null ? List.of() : List.copyOf(requireNonNull(waiting.get(start)));
+  }
+
+  /** Drops the ticket of a closed page whose runs are all over, if it still waits. */
+  public void drop(Ticket ticket) {
+    long start = roundDown(ticket.atNanos());
+    ArrayDeque<Ticket> group = waiting.get(start);
+    if (group != null && group.remove(ticket) && group.isEmpty()) {
+      waiting.remove(start);
+      noteNext();
+    }
+  }
+
   /** Puts a ticket in a node's claim, which the caller must then {@link #renew}. */
   public void give(String node, Ticket ticket) {
     claims.computeIfAbsent(node, first -> new ArrayList<>()).add(ticket);

@@ -7,10 +7,11 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Runs that one node has filed. A line never changes once it is written: its job tells whether the
- * run is over. The caller holds the page's lock to add or close, and needs none afterwards.
+ * Runs that one node has filed. A line's job tells whether its run is over, and only then may the
+ * line change. The caller holds the page's lock to write, and needs none to read a closed page.
  */
 public final class Page {
   private static final int LINES = 250;
@@ -19,6 +20,9 @@ public final class Page {
   private final long[] dueNanos = new long[LINES];
   private int size;
   private boolean isClosed;
+
+  /** How many runs are still to come, and how many different jobs the other lines keep. */
+  public record Count(int waiting, int endedJobs) {}
 
   public Handle handle() {
     return requireNonNull(Shared.handleOf(this));
@@ -53,6 +57,38 @@ public final class Page {
 
   public Job<?> job(int line) {
     return jobs[line];
+  }
+
+  /** Needs no lock, and may be late. */
+  public Count count() {
+    int lines = size;
+    List<Integer> over = linesOver(lines);
+    return new Count(lines - over.size(), (int) over.stream().map(this::job).distinct().count());
+  }
+
+  /**
+   * Keeps one ended job for all the runs that are over, since every release expects a job on each
+   * line. Returns how many runs are still to come. With none, the page is closed instead.
+   */
+  public int dropEndedJobs() {
+    List<Integer> over = linesOver(size);
+    if (over.size() == size) {
+      close();
+      return 0;
+    }
+    for (int line : over) {
+      Job<?> kept = jobs[over.get(0)];
+      if (!kept.equals(jobs[line])) {
+        jobs[line] = kept;
+      }
+    }
+    return size - over.size();
+  }
+
+  private List<Integer> linesOver(int lines) {
+    List<Integer> all = IntStream.range(0, lines).boxed().toList();
+    prefetch(all);
+    return all.stream().filter(line -> !jobs[line].awaitsRun(dueNanos[line])).toList();
   }
 
   /** Asks in one go for the jobs of these lines. */
