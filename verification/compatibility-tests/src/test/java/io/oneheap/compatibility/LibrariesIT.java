@@ -1,6 +1,7 @@
 package io.oneheap.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quartz.CronScheduleBuilder.cronSchedule;
 import static org.quartz.JobBuilder.newJob;
 import static org.quartz.SimpleScheduleBuilder.simpleSchedule;
@@ -218,9 +219,11 @@ class LibrariesIT {
     nodes.get(1).process().kill();
   }
 
-  @Test
-  void aTriggerThatAQuartzSchedulerHadAcquiredFiresAfterItsShutdown(@TempDir Path directory)
-      throws IOException {
+  /** In an atomic body that throws, the shutdown's changes to the store are dropped. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTriggerThatAQuartzSchedulerHadAcquiredFiresAfterItsShutdown(
+      boolean isUndone, @TempDir Path directory) throws IOException {
     List<TestNode> nodes = CLUSTER.nodes(2);
     Path file = Files.createFile(directory.resolve("second"));
     String name = file.toString();
@@ -228,7 +231,7 @@ class LibrariesIT {
         .get(0)
         .run(
             heap -> {
-              RAMJobStore store = heap.root("acquired jobs", RAMJobStore::new);
+              RAMJobStore store = heap.root("acquired jobs " + isUndone, RAMJobStore::new);
               JobDetail job = newJob(Note.class).build();
               OperableTrigger trigger = (OperableTrigger) everySecond("held");
               trigger.setJobKey(job.getKey());
@@ -236,9 +239,19 @@ class LibrariesIT {
               trigger.setMisfireInstruction(Trigger.MISFIRE_INSTRUCTION_IGNORE_MISFIRE_POLICY);
               store.storeJobAndTrigger(job, trigger);
               assertThat(store.acquireNextTriggers(Long.MAX_VALUE, 1, 0)).hasSize(1);
-              store.shutdown();
+              Runnable failing =
+                  () -> {
+                    store.shutdown();
+                    throw new IllegalStateException("undone");
+                  };
+              if (isUndone) {
+                assertThatThrownBy(() -> heap.atomically(List.of(store), failing))
+                    .hasMessage("undone");
+              } else {
+                store.shutdown();
+              }
             });
-    nodes.get(1).run(heap -> startScheduler(heap, "acquired jobs", name));
+    nodes.get(1).run(heap -> startScheduler(heap, "acquired jobs " + isUndone, name));
     await(() -> !firingsIn(file).isEmpty());
     nodes.get(1).process().kill();
   }
