@@ -37,15 +37,14 @@ final class Sweeper<K, V> {
   /** The map's order is that of hashes, so its first entries are a fair sample of its ages. */
   private static final int SAMPLE = 4096;
 
-  /** Writers are slowed once the cache is over its limit by this many, and by half. */
-  private static final int LEAST_OVERFLOW = 10_000;
-
   private final String name;
   private final CacheState<K, V> state;
   private final ConcurrentMap<K, Cached<V>> entries;
   private final CacheRules<Cached<V>> rules;
   private final String self = UUID.randomUUID().toString();
+  private final Brake brake = new Brake();
   private long renewedNanos;
+  private long measuredNanos;
   private long lastSize;
   private boolean hasWarned;
 
@@ -85,21 +84,15 @@ final class Sweeper<K, V> {
     if (!hasTurn(now)) {
       return Math.max(BUSY_NANOS, Math.min(state.turnEndsNanos() - now, TURN_NANOS));
     }
-    long size = entries.size();
+    long size = measure(now);
     long most = state.maxEntries();
-    long overflow = Math.max(most / 2, LEAST_OVERFLOW);
-    long alive = size > most ? countAlive(size - most > overflow ? most + overflow : most) : size;
-    boolean isOverfull = alive - most > overflow;
-    if (isOverfull != state.isOverfull()) {
-      state.overfull(isOverfull);
-    }
     boolean isBusy = size != lastSize;
     lastSize = size;
     if (size > most) {
-      boolean evicts = alive > most;
+      boolean evicts = countAlive(most) > most;
       long newest = evicts ? newestToEvict(size, most - most / 10, now) : Long.MIN_VALUE;
       sweep(now, (entry, time) -> entry.hasExpired(time) || entry.writtenNanos() <= newest);
-      return evicts ? 0 : BUSY_NANOS;
+      return evicts && isBusy ? 0 : BUSY_NANOS; // Keys that are in use may keep it too large.
     } else if (size > 0
         && now - state.sweptNanos() >= Math.max(state.lifeNanos() / 2, IDLE_NANOS)) {
       long oldestMark = now - state.lifeNanos();
@@ -109,6 +102,28 @@ final class Sweeper<K, V> {
               entry.isMark() ? entry.writtenNanos() < oldestMark : entry.hasExpired(time));
     }
     return isBusy ? BUSY_NANOS : IDLE_NANOS;
+  }
+
+  /** Returns how many entries are stored, expired ones too, and sets the writers' brake by that. */
+  private long measure(long now) {
+    measuredNanos = now;
+    long size = entries.size();
+    int wanted = brake.doublingsAt(size, state.maxEntries());
+    boolean isOverfull = wanted != Brake.OFF;
+    int doublings = Math.max(0, wanted);
+    if (isOverfull != state.isOverfull() || doublings != state.brakeDoublings()) {
+      state.overfull(isOverfull, doublings);
+    }
+    return size;
+  }
+
+  /** Precedes each entry of a walk, during which writers may get far ahead. */
+  private boolean goesOn(long now) {
+    boolean hasTurn = hasTurn(now);
+    if (hasTurn && Math.abs(now - measuredNanos) > BUSY_NANOS) {
+      measure(now);
+    }
+    return hasTurn;
   }
 
   private boolean hasTurn(long now) {
@@ -127,7 +142,7 @@ final class Sweeper<K, V> {
     long alive = 0;
     for (Iterator<Cached<V>> all = entries.values().iterator(); alive <= most && all.hasNext(); ) {
       long now = HeapClock.nanos();
-      if (!hasTurn(now)) {
+      if (!goesOn(now)) {
         return 0;
       }
       alive += all.next().hasExpired(now) ? 0 : 1;
@@ -153,7 +168,7 @@ final class Sweeper<K, V> {
     rules.sweep(
         entry -> {
           long now = HeapClock.nanos();
-          return hasTurn(now) && goesAt.test(entry, now);
+          return goesOn(now) && goesAt.test(entry, now);
         },
         Cached::isMark);
     state.swept(startNanos);

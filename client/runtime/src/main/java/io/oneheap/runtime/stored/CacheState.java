@@ -13,6 +13,9 @@ public final class CacheState<K, V> {
   private long sweptNanos;
   private boolean isOverfull;
 
+  /** How much harder than at first writers are slowed. A sweeper of 0.2 leaves it alone. */
+  private int brakeDoublings;
+
   public ConcurrentMap<K, Cached<V>> entries() {
     return entries;
   }
@@ -52,8 +55,13 @@ public final class CacheState<K, V> {
     return sweptNanos;
   }
 
-  public synchronized void overfull(boolean isSo) {
+  public synchronized void overfull(boolean isSo, int doublings) {
     isOverfull = isSo;
+    brakeDoublings = doublings;
+  }
+
+  public int brakeDoublings() {
+    return brakeDoublings;
   }
 
   public boolean isOverfull() {

@@ -201,6 +201,16 @@ public final class BucketTable {
   }
 
   void writeAll(Strand strand, long[] buckets, Change change, Runnable afterBatch) {
+    write(strand, buckets, change, afterBatch, true);
+  }
+
+  /** Does {@link #writeAll}, but leaves out each bucket that a thread on any node is using. */
+  void writeUnused(Strand strand, long[] buckets, Change change) {
+    write(strand, buckets, change, () -> {}, false);
+  }
+
+  private void write(
+      Strand strand, long[] buckets, Change change, Runnable afterBatch, boolean waits) {
     DroppedFrames.watch(
         () -> {
           // Asked only once, since a bucket may move to another stripe meanwhile.
@@ -208,14 +218,19 @@ public final class BucketTable {
           for (int stripe : Arrays.stream(stripes).distinct().toArray()) {
             IntStream all = IntStream.range(0, buckets.length);
             int[] indexes = all.filter(index -> stripes[index] == stripe).toArray();
-            writeInWindows(strand, buckets, indexes, change, afterBatch);
+            writeInWindows(strand, buckets, indexes, change, afterBatch, waits);
           }
           return true;
         });
   }
 
   private void writeInWindows(
-      Strand strand, long[] buckets, int[] indexes, Change change, Runnable afterBatch) {
+      Strand strand,
+      long[] buckets,
+      int[] indexes,
+      Change change,
+      Runnable afterBatch,
+      boolean waits) {
     List<Handle> requested = new ArrayList<>();
     for (int done = 0; done < indexes.length; ) {
       int window = Math.min(indexes.length - done, ReadAhead.maxWindow(node));
@@ -224,7 +239,13 @@ public final class BucketTable {
         node.request(bucket, Mode.WRITE);
         requested.add(bucket);
       }
-      node.acquire(strand, requested.get(0), Mode.WRITE);
+      if (waits) {
+        node.acquire(strand, requested.get(0), Mode.WRITE);
+      } else if (!node.acquireUnlessUsed(strand, requested.get(0), Mode.WRITE)) {
+        requested.remove(0);
+        done++;
+        continue;
+      }
       int held = 1;
       try {
         while (held < requested.size()

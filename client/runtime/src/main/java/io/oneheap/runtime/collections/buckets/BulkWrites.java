@@ -103,6 +103,9 @@ final class BulkWrites<K, V> {
                 newKeys.add(key, bucket);
               }
               adding.add(strand, bucket, () -> map.texts.adding(strand, key, overwrite));
+              if (map.clears.parked.isAnyIn(version)) {
+                map.clears.parked.dropIfOf(strand, bucket, key);
+              }
             } else if (Places.isUnread(bucket.id(), null)) {
               adding.afterCheck(strand, overwrite); // The key may be worked out from the size.
             } else {
@@ -159,8 +162,12 @@ final class BulkWrites<K, V> {
     }
   }
 
-  /** Like {@link #removeWhere}, but finds each entry again by its bucket and its very value. */
-  void sweep(Predicate<BucketCursor<?, V>> unwanted) {
+  /**
+   * Like {@link #removeWhere}, but finds each entry again by its bucket and its very value.
+   *
+   * @param waits false to pass over each key that is in use
+   */
+  void sweep(Predicate<BucketCursor<?, V>> unwanted, boolean waits) {
     map.reader();
     List<Map.Entry<Long, V>> chosen = new ArrayList<>();
     for (var cursor = new BucketCursor<>(map, null); cursor.hasNext(); ) {
@@ -169,18 +176,17 @@ final class BulkWrites<K, V> {
         chosen.add(Map.entry(cursor.bucket().id(), cursor.value()));
       }
       if (!chosen.isEmpty() && (chosen.size() >= ReadAhead.maxWindow(node) || !cursor.hasNext())) {
-        removeFromBuckets(chosen);
+        removeFromBuckets(chosen, waits);
         chosen.clear();
       }
     }
   }
 
-  private void removeFromBuckets(List<Map.Entry<Long, V>> chosen) {
+  private void removeFromBuckets(List<Map.Entry<Long, V>> chosen, boolean waits) {
     Strand strand = map.writer();
     boolean hasTexts = map.texts.exist();
-    table.writeAll(
-        strand,
-        chosen.stream().mapToLong(Map.Entry::getKey).toArray(),
+    long[] buckets = chosen.stream().mapToLong(Map.Entry::getKey).toArray();
+    BucketTable.Change removal =
         (i, bucket, version) -> {
           Object value = chosen.get(i).getValue();
           int entry = table.find(version, at -> value.equals(contents.get(version, at + VALUE)));
@@ -188,7 +194,12 @@ final class BulkWrites<K, V> {
             Object key = hasTexts ? map.keyAt(version, entry) : null;
             map.texts.removing(strand, key, () -> table.remove(strand, bucket, entry));
           }
-        });
+        };
+    if (waits) {
+      table.writeAll(strand, buckets, removal);
+    } else {
+      table.writeUnused(strand, buckets, removal);
+    }
   }
 
   /** Removes what a filter on this thread has chosen so far. */

@@ -52,12 +52,17 @@ public final class CacheRules<V> {
     return map.table.bucket("the load of " + bucket.id());
   }
 
-  /** Removes unwanted values, whatever has become of their keys, but no running load's mark. */
+  /**
+   * Removes unwanted values, whatever has become of their keys. It waits for no thread, and so
+   * leaves any key that is in use, and any running load's mark.
+   */
   public void sweep(Predicate<V> unwanted, Predicate<V> isMark) {
     map.bulk.sweep(
         cursor ->
             unwanted.test(cursor.value())
-                && !(isMark.test(cursor.value()) && isHeld(loadLockOf(cursor.bucket()))));
+                && !(isMark.test(cursor.value())
+                    && isUsed(map.contents.node(), loadLockOf(cursor.bucket()))),
+        false);
   }
 
   /** An atomic body's clear takes effect only with its save. It keeps these locks until then. */
@@ -86,6 +91,16 @@ public final class CacheRules<V> {
     return map.table.bucketOn(stripe, "the unsaved clear");
   }
 
+  /** Tells whether a thread on any node has this lock. */
+  static boolean isUsed(Node node, Handle lock) {
+    Strand probe = node.newStrand();
+    boolean isFree = node.acquireUnlessUsed(probe, lock, Mode.WRITE);
+    if (isFree) {
+      node.releaseUnchanged(probe, lock);
+    }
+    return !isFree;
+  }
+
   private boolean isHeld(Handle lock) {
     Node node = map.contents.node();
     Strand probe = node.newStrand();
@@ -105,7 +120,8 @@ public final class CacheRules<V> {
           cursor -> {
             Object stored = StoredKeys.readableKey(cursor);
             return stored != null && map.table.bucketId(KeyHash.of(stored)) != cursor.bucket().id();
-          });
+          },
+          true);
     }
   }
 }

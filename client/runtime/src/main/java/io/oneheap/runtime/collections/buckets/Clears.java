@@ -12,14 +12,19 @@ import io.oneheap.LaterBatchRefusedException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.LastCheck;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.ThreadLocks;
+import io.oneheap.runtime.shipping.Traps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Lets {@code clear} overtake the <i>loads</i>: functions that are making values for absent keys,
@@ -32,23 +37,33 @@ import java.util.List;
  *
  * <p>No clear waits for an atomic body that has loaded, either: the body may yet want a lock of the
  * clearing thread. So the body reads the count once more as it ends.
+ *
+ * <p>A body's own clear may be undone, so a load that it overtakes {@linkplain ParkedEntries parks}
+ * its entry until the body has ended.
  */
-final class Clears {
+final class Clears<V> {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Outlasts the lease of a dead node that has a count's grant. */
   private static final long DEADLOCK_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private final BucketMap<?, ?> entries;
+  private static final String STUCK =
+      "An absent key of a concurrent map was computed while another thread cleared the map inside"
+          + " heap.atomically. That body has not ended in 5 s, and may be waiting for a lock of this"
+          + " thread. Try again later, or clear the map outside heap.atomically.";
+
+  final ParkedEntries<V> parked;
+  private final BucketMap<?, V> entries;
   private final Node node;
   private final Handle map;
   private final BucketTable table;
 
-  Clears(BucketMap<?, ?> entries) {
+  Clears(BucketMap<?, V> entries) {
     this.entries = entries;
     node = entries.contents.node();
     map = entries.contents.handle();
     table = entries.table;
+    parked = new ParkedEntries<>(entries, this);
   }
 
   private Handle running(int stripe) {
@@ -59,6 +74,11 @@ final class Clears {
 
   private Handle counter(int stripe) {
     return table.bucketOn(stripe, "the clears");
+  }
+
+  boolean isCounter(Handle bucket) {
+    int stripe = Ids.partition(bucket.id());
+    return bucket.equals(counter(stripe));
   }
 
   /** Goes by the key alone, since only the stripe of the map itself knows the owner. */
@@ -77,9 +97,26 @@ final class Clears {
         : (Long) requireNonNull(counter.get(entryIn(counter) + VALUE));
   }
 
+  /** Returns the count for a bucket's stripe, unless another thread's body keeps that. */
+  OptionalLong decidedCount(Strand strand, Handle bucket) {
+    Handle counter = counter(node.stripeOf(bucket.id()));
+    Strand reader = strand.holds(counter) ? strand : node.newStrand();
+    if (!node.lookUps.acquireUnlessKept(reader, counter, Mode.READ, PATIENCE_NANOS)) {
+      return OptionalLong.empty();
+    }
+    try {
+      return OptionalLong.of(countIn(node.read(reader, counter)));
+    } finally {
+      node.releaseUnchanged(reader, counter);
+    }
+  }
+
   /** Precedes a {@code clear}. A shipped section need not: its scan will send it back. */
   void overtakeLoads(Strand caller) {
-    for (int stripe = 0; stripe < node.stripes() && caller.shippedBody() == null; stripe++) {
+    if (caller.shippedBody() != null) {
+      return;
+    }
+    for (int stripe = 0; stripe < node.stripes(); stripe++) {
       Handle running = running(stripe);
       Handle counter = counter(stripe);
       Strand probe = node.newStrand();
@@ -91,6 +128,7 @@ final class Clears {
         node.apart(strand -> raise(strand, counter));
       }
     }
+    parked.dropAll(caller);
   }
 
   private boolean raise(Strand strand, Handle counter) {
@@ -108,7 +146,7 @@ final class Clears {
   }
 
   /** It keeps the counts for as long as the map lives, and out of the map's own entries. */
-  private Handle ownerOfCounts() {
+  Handle ownerOfCounts() {
     MapHeader header = new MapHeader(node, map);
     return header.locked(
         Mode.WRITE,
@@ -129,9 +167,7 @@ final class Clears {
     private final int stripe;
     private final List<Handle> held = new ArrayList<>(0);
     private long countBefore;
-    private int savesBefore;
-    private boolean isUndecided;
-    private boolean hasWritten;
+    private boolean hasParked;
 
     private Load(Strand strand, Handle bucket) {
       this.strand = strand;
@@ -143,7 +179,6 @@ final class Clears {
     void begin() {
       hold(running(stripe));
       countBefore = glanceAtCount();
-      savesBefore = strand.saves();
     }
 
     @SuppressWarnings("try") // The hold is only to be closed.
@@ -155,16 +190,19 @@ final class Clears {
     }
 
     /** Follows the function. After a true, no clear misses the entry. */
-    boolean mayStore() {
+    boolean mayStore(Object key, V value) {
       if (held.isEmpty()) {
         return true;
       } else if (strand.isAtomic()) {
         return glanceAtCount() == countBefore;
       }
-      hasWritten = strand.hasDrafts() || strand.saves() != savesBefore;
-      // An atomic body that has cleared keeps this lock, and may be waiting for the key's.
-      isUndecided = !holdCounterWithin(PATIENCE_NANOS);
-      return !isUndecided && isCountAsBefore();
+      if (holdCounterWithin(PATIENCE_NANOS)) {
+        return isCountAsBefore();
+      }
+      // An atomic body that has cleared keeps that lock, and may be waiting for the key's.
+      parked.park(strand, bucket, key, value, countBefore);
+      hasParked = true;
+      return false;
     }
 
     /** Follows the writes that add the key. */
@@ -194,41 +232,52 @@ final class Clears {
       }
     }
 
-    /**
-     * Follows the bucket's release. Returns whether a clear has stopped the store, and been undone.
-     */
-    boolean mustStoreAfterAll() {
-      if (!isUndecided) {
-        return false;
-      } else if (strand.locks().count() > held.size()
-          || strand.isTask()
-          || ThreadLocks.current().any()) {
-        holdCounterOrRefuse();
-      } else {
-        hold(counter(stripe));
-      }
-      return isCountAsBefore();
+    boolean hasParked() {
+      return hasParked;
     }
 
-    /** Precedes a second run of the function, on a value that another thread has stored since. */
-    void requireMayRunAgain(boolean callsProgram) {
-      if (callsProgram || hasWritten) {
-        throw node.fail(
-            strand,
-            new LaterBatchRefusedException(
-                "Any writes of this call's function are saved, and its entry is not. An atomic body"
-                    + " cleared the map meanwhile and was undone, and another thread has now stored"
-                    + " the key. Look before repeating the call, and clear the map outside"
-                    + " heap.atomically."));
+    /** Follows the bucket's release. Waits until its parked entry is stored or dropped. */
+    void settleParked() {
+      Traps.trap("writes a key whose load waits for a clear");
+      try {
+        do {
+          awaitClear();
+        } while (!parked.tryToSettle(bucket, hasParked));
+      } catch (HeapException e) {
+        throw hasParked ? Failures.afterPartOfCall(e) : strand.work().explain(e);
       }
+    }
+
+    private void awaitClear() {
+      Handle counter = counter(stripe);
+      if (strand.holds(counter)) {
+        return;
+      }
+      Strand waiter = node.newStrand();
+      if (strand.locks().count() == held.size()
+          && !strand.isTask()
+          && !ThreadLocks.current().any()) {
+        node.acquire(waiter, counter, Mode.READ);
+      } else if (!node.lookUps.acquireUnlessKept(waiter, counter, Mode.READ, DEADLOCK_NANOS)) {
+        throw hasParked ? leaveParked() : refusal(STUCK);
+      }
+      node.releaseSpent(waiter, counter);
+    }
+
+    /** Has a thread that holds no lock wait in the caller's place. */
+    private HeapException leaveParked() {
+      Background.start(() -> newLoad(node.strand(), bucket).settleParked());
+      return node.fail(
+          strand,
+          new LaterBatchRefusedException(
+              "Any writes of this call's function are saved, and so is its entry if the clear is"
+                  + " undone. "
+                  + STUCK));
     }
 
     private void holdCounterOrRefuse() {
       if (!holdCounterWithin(DEADLOCK_NANOS)) {
-        throw refusal(
-            "It computed an absent key of a concurrent map that another thread has cleared inside"
-                + " heap.atomically. That body has not ended in 5 s, and may be waiting for a lock of"
-                + " this thread. Repeat the work, or clear the map outside heap.atomically.");
+        throw refusal(STUCK);
       }
     }
 

@@ -83,8 +83,8 @@ public final class UnsavedEvictions {
         version -> {
           if (warningIn(version) == ABSENT) {
             return false;
-          } else if (isUsed(partitionsLock(bucket))) {
-            return isUsed(keysLock(bucket));
+          } else if (CacheRules.isUsed(node, partitionsLock(bucket))) {
+            return CacheRules.isUsed(node, keysLock(bucket));
           }
           warnings.remove(apart, place, warningIn(version));
           return false;
@@ -97,15 +97,6 @@ public final class UnsavedEvictions {
     } catch (HeapException e) {
       throw node.strand().work().explain(e);
     }
-  }
-
-  private boolean isUsed(Handle lock) {
-    Strand probe = node.newStrand();
-    boolean isFree = node.acquireUnlessUsed(probe, lock, Mode.WRITE);
-    if (isFree) {
-      node.releaseUnchanged(probe, lock);
-    }
-    return !isFree;
   }
 
   private int warningIn(Slots version) {
