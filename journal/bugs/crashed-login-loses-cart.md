@@ -71,6 +71,8 @@ It covers a first and a second login, `migrateSession`, a program's `changeSessi
 | Look before the login is listed | Otherwise two logins with one stale cookie could each wait for the other's lock |
 | Leave an orphan out of `maximumSessions` | With `maxSessionsPreventsLogin`, it kept its own user out until it expired |
 | A new attribute wins, unless it is empty | The visitor saw it last. But a login page that shows a session-scoped cart makes an empty one |
+| A new session that takes nothing over is no orphan | In the first try it was. Parallel logins with one stale cookie, as by "remember me", then ended each other's sessions |
+| The new session also notes the orphan's id | In the first try it did not. An answer that was only late then left the visitor with an id that led nowhere |
 | Only from level 3 | An older node would use the new id and leave the note, so a session in use would pass for an orphan |
 
 - **Cost:** one small save at the first request after a login. A login with a dead id reads each of its user's sessions.
@@ -78,5 +80,5 @@ It covers a first and a second login, `migrateSession`, a program's `changeSessi
 
 ## What is left
 
-A session that has no user when its change of id is saved is lost with that answer. That is a program's `changeSessionId` for an anonymous visitor, or a login outside a login filter whose node dies between the change and storing the user.
+A session that has no user when its change of id is saved is lost with that answer. That is a program's `changeSessionId` for a visitor whom the store knows by no name, or a login whose node dies between saving the change and storing the user.
 No password can then tell the visitor from whoever planted the id, so the two runs above apply. `LostLoginsIT.aChangeOfIdWithNoUserWhoseAnswerIsLostLeavesTheCart` is expected to fail.

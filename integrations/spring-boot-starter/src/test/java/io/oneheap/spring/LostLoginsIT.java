@@ -252,6 +252,25 @@ class LostLoginsIT extends OnTripSite {
   }
 
   @Test
+  void aLoginsAnswerThatIsOnlyLateStillLeadsToTheCart() {
+    Client repeat = user.copy();
+    logIn(user, a, "").join();
+    logIn(repeat, b, "").join();
+
+    logIn(user, a, "").join();
+    assertEverywhere("10 ");
+  }
+
+  @Test
+  void loginsWithTheCookieOfAnEndedSessionLeaveEachOtherAlone() {
+    List<Client> tabs = List.of(user.copy(), user.copy());
+    user.get(a, "/invalidate");
+    tabs.forEach(tab -> logIn(tab, a, "").join());
+
+    assertThat(tabs).map(tab -> tab.get(b, "/ousting/name")).containsOnly("admin");
+  }
+
+  @Test
   void anOrphanExpires() {
     user.get(a, "/timeout?seconds=3");
     logInAs(gate, "/ousting", user.copy(), a, "").join();

@@ -28,9 +28,6 @@ final class ExpiryWorkers {
   /** Bounds the share of the servers that expiry can take from requests. */
   private static final int PLACES = 16;
 
-  /** Bounds the threads that listeners can keep. */
-  private static final int MOST_STUCK = 1000;
-
   /** Any less, and a backlog would pile ever more threads on a database that is only busy. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -38,6 +35,7 @@ final class ExpiryWorkers {
   private static final long POLL_MILLIS = 100;
 
   private final Executor threads;
+  private final int mostStuck;
   private final Settling settling;
   private final Consumer<Throwable> failures;
   private final Semaphore places = new Semaphore(PLACES);
@@ -54,14 +52,15 @@ final class ExpiryWorkers {
     void settle(Entry entry, Runnable beforeListeners);
   }
 
-  ExpiryWorkers(Executor threads, Settling settling, Consumer<Throwable> failures) {
+  ExpiryWorkers(Executor threads, int mostStuck, Settling settling, Consumer<Throwable> failures) {
     this.threads = threads;
+    this.mostStuck = mostStuck;
     this.settling = settling;
     this.failures = failures;
   }
 
   boolean areTooManyStuck() {
-    return stuck.size() >= MOST_STUCK;
+    return stuck.size() >= mostStuck;
   }
 
   /** Returns the entries that have failed, have not begun, or are still with their listeners. */
@@ -170,7 +169,7 @@ final class ExpiryWorkers {
       where.setStackTrace(requireNonNull(thread).getStackTrace());
       LOG.warn(
           "An expired web session has waited for over %d s to end, most likely for a listener. Others go on expiring, unless %d wait like this."
-              .formatted(TO_WARN.toSeconds(), MOST_STUCK),
+              .formatted(TO_WARN.toSeconds(), mostStuck),
           where);
     }
   }

@@ -29,7 +29,7 @@ import org.springframework.util.ReflectionUtils;
  */
 final class LostLogins {
   /** A visitor may change an id many times before the login. The oldest ones are kept. */
-  private static final int MOST_NOTED = 4;
+  private static final int MOST_NOTED = 16;
 
   private static final String SECURITY = "org.springframework.security.";
 
@@ -87,7 +87,7 @@ final class LostLogins {
   /** Call it before the request gives a session an id, so that both are in one batch. */
   void noteIn(StoredSession stored) {
     Stream<String> live = Stream.ofNullable(liveId).map(LostLogins::digestOf);
-    List<String> ids = Stream.concat(toNote.stream(), live).toList();
+    List<String> ids = Stream.concat(toNote.stream(), live).distinct().toList();
     if (!ids.isEmpty() && store.table().knowsEarlierIds()) {
       stored.earlierIds(ids);
     }
@@ -121,10 +121,16 @@ final class LostLogins {
     if (Collections.disjoint(deadIds, heir.stored().earlierIds())) {
       return () -> {};
     }
-    List<String> ids = deadIds;
+    List<String> dead = deadIds;
+    List<String> noted = toNote;
     List<Orphan> orphans = orphansOf(principal);
     deadIds = List.of();
-    store.body().ifUndone(() -> deadIds = ids);
+    store.body().ifUndone(() -> deadIds = dead);
+    store.body().ifUndone(() -> toNote = noted);
+    if (orphans.isEmpty() && liveId == null) {
+      // It has nothing that the visitor had, so requests with one stale cookie stay apart.
+      note(heir.stored(), List.of());
+    }
     return () ->
         orphans.stream()
             .filter(orphan -> !orphan.stored.equals(heir.stored()))
@@ -185,7 +191,20 @@ final class LostLogins {
         from.put(name, own);
       }
     }
+    // The orphan's answer may only be late, and then replace the heir's cookie.
+    note(
+        heir.stored(),
+        Stream.of(heir.stored().earlierIds(), List.of(digestOf(view.getId())), orphan.earlierIds)
+            .flatMap(List::stream)
+            .distinct()
+            .limit(2 * MOST_NOTED)
+            .toList());
     return store.end(orphan.stored, false);
+  }
+
+  private void note(StoredSession stored, List<String> digests) {
+    toNote = digests;
+    stored.earlierIds(digests);
   }
 
   /**

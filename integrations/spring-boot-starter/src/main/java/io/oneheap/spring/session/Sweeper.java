@@ -20,7 +20,11 @@ final class Sweeper implements SmartLifecycle {
   private static final Log LOG = LogFactory.getLog(Sweeper.class);
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
+  /** Bounds the threads that listeners can keep. */
+  private static final int MOST_STUCK = 1000;
+
   private final Store store;
+  private final int mostStuck;
   private final Timetable timetable;
   private final Lock office;
   private volatile @Nullable Chores running;
@@ -31,6 +35,11 @@ final class Sweeper implements SmartLifecycle {
   private volatile boolean failing;
 
   Sweeper(Store store) {
+    this(store, MOST_STUCK);
+  }
+
+  Sweeper(Store store, int mostStuck) {
+    this.mostStuck = mostStuck;
     this.store = store;
     this.timetable = store.table().timetable();
     this.office = store.expiryLock();
@@ -40,7 +49,8 @@ final class Sweeper implements SmartLifecycle {
   public void start() {
     Chores chores = new Chores("oneheap-session-expiry");
     running = chores;
-    ExpiryWorkers workers = new ExpiryWorkers(chores.threads(), this::settle, failure::set);
+    ExpiryWorkers workers =
+        new ExpiryWorkers(chores.threads(), mostStuck, this::settle, failure::set);
     chores.repeat("The expiry of web sessions", PAUSE, () -> sweepInOffice(chores, workers));
     chores.repeat("Watching the listeners of expired web sessions", PAUSE, workers::replaceStuck);
   }
