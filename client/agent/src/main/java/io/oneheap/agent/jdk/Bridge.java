@@ -68,6 +68,7 @@ public enum Bridge {
   SERVE_OTHERS(Runnable.class),
   END_COROUTINE(Consumer.class),
   LOOKED_AT(Consumer.class),
+  LOOKED_AT_BY_STAGE(Consumer.class),
   FORK(Consumer.class),
   INVOKED(Runnable.class),
   BEGIN_TASK(Function.class),

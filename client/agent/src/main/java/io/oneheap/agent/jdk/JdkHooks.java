@@ -132,6 +132,8 @@ public final class JdkHooks {
     require(FUTURE, Bridge.COMPLETING, "internalComplete", "completeNull", "completeValue");
     require(FUTURE, Bridge.COMPLETING, "completeThrowable", "completeRelay");
     require(FUTURE, Bridge.LOOKED_AT, "get", "join", "isDone");
+    require(FUTURE, Bridge.LOOKED_AT_BY_STAGE, "uniWhenCompleteStage", "uniHandleStage");
+    require(FUTURE + "$UniApply", Bridge.LOOKED_AT_BY_STAGE, "tryFire");
     require(FUTURE, Bridge.HANDLED, "reportGet", "reportJoin", "uniHandle", "uniExceptionally");
     for (String stage : List.of("$AsyncSupply", "$AsyncRun", "$Completion", "$UniCompletion")) {
       require(FUTURE + stage, Bridge.HAND_OVER, "<init>");

@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
@@ -95,6 +96,9 @@ public final class TaskWeaver {
   /** The fields that say whether it has one. */
   private static final Set<String> OUTCOMES = Set.of(FUTURE + ".result", FUTURE_TASK + ".state");
 
+  /** The methods that make a stage of a future, or run one. */
+  private static final Pattern STAGING = Pattern.compile(".*Stage|andTree|anyOf|tryFire");
+
   /** The calls with which a fork-join pool queues a task, from JDK 17 on. */
   private static final Set<String> QUEUEING = Set.of("push", "lockedPush", "pend");
 
@@ -113,12 +117,14 @@ public final class TaskWeaver {
   public static void connect() throws ReflectiveOperationException {
     TaskHooks.begin(TaskWeaver.class).run(); // Links it, since loading a class may run a task.
     SignalHooks.hear(TaskWeaver.class); // Likewise.
+    TaskHooks.hearInStage(TaskWeaver.class);
     Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
     Bridge.PUT.set((BiConsumer<Object, Object>) TaskHooks::put);
     Bridge.TAKE.set((BiConsumer<Object, Object>) TaskHooks::take);
     Bridge.AWAITING.set((Function<Object, Runnable>) TaskHooks::awaiting);
     Bridge.COMPLETING.set((Consumer<Object>) TaskHooks::completing);
     Bridge.LOOKED_AT.set((Consumer<Object>) TaskHooks::hear);
+    Bridge.LOOKED_AT_BY_STAGE.set((Consumer<Object>) TaskHooks::hearInStage);
     Bridge.START_COROUTINE.set((Consumer<Object>) TaskHooks::startCoroutine);
     Bridge.BEGIN_STEP.set((BiFunction<Object, @Nullable Object, Runnable>) TaskHooks::beginStep);
     Bridge.SERVE_OTHERS.set((Runnable) TaskHooks::serveOthers);
@@ -226,14 +232,15 @@ public final class TaskWeaver {
   /** Orders whoever finds a future done, or a stage that follows it, after what completed it. */
   private static void weaveOutcomes(String owner, MethodNode method) {
     InsnList code = method.instructions;
+    Bridge look =
+        STAGING.matcher(method.name).matches() ? Bridge.LOOKED_AT_BY_STAGE : Bridge.LOOKED_AT;
     for (AbstractInsnNode instruction : code.toArray()) {
       if (instruction instanceof FieldInsnNode read
           && read.getOpcode() == GETFIELD
           && OUTCOMES.contains(read.owner + "." + read.name)) {
         code.insertBefore(read, new InsnNode(DUP));
         code.insert(
-            read,
-            Code.listOf(new InsnNode(SWAP), Bridge.LOOKED_AT.load(), new InsnNode(SWAP), accept()));
+            read, Code.listOf(new InsnNode(SWAP), look.load(), new InsnNode(SWAP), accept()));
       }
     }
     if (COMPLETING.contains(owner + "." + method.name)) {

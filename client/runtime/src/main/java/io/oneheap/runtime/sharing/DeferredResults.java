@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Tells the store of web sessions of the calls of these names on Spring's {@code DeferredResult}.
- * Thread-safe. Not for programs.
+ * Tells the store of web sessions of the calls of these names on Spring's {@code DeferredResult},
+ * and of the futures that may lead to one. Thread-safe. Not for programs.
  */
 public final class DeferredResults {
   private static final List<Results> LISTENERS = new CopyOnWriteArrayList<>();
@@ -21,6 +21,18 @@ public final class DeferredResults {
 
   public static void setResultInternal(Object deferred) {
     LISTENERS.forEach(listener -> listener.setting(deferred));
+  }
+
+  public static void completing(Object future) {
+    if (!LISTENERS.isEmpty()) {
+      LISTENERS.forEach(listener -> listener.completing(future));
+    }
+  }
+
+  public static void staging(Object future) {
+    if (!LISTENERS.isEmpty()) {
+      LISTENERS.forEach(listener -> listener.staging(future));
+    }
   }
 
   public static void setResultHandler(Object deferred) {
