@@ -62,6 +62,10 @@ final class WeakIdentityMap<V> {
     }
   }
 
+  void remove(Object key) {
+    values.remove(new Probe(key));
+  }
+
   private Key keep(Object key) {
     purge();
     return new Key(key, collected);
