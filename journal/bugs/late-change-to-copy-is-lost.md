@@ -93,6 +93,8 @@ A block that has already written is refused with it. That removed `LateChanges`,
 | A kept object in `withLock` | Refuse it | The job takes it over if it is up to date, so that wrapping the old code is enough |
 | `Leftovers` | Delete it | It stays as a cache, or each request would unpack its login |
 
+**A wrong guess.** The first version took the container's callbacks for strangers, and an error page for a request that had ended. Both are ordinary, and now count as the request: `aRequestsListenersAndItsErrorPageMayChangeACopy`.
+
 **The price.** "Get, change, `setAttribute`" after the response throws, and so does logging a kept copy there. So does a task that changes its inherited security context after the response.
 A request that ends amid its task's change in a block is now refused with that block, where the change used to be left to the block.
 

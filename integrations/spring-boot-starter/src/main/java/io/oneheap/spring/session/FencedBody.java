@@ -1,5 +1,7 @@
 package io.oneheap.spring.session;
 
+import static java.util.Objects.requireNonNull;
+
 import jakarta.servlet.ReadListener;
 import jakarta.servlet.ServletInputStream;
 import java.io.BufferedReader;
@@ -78,7 +80,8 @@ final class FencedBody {
 
     @Override
     public void setReadListener(ReadListener listener) {
-      gate.tell(() -> in.setReadListener(listener));
+      ReadListener told = new BodyListeners.Reading(requireNonNull(listener), gate);
+      gate.tell(() -> in.setReadListener(told));
     }
   }
 

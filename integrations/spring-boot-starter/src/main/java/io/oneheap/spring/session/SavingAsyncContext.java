@@ -92,12 +92,12 @@ record SavingAsyncContext(AsyncContext container, Exchange exchange) implements 
 
     @Override
     public void onTimeout(AsyncEvent event) throws IOException {
-      listener.onTimeout(wrap(event));
+      exchange.gate().callBack(() -> listener.onTimeout(wrap(event)));
     }
 
     @Override
     public void onError(AsyncEvent event) throws IOException {
-      listener.onError(wrap(event));
+      exchange.gate().callBack(() -> listener.onError(wrap(event)));
     }
 
     @Override
