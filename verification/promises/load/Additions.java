@@ -11,21 +11,31 @@ import static promises.load.Load.random;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Blocks with an addition between two writes. Its result is unused, so all three are one batch. */
+/**
+ * Blocks with an addition, a set, a put or a volatile write between two writes. Its result is
+ * unused, so all three are one batch.
+ */
 final class Additions {
-  static final int BANKS = 6;
+  static final int KINDS = 6, BANKS = 2 * KINDS;
+
+  static final class Latest {
+    volatile long count;
+  }
 
   /** Its cell's count, its addition's total and {@code after} are always equal. */
   static final class Bank {
     final Cell cell;
 
-    /** An atomic, an adder or an unbounded queue. */
+    /** An atomic, an adder, an unbounded queue, a concurrent map or a {@link Latest}. */
     final Object counter;
 
     long after;
@@ -42,6 +52,12 @@ final class Additions {
         atomic.incrementAndGet();
       } else if (counter instanceof LongAdder adder) {
         adder.increment();
+      } else if (counter instanceof AtomicReference<?>) {
+        ((AtomicReference<Long>) counter).set(count);
+      } else if (counter instanceof Map<?, ?>) {
+        ((Map<String, Long>) counter).put("count", count);
+      } else if (counter instanceof Latest latest) {
+        latest.count = count;
       } else {
         ((Queue<Long>) counter).add(id);
       }
@@ -50,27 +66,40 @@ final class Additions {
     }
 
     List<Long> counts() {
-      long added =
-          counter instanceof Number number ? number.longValue() : ((Queue<?>) counter).size();
+      long added = added();
       return List.of(cell.count, added, after);
+    }
+
+    private long added() {
+      if (counter instanceof AtomicReference<?> reference) {
+        return (Long) reference.get();
+      } else if (counter instanceof Map<?, ?> map) {
+        return (Long) map.get("count");
+      } else if (counter instanceof Latest latest) {
+        return latest.count;
+      }
+      return counter instanceof Number number ? number.longValue() : ((Queue<?>) counter).size();
     }
   }
 
   static Object newCounter(int bank) {
-    return switch (bank % 3) {
+    return switch (bank % KINDS) {
       case 0 -> new AtomicLong();
-      case 1 -> new LongAdder();
-      default -> bank < 3 ? new LinkedBlockingQueue<Long>() : new ConcurrentLinkedQueue<Long>();
+      case 1 -> new ConcurrentHashMap<>(Map.of("count", 0L));
+      case 2 -> new LongAdder();
+      case 3 -> new Latest();
+      case 4 -> new AtomicReference<>(0L);
+      default -> bank < KINDS ? new LinkedBlockingQueue<Long>() : new ConcurrentLinkedQueue<Long>();
     };
   }
 
   static void start() {
-    loop("addition", 40, Additions::pay);
-    loop("addition-reader", 150, () -> compare(random(BANKS), random(2) == 0));
+    loop("addition", 20, Additions::pay);
+    loop("addition-reader", 75, () -> compare(random(BANKS), random(2) == 0));
   }
 
   private static void pay() {
-    String key = Keys.pick("banked");
+    String key = "banked" + random(1 + random(2 * BANKS)) % BANKS;
     Bank bank = World.thing("bank-" + key);
     Cell cell = World.cell(key);
     long id = begin("addition", key);

@@ -165,7 +165,7 @@ final class Setup {
     for (int i = 0; i < Additions.BANKS; i++) {
       String key = "banked" + i;
       int stripe = stripeOfCell.get(key);
-      Object counter = place(stripe + i % 2, Additions.newCounter(i));
+      Object counter = place(stripe + (i + i / Additions.KINDS) % 2, Additions.newCounter(i));
       add("bank-" + key, stripe, new Additions.Bank(world.cells.get(key), counter));
     }
   }

@@ -131,18 +131,19 @@ final class Writes {
 
   static void write(String key) {
     Cell cell = cell(key);
-    long id = begin("write", key);
+    long id = begin(key.startsWith("volatile") ? "addition" : "write", key);
     if (key.startsWith("map")) {
       saved(id, compute(key, id));
     } else if (key.startsWith("volatile")) {
-      under(
-          key,
-          token -> {
-            String result = append(key, id, token);
-            cell.published = cell.count; // A release.
-            saved(id, result);
-            return result;
-          });
+      saved(
+          id,
+          under(
+              key,
+              token -> {
+                String result = append(key, id, token);
+                cell.published = cell.count;
+                return result;
+              }));
     } else {
       Handoffs.Fact cause = Handoffs.lastWrite();
       saved(

@@ -42,6 +42,7 @@ final class Visitor {
     for (int i = 0; i < 3; i++) {
       start(node, "shopper" + i, 80, Visitor::shop);
     }
+    start(node, "seller", 20, Visitor::sell);
     start(node, "leaver", 600, Visitor::leave);
   }
 
@@ -99,6 +100,15 @@ final class Visitor {
     Answer answer = expectSession(browser, "/look", cart.cookie);
     String[] look = answer.line().split(" ");
     browser.log("read", "fresh", cart.key, look[0], look[1], start, answer.time(), 0, 0, look[2]);
+  }
+
+  /** Each node sells from one of the oldest carts, which the shoppers seldom want. */
+  private void sell(Browser browser) throws IOException, InterruptedException {
+    if (carts.size() >= WebNode.COUNT) {
+      change(browser, "/add-and-sell", carts.get(node.slot % WebNode.COUNT));
+      browser.log(
+          "statistics", "webSectionsShipped", browser.post("/sections-shipped", null).line());
+    }
   }
 
   /** A request that fails has no known outcome. */

@@ -1,5 +1,6 @@
 package promises.web;
 
+import io.oneheap.Heap;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -28,6 +29,9 @@ public class Site {
 
   public static void main(String[] args) {
     SpringApplication.run(Site.class, args);
+    Thread seller = new Thread(Till.get()::keepSelling, "till");
+    seller.setDaemon(true);
+    seller.start();
   }
 
   private static String withCart(HttpServletRequest request, Function<Cart, String> body) {
@@ -57,6 +61,24 @@ public class Site {
     response.getWriter().println(answer);
     response.flushBuffer();
     Thread.sleep(20);
+  }
+
+  /**
+   * The hot section saves the cart too, often on another node. A fault in the pause finds out
+   * whether it saved all three attributes.
+   */
+  @PostMapping("/add-and-sell")
+  String addAndSell(long id, HttpServletRequest request) throws InterruptedException {
+    Till till = Till.get();
+    String answer = add(id, request);
+    till.sell();
+    Thread.sleep(300);
+    return answer;
+  }
+
+  @PostMapping("/sections-shipped")
+  String sectionsShipped() {
+    return "" + Heap.connect().statistics().sectionsShipped();
   }
 
   @PostMapping("/add-on-another-thread")
