@@ -373,7 +373,8 @@ public final class SelfTest {
     Verdicts honest = Judge.check(new Record(files));
     Set<String> missed = new TreeSet<>(Verdicts.CHECKS);
     LIES.forEach(lie -> missed.remove(lie.check));
-    for (Lie lie : LIES) {
+    String only = System.getenv().getOrDefault("ONLY", ".*");
+    for (Lie lie : LIES.stream().filter(each -> each.check.matches(only)).toList()) {
       Map<String, List<String[]>> doctored = doctor(files, lie);
       boolean caught =
           doctored != null
