@@ -12,6 +12,8 @@ record PermitChecks(Record record, Verdicts verdicts) {
         .sorted(Comparator.comparingLong(hold -> hold.number(2)))
         .collect(Collectors.groupingBy(hold -> hold.number(1)))
         .forEach(this::check);
+    verdicts.reached.put(
+        "permits that a failed body held", (long) record.all("permit-undone").size());
     for (Line lost : record.all("lost-permit")) {
       boolean warns =
           lost.word(1).equals("OutcomeUnknownException")

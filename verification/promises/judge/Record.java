@@ -40,6 +40,7 @@ import java.util.stream.Stream;
  *   inside KEY FROM                       outside KEY FROM TO        an exposed block
  *   watching KEY FROM                     told KEY COUNT START END   a watch, and its call
  *   permit COUNT ENTERED LEFT END         a hold whose release returned
+ *   permit-undone TIME                    an atomic body threw while it held the single permit
  *   lost-permit CLASS CAUSE END           a release that threw
  *   due RUN TIME FAILS SCHEDULING         ran RUN START       a run of the shared executor
  *   awaited RUN ANSWER END START          what its future gave, or "unfinished"

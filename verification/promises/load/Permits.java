@@ -8,6 +8,7 @@ import static promises.load.Load.random;
 import static promises.load.Load.sleep;
 
 import io.oneheap.HeapException;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /** Holds permits that end with their node. One name has a single permit, so a leak stops all. */
@@ -15,6 +16,23 @@ final class Permits {
   static void start() {
     loop("permit-of-one", 1000, () -> hold(1));
     loop("permit-of-two", 300, () -> hold(2));
+    loop("permit-undone", 500, Permits::takeAndFail);
+  }
+
+  /** Nobody releases this permit. It goes back since its atomic body throws. */
+  private static void takeAndFail() {
+    Semaphore permits = heap.permits("of1", 1);
+    try {
+      heap.atomically(
+          List.of(World.cell("cold" + random(Keys.SIZES.get("cold")))),
+          () -> {
+            if (permits.tryAcquire()) {
+              throw new Cell.Boom(0);
+            }
+          });
+    } catch (Cell.Boom e) {
+      log("permit-undone", now());
+    }
   }
 
   private static void hold(int count) throws InterruptedException {
