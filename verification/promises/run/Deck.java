@@ -3,6 +3,7 @@ package promises.run;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The faults by name. After each, the run heals the network and starts any server that is not
@@ -39,7 +40,18 @@ final class Deck {
     add("freeze-node-45s", scene -> NodeFaults.freeze(scene, 45_000, false));
     add("none", scene -> Shell.sleep(10_000));
     String chosen = Shell.setting("FAULTS", "");
-    return chosen.isEmpty() ? usual : List.of(chosen.split(","));
+    return half(chosen.isEmpty() ? usual : List.of(chosen.split(",")));
+  }
+
+  /** Every second fault, so that two runs share each kind of fault. */
+  private static List<String> half(List<String> names) {
+    String half = Shell.setting("HALF", "");
+    return half.isEmpty()
+        ? names
+        : IntStream.range(0, names.size())
+            .filter(i -> i % 2 + 1 == Integer.parseInt(half))
+            .mapToObj(names::get)
+            .toList();
   }
 
   static void add(String name, Fault fault) {
