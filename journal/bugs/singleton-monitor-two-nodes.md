@@ -1,6 +1,8 @@
 # Updates under a service's own monitor were lost on two nodes
 
-Fixed for locks, but for writes that rest on other data, and together with `early-read-of-old-version`. Where threads are kept apart with no lock, no fix is possible.
+Fixed for Spring's singletons and for named services, by [a shared lock](#a-shared-lock-by-the-services-name). The rest of this entry is about the checks, which still guard every other unshared lock.
+
+Those are complete but for writes that rest on other data, and together with `early-read-of-old-version`. Where threads are kept apart with no lock, no fix is possible.
 [A later rule](../decisions/rule-unshared-locks.md) covers executors with one thread, atomic bodies and every spelling of a limit.
 
 **How it showed.** `synchronized void sell() { show.setSold(show.getSold() + 1); }` in a singleton is exact on one JVM. On two nodes, 400 calls returned and the heap had about 300.
@@ -87,3 +89,41 @@ An independent, model-run test of that check found three more misses, which [con
 
 **Why it was removed.** The same test found [start-up-log-fails-spring-node](start-up-log-fails-spring-node.md): an ordinary application could not start under traffic, three times of three. That is no rare refusal. Each of the two tests of this check has found right programs that it fails, since nothing shows whether a write rests on a read.
 Left to try: count only the application's own unshared locks, and only reads that reach a branch in the method that took the lock.
+
+## A shared lock, by the service's name
+
+No check can tell the right program from the wrong one, but none is needed if the lock does what it does in one JVM.
+`Heap.shareMonitors` names a service and the locks in its fields, and the starter's `BeanMonitors` calls it for each singleton. The monitor then takes the shared lock of that name, and after it the real monitor.
+[value-monitor-is-local](value-monitor-is-local.md#the-statement-decides) has the reasons for that pair and its order.
+
+| Question | Choice | Why |
+|---|---|---|
+| The name | The bean's name and its class | With the application's name, a web tier and a worker of one program would not exclude each other. Too much exclusion costs only time |
+| Connecting | Naming needs no heap | A post-processor that asks for the `Heap` bean can form a cycle with the application's own |
+| Proxies | The bean is named before its initialization, and its proxy afterwards, apart | They are two monitors in one JVM too |
+| Fields | Plain objects, arrays, collections and the program's own objects | A stream or a socket is locked for its own sake, perhaps for a blocking read |
+| Sparing | For each statement, as the class is woven (`NamedStatements`, `LocalCode`) | Every statement takes the real monitor, so they need not agree. A `notify` is spared only if all of its class is, since a waiter elsewhere may wait for shared data |
+| Taking the lock only at the first use of shared data | Not built | It needs a hook in every read, and would leave a file or a database unguarded |
+| The checks of unshared locks | They stay on under such a monitor | Nodes of an older release take no shared lock |
+
+**Cost.** Calls a second on all nodes together, in a tight loop. The nodes and three servers had four cores of a busy machine, so only the ratios mean much.
+
+| The bean's method | Nodes x threads | No name | Named | Named, with open turns |
+|---|---|---|---|---|
+| Counts in its own `HashMap`, and is spared | 2 x 4 | 5.9 M | 6.4 M | |
+| | 4 x 8 | 16.3 M | 15.6 M | |
+| Counts in a helper object of its own, which is not followed | 1 x 1 | | 380,000 | |
+| | 2 x 4 | 8.1 M | 11,000 to 14,000 | 38,000 to 41,000 |
+| | 4 x 8 | | 4,600 to 5,400 | 26,000 to 32,000 |
+| Raises a shared count by its getter and setter | 2 x 4 | 850 | 650 to 980 | 690 to 1,090 |
+| | 4 x 8 | 680 | 440 | |
+
+So a bean that guards only local state, in a way that cannot be seen, does fall to the speed of a hot lock. Open turns let threads that come during a turn join it, within the same 256 entries and 5 ms.
+The node logs such a lock with the setting that opts out. Left to try: follow helper classes, and spare a statement for as long as the node has no shared instance of any of them.
+
+**A fault on the way.** The starter asks the JVM whether a request waits for a job's monitor, and the JVM does not see a wait for a shared lock. So `RequestsIT.aJobIsToldOfADeadlockWithARequest` failed.
+Setting the thread's park blocker did not help, since the node sleeps in `wait`. The starter now asks the runtime too. Across two nodes that deadlock is new, and ends at the session's time limit.
+
+**Left.** A service outside Spring that nobody names; and in any service, a class's or a static's monitor, a `ReentrantLock`, and a lock that is made after the naming. Those have only the checks above.
+
+**Tests.** `ServiceMonitorsIT`, `BeanMonitorsIT`, `NamedStatementsTest`.

@@ -28,7 +28,7 @@ public final class Configuration {
    * The bare names that belong to the {@code oneheap} script, and to the Spring starter, whose
    * tests check that none is missing.
    */
-  private static final String OTHERS = "session.*|caching.*|enabled|agentjar";
+  private static final String OTHERS = "session.*|caching.*|beans.*|enabled|agentjar";
 
   private final Map<Setting<?>, Object> values = new HashMap<>();
 

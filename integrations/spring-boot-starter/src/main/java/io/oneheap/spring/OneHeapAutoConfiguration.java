@@ -7,6 +7,7 @@ import io.oneheap.Heap;
 import io.oneheap.micrometer.OneHeapMetrics;
 import java.util.HashMap;
 import java.util.Map;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -34,6 +35,12 @@ public final class OneHeapAutoConfiguration {
     return new SettingsHandover();
   }
 
+  @Bean
+  static BeanMonitors oneheapBeanMonitors(
+      ConfigurableListableBeanFactory beans, Environment environment) {
+    return new BeanMonitors(beans, environment);
+  }
+
   @Bean(destroyMethod = "") // The agent leaves the heap at exit.
   @ConditionalOnMissingBean
   Heap heap() {
@@ -57,7 +64,7 @@ public final class OneHeapAutoConfiguration {
     Map<String, String> settings = new HashMap<>();
     Bindable<Map<String, String>> all = Bindable.mapOf(String.class, String.class);
     for (String key : requireNonNull(binder.bind("oneheap", all).orElse(Map.of())).keySet()) {
-      if (!key.equals("enabled") && !key.startsWith("session.") && !key.startsWith("caching.")) {
+      if (!key.matches("enabled|(session|caching|beans)\\..*")) {
         // Bound again as a list, because a YAML list has a key for each element.
         ConfigurationPropertyName name =
             ConfigurationPropertyName.adapt("oneheap." + key.replaceFirst("\\.\\d+$", ""), '.');

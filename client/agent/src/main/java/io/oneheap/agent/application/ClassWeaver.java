@@ -45,6 +45,8 @@ public final class ClassWeaver {
   /** Null outside the named packages. */
   private @Nullable ShippingWeaver shipping;
 
+  private NamedStatements statements = NamedStatements.NONE;
+
   public ClassWeaver(Hierarchy hierarchy, Outline outline) {
     this.hierarchy = hierarchy;
     this.outline = outline;
@@ -72,6 +74,7 @@ public final class ClassWeaver {
         hierarchy.keepsMembers() ? node : serialization.keepingVersionUid(node),
         ClassReader.EXPAND_FRAMES);
     if (outline.reach() == Reach.INSTANCES) {
+      statements = NamedStatements.in(node);
       OrderWeaver.weave(node);
       HashWeaver.weave(node, outline, hierarchy);
       shipping = new ShippingWeaver(node, hierarchy, tooLargeToShip);
@@ -160,7 +163,7 @@ public final class ClassWeaver {
     if (hierarchy.keepsMembers()) {
       MonitorWeaver.weaveBlocks(method, isWatched);
     } else {
-      MonitorWeaver.weave(method, isWatched);
+      MonitorWeaver.weave(method, isWatched, statements);
     }
     CollectionWeaver.weave(method);
     IdentityHashWeaver.weave(method, hierarchy);

@@ -6,10 +6,12 @@ import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.classfile.Code;
@@ -88,19 +90,27 @@ public final class MonitorWeaver {
   }
 
   /** A method is watched if its calls have the hooks that expose a block. */
-  static void weave(MethodNode method, boolean isWatched) {
+  static void weave(MethodNode method, boolean isWatched, NamedStatements statements) {
     if ((method.access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
       SynchronizedMethods.turnIntoBlock(method);
     }
-    weaveBlocks(method, isWatched);
+    weaveBlocks(method, isWatched, statements);
   }
 
   /** Leaves the method's own lock alone. No instance that inherits such a method is ever shared. */
   public static void weaveBlocks(MethodNode method, boolean isWatched) {
+    weaveBlocks(method, isWatched, NamedStatements.NONE);
+  }
+
+  private static void weaveBlocks(
+      MethodNode method, boolean isWatched, NamedStatements statements) {
     MonitorWeaver weaver = new MonitorWeaver(method);
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction.getOpcode() == MONITORENTER) {
-        weaver.weaveEnter(instruction, isWatched ? "entered" : "enteredUnwatched");
+        weaver.weaveEnter(
+            instruction,
+            isWatched ? "entered" : "enteredUnwatched",
+            statements.sortsAt(method, instruction));
       } else if (instruction.getOpcode() == MONITOREXIT && instruction.getPrevious() != null) {
         // One that an empty block has lost is in no list.
         weaver.weaveExit(instruction);
@@ -135,9 +145,12 @@ public final class MonitorWeaver {
     call.itf = false;
   }
 
-  private void weaveEnter(AbstractInsnNode enter, String hook) {
+  private void weaveEnter(AbstractInsnNode enter, String hook, int sorts) {
     if (enter.getNext().getOpcode() == MONITOREXIT) { // How ecj compiles an empty block.
-      code.set(enter.getNext(), Code.hook(EmptyBlock.class, "enterAndExit", VOID_TYPE, OBJECT));
+      code.set(
+          enter.getNext(),
+          Code.hook(EmptyBlock.class, "enterAndExit", VOID_TYPE, OBJECT, INT_TYPE));
+      code.insert(enter, new InsnNode(ICONST_0 + sorts));
       code.set(enter, new InsnNode(POP));
       return;
     }
@@ -150,16 +163,20 @@ public final class MonitorWeaver {
             .orElseThrow(MonitorWeaver::unknownShape)
             .handler;
     Temporary monitor = monitorIn(variable);
-    code.insertBefore(
-        enter,
-        Code.listOf(
-            Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT),
-            new InsnNode(DUP),
-            monitor.store()));
+    code.insertBefore(enter, monitorFor(sorts));
+    code.insertBefore(enter, Code.listOf(new InsnNode(DUP), monitor.store()));
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
     code.insert(enter, between(start, hook, monitor.index(), end));
     method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, null));
+  }
+
+  private static InsnList monitorFor(int sorts) {
+    return sorts == 0
+        ? Code.listOf(Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT))
+        : Code.listOf(
+            new InsnNode(ICONST_0 + sorts),
+            Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT, INT_TYPE));
   }
 
   private void weaveExit(AbstractInsnNode exit) {

@@ -51,7 +51,7 @@ final class EarlyWaits {
     }
   }
 
-  private static void watch(Object object, Waiters waiters, Handle generation, long limitNanos) {
+  static void watch(Object object, Waiters waiters, Handle generation, long limitNanos) {
     try {
       waiters.sleep(generation, limitNanos);
       InheritedMonitor.wakeAll(object);

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells the user which plain lock keeps moving between nodes, where it is taken, and why. */
 public final class HotLockAdvice {
   private static final System.Logger LOG = System.getLogger(Delegated.class.getName());
+  private static final String NOWHERE = "an unknown place";
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -38,22 +39,34 @@ public final class HotLockAdvice {
   /** The current thread is about to take such a lock. */
   public static void give(Node node, Object locked) {
     Optional<StackFrame> caller = caller();
-    String site = caller.map(HotLockAdvice::describe).orElse("an unknown place");
+    String site = caller.map(HotLockAdvice::describe).orElse(NOWHERE);
     String cause = CAUSES.get(site);
-    String lock =
-        node.hotLocks()
-            .found(
-                locked.getClass().getName() + HotLocks.AT + site,
-                cause != null ? cause : whyNotOffered(node.strand(), caller.orElse(null)));
+    report(
+        node,
+        locked,
+        site,
+        cause != null ? cause : whyNotOffered(node.strand(), caller.orElse(null)),
+        "It would stay put if that section used only shared objects and values, or were a synchronized method of the locked object, marked @io.oneheap.Delegated.");
+  }
+
+  /** Does {@link #give} for the monitor of a service or a value. */
+  static void giveForNamed(Node node, Object locked) {
+    report(
+        node,
+        locked,
+        caller().map(HotLockAdvice::describe).orElse(NOWHERE),
+        "locks a service or a value",
+        "Lock the shared data instead. If it is a bean that guards only its node's state, list it in oneheap.beans.local-monitors.");
+  }
+
+  private static void report(
+      Node node, Object locked, String site, @Nullable String cause, String remedy) {
+    String lock = node.hotLocks().found(locked.getClass().getName() + HotLocks.AT + site, cause);
     if (lock != null) {
       DetachedLog.log(
           LOG,
           System.Logger.Level.INFO,
-          "The lock of a "
-              + lock
-              + " keeps moving between nodes. It would stay put if that section used only"
-              + " shared objects and values, or were a synchronized method of the locked object,"
-              + " marked @io.oneheap.Delegated.");
+          "The lock of a " + lock + " keeps moving between nodes. " + remedy);
     }
   }
 

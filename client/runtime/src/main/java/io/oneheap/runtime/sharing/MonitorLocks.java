@@ -4,6 +4,9 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.StableHash;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * of the heap, so it has a lock that is named by its number, if it has one. Not for programs.
  */
 public final class MonitorLocks {
+  /** How much of a lock's name operators see. */
+  private static final int SHOWN_CHARS = 200;
+
   private MonitorLocks() {}
 
   /** Takes what {@link StandIns#monitorOf} gives. Returns null if that is this node's own. */
@@ -24,6 +30,31 @@ public final class MonitorLocks {
     Handle lock = Shared.node().handle(Ids.named(StableHash.ofText("number " + number)));
     lock.attach("the monitor of a " + monitor.getClass().getSimpleName());
     return lock;
+  }
+
+  /**
+   * Returns the lock of a name.
+   *
+   * <p>Names whose hashes collide share a lock. That keeps each exclusive, and a thread can hold
+   * both since the lock is re-entrant, but it could make threads wait, or deadlock, for no visible
+   * reason. Names often come from users, so the hash is one in which collisions cannot be worked
+   * out.
+   */
+  public static Handle named(String name) {
+    Handle lock = Shared.node().handle(Ids.named(hash(name)));
+    lock.attach(name.substring(0, Math.min(name.length(), SHOWN_CHARS)));
+    return lock;
+  }
+
+  private static long hash(String name) {
+    // Not UTF-8, in which all unpaired surrogates are alike.
+    ByteBuffer chars = ByteBuffer.allocate(Character.BYTES * name.length());
+    chars.asCharBuffer().put(name);
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(chars.array())).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("Every JDK has SHA-256", e);
+    }
   }
 
   /**

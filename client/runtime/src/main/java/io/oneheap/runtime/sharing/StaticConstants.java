@@ -265,6 +265,7 @@ public final class StaticConstants implements ValueKind, Catalog {
     if (constant.copy == null || constant.copiedIn != expiries) {
       constant.copy = copyOf(value);
       constant.copiedIn = expiries;
+      nameMonitor(value, name);
     }
     return new @Nullable Object[] {name.get(0), name.get(1), constant.copy};
   }
@@ -334,8 +335,14 @@ public final class StaticConstants implements ValueKind, Catalog {
             || Immutability.isEmptyArray(own))) {
       return null;
     }
+    nameMonitor(own, name);
     FOUND.put(name, own);
     return own;
+  }
+
+  /** Until the node has stored or read a constant, only its own statics can lead to that. */
+  private static void nameMonitor(Object constant, List<String> name) {
+    MonitorNames.give(constant, MonitorNames.VALUES, String.join(".", name));
   }
 
   private static @Nullable Field fieldOf(List<String> name) {

@@ -35,7 +35,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A service reads thread-safe state under its own monitor, and a rival acts before its write. */
+/**
+ * A service with no name reads thread-safe state under its own monitor, and a rival acts before its
+ * write.
+ */
 class LocalLockIT extends RivalSales {
   @SuppressWarnings("ImmutableEnumChecker")
   enum Counter {

@@ -130,14 +130,17 @@ class StaticConstantsIT extends TwoNodes {
   }
 
   @Test
-  void aConstantThatGoesByNameIsNoSharedLock() {
+  void aConstantThatGoesByNameIsASharedLock_unlessTheStatementNamesItsField() {
     share(() -> new Box(Money.ZERO))
         .on(
             bob,
             box -> {
               Object constant = box.value;
-              synchronized (constant) {
+              synchronized (Money.ZERO) {
                 assertThatThrownBy(() -> box.count++).isInstanceOf(UnlockedWriteException.class);
+              }
+              synchronized (constant) {
+                assertThat(++box.count).isOne();
               }
             });
   }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -32,21 +33,105 @@ class ValueMonitorsIT extends TwoNodes {
   private static final int ENTRIES = 100;
   private static final String WORKER = "worker";
 
+  private static final Object SENTINEL = new Object();
+
   @TempDir File directory;
 
+  enum Region {
+    NORTH;
+
+    synchronized void raise(AtomicInteger count) {
+      raiseSlowly(count);
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"uuid", "decimal"})
+  @ValueSource(
+      strings = {
+        "uuid",
+        "decimal",
+        "string",
+        "small box",
+        "large box",
+        "date",
+        "constant",
+        "static"
+      })
   void noTwoThreadsAreInsideAtOnce(String kind) {
     assertThat(meetingsUnder(kind)).isZero();
   }
 
   @Test
   @ExpectedToFail(
-      value = "value-monitor-is-local: these have no number to name a lock by",
+      value = "value-monitor-is-local: these have neither a number nor a name",
       withExceptions = AssertionError.class)
-  void norAreTheyInAValueWithNoNumber() {
-    for (String kind : List.of("string", "small box", "large box", "date", "constant")) {
-      assertThat(meetingsUnder(kind)).as(kind).isZero();
+  void norAreTheyInAnOptional() {
+    assertThat(meetingsUnder("optional")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"interned", "boxed", "method"})
+  void aLockForEachIdKeepsOutOtherNodes_thoughTheIdIsNeverStored(String way) {
+    Stream.of(alice, alice, bob)
+        .map(node -> node.start(heap -> countById(heap, way)))
+        .toList()
+        .forEach(Pending::get);
+    bob.run(heap -> assertThat(heap.root(way, AtomicInteger::new).get()).isEqualTo(3 * ENTRIES));
+  }
+
+  private static void countById(Heap heap, String way) {
+    AtomicInteger count = heap.root(way, AtomicInteger::new);
+    for (int entry = 0; entry < ENTRIES; entry++) {
+      if (way.equals("method")) {
+        Region.NORTH.raise(count);
+        continue;
+      }
+      Object id = way.equals("boxed") ? (Object) way.length() : ("show " + way).intern();
+      synchronized (id) {
+        raiseSlowly(count);
+      }
+    }
+  }
+
+  private static void raiseSlowly(AtomicInteger count) {
+    int seen = count.get();
+    LockSupport.parkNanos(1_000_000);
+    count.set(seen + 1);
+  }
+
+  @Test
+  void aLiteralAndAVariableWithItsTextKeepEachOtherOutOnOneNode_andHearEachOther() {
+    alice.run(
+        heap -> {
+          int[] turn = {0};
+          String same = new StringBuilder(WORKER).toString().intern();
+          FutureTask<Boolean> byLiteral =
+              MonitorsIT.inThread(
+                  () -> {
+                    for (int own = 0; own < ENTRIES; own += 2) {
+                      synchronized (WORKER) {
+                        takeTurn(same, turn, own);
+                      }
+                    }
+                    return true;
+                  });
+          for (int own = 1; own < ENTRIES; own += 2) {
+            synchronized (same) {
+              takeTurn(same, turn, own);
+            }
+          }
+          assertThat(byLiteral.get(LIMIT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+          assertThat(turn[0]).isEqualTo(ENTRIES);
+        });
+  }
+
+  private static void takeTurn(Object monitor, int[] turn, int own) throws InterruptedException {
+    synchronized (monitor) {
+      while (turn[0] != own) {
+        monitor.wait();
+      }
+      turn[0]++;
+      monitor.notify();
     }
   }
 
@@ -231,6 +316,8 @@ class ValueMonitorsIT extends TwoNodes {
       case "large box" -> 70_000L;
       case "decimal" -> new BigDecimal("12.50");
       case "date" -> LocalDate.of(2030, 1, 1);
+      case "static" -> SENTINEL;
+      case "optional" -> Optional.of(7);
       default -> TimeUnit.DAYS;
     };
   }
