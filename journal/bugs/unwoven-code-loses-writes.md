@@ -11,3 +11,8 @@
 ## A second reading
 
 A second, model-run reading found a real attempt, but no proof that this cannot be fixed. Comparing shared arrays with a shadow copy is untried, and was not checked against how arrays are held.
+
+## A warning
+
+An earlier agent's thread that will be given a shared array looks, at the start, just like one that will not. So the start only prints a warning for each `-javaagent` that comes before OneHeap's, without that agent's options.
+`EarlyClassesIT.theStartWarnsOfAnAgentThatComesFirst` tests it.

@@ -13,12 +13,15 @@ import io.oneheap.unwoven.EarlyWorker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -83,18 +86,49 @@ class EarlyClassesIT extends TwoNodes {
   }
 
   private static String refusalAfter(Class<?> earlier) throws IOException {
-    try (Program program =
-        Program.java(
-            directory,
-            "-cp",
-            System.getProperty("java.class.path"),
-            agent(earlier),
-            "-javaagent:" + NodeSpec.agentJar() + "=packages=" + Box.class.getPackageName(),
-            "-version")) {
-      Outcome outcome = program.finish();
-      assertThat(outcome.exitCode()).isOne();
-      return outcome.err();
+    Outcome outcome = startWith(agent(earlier), ownAgent());
+    assertThat(outcome.exitCode()).isOne();
+    return outcome.err();
+  }
+
+  private static String ownAgent() {
+    return "-javaagent:" + NodeSpec.agentJar() + "=packages=" + Box.class.getPackageName();
+  }
+
+  private static Outcome startWith(String first, String second) throws IOException {
+    String classPath = System.getProperty("java.class.path");
+    try (Program program = Program.java(directory, "-cp", classPath, first, second, "-version")) {
+      return program.finish();
     }
+  }
+
+  @Test
+  void theStartWarnsOfAnAgentThatComesFirst() throws IOException {
+    String other = agent(EarlierAgent.class) + "=secret";
+    Outcome warned = startWith(other, ownAgent());
+    assertThat(warned.exitCode()).isZero();
+    assertThat(warned.err())
+        .contains("OneHeap warning", "EarlierAgent.jar has started first")
+        .doesNotContain("secret");
+    assertThat(startWith(ownAgent(), other).err()).contains("version").doesNotContain("OneHeap");
+  }
+
+  /** Only the hook of a tracer runs there. */
+  static final class OnReaper {}
+
+  @Test
+  void aThreadThatWaitsForChildProcessesCanLoadAClass() {
+    CLUSTER
+        .node("--add-opens=java.base/java.lang=ALL-UNNAMED")
+        .run(
+            heap -> {
+              Field pool =
+                  Class.forName("java.lang.ProcessHandleImpl")
+                      .getDeclaredField("processReaperExecutor");
+              pool.setAccessible(true);
+              Future<Object> made = ((ExecutorService) pool.get(null)).submit(() -> new OnReaper());
+              assertThat(made.get()).isInstanceOf(OnReaper.class);
+            });
   }
 
   @Test
