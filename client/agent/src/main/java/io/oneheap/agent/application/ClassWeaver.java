@@ -111,6 +111,7 @@ public final class ClassWeaver {
       int access = method.access;
       boolean delegated = !hierarchy.keepsMembers() && DelegatedMarks.check(method);
       boolean readsOneMoment = CallWeaver.isNeeded(outline, method);
+      BufferWeaver.weave(method);
       NumberWeaver.weave(method);
       SwapWeaver.weave(method);
       PauseWeaver.weaveApplication(method, hierarchy);
