@@ -34,11 +34,13 @@ public final class FieldWeaver {
   private final MethodNode method;
   private final StackTypes stacks;
   private final Hierarchy hierarchy;
+  private final FillWeaver fills;
 
   private FieldWeaver(MethodNode method, StackTypes stacks, Hierarchy hierarchy) {
     this.method = method;
     this.stacks = stacks;
     this.hierarchy = hierarchy;
+    fills = new FillWeaver(method);
   }
 
   /** {@code lazyIn} is the declarer of a transient field that is worked out lazily. */
@@ -71,6 +73,9 @@ public final class FieldWeaver {
       return;
     }
     MethodInsnNode setter = call(access, setterFor(access, field));
+    if (field.lazyIn() != null) {
+      fills.weave(access, field.lazyIn());
+    }
     if (field.isFinal()) {
       // A constructor may have shared its object already, so the write goes both ways.
       Temporary value = Temporary.in(method, type);

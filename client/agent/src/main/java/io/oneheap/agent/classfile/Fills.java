@@ -18,7 +18,7 @@ import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.RETURN;
 
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -41,16 +41,52 @@ public final class Fills {
 
   /** Tells whether a step is such code, for a field that {@code outline} declares. */
   public static boolean include(InsnList code, AbstractInsnNode step, Outline outline) {
-    return followsTest(step, outline, test -> runsIfUnset(code, test, code.indexOf(step)));
+    return testFor(code, step, outline) != null;
+  }
+
+  /** Returns the nearest test that makes a step such code. */
+  public static @Nullable JumpInsnNode testFor(
+      InsnList code, AbstractInsnNode step, Outline outline) {
+    return findTest(step, outline, (read, test) -> runsIfUnset(code, test, code.indexOf(step)));
   }
 
   /** Tells whether a step may be such code, as after {@code if (text == null || isOld)}. */
   public static boolean mayInclude(AbstractInsnNode step, Outline outline) {
-    return followsTest(step, outline, any -> true);
+    return findTest(step, outline, (read, test) -> true) != null;
   }
 
-  private static boolean followsTest(
-      AbstractInsnNode step, Outline outline, Predicate<JumpInsnNode> counts) {
+  /** Tells the same, for a field of {@code this}. */
+  public static boolean followsTestOfThis(AbstractInsnNode step, Outline outline) {
+    return findTest(step, outline, (read, test) -> isOfThis(read)) != null;
+  }
+
+  private static boolean isOfThis(FieldInsnNode read) {
+    AbstractInsnNode source = read.getPrevious();
+    while (source.getOpcode() == DUP || source.getOpcode() == LDC || isHook(source)) {
+      source = source.getPrevious();
+    }
+    return source instanceof VarInsnNode load && load.var == 0;
+  }
+
+  /** Returns the jump past such code for a field that is set, or null if that path returns. */
+  public static @Nullable JumpInsnNode bypassOf(JumpInsnNode test) {
+    if (test.getOpcode() == IFNONNULL || test.getOpcode() == IFNE) {
+      return test;
+    }
+    AbstractInsnNode last = stepBefore(test.label);
+    return last.getOpcode() == GOTO ? (JumpInsnNode) last : null;
+  }
+
+  private static AbstractInsnNode stepBefore(AbstractInsnNode label) {
+    AbstractInsnNode last = label;
+    while (last.getOpcode() < 0) {
+      last = last.getPrevious();
+    }
+    return last;
+  }
+
+  private static @Nullable JumpInsnNode findTest(
+      AbstractInsnNode step, Outline outline, BiPredicate<FieldInsnNode, JumpInsnNode> counts) {
     for (AbstractInsnNode each = step; each != null; each = each.getPrevious()) {
       if (each instanceof FieldInsnNode read
           && read.getOpcode() == GETFIELD
@@ -58,12 +94,12 @@ public final class Fills {
           && outline.fields().stream()
               .anyMatch(field -> field.name.equals(read.name) && Transients.isTransient(field))) {
         JumpInsnNode test = testOf(read);
-        if (test != null && counts.test(test)) {
-          return true;
+        if (test != null && counts.test(read, test)) {
+          return test;
         }
       }
     }
-    return false;
+    return null;
   }
 
   /**
@@ -107,10 +143,7 @@ public final class Fills {
       return step > code.indexOf(test) && step < code.indexOf(test.label);
     }
     // The code for a field that is set comes first, and must not run on into the other.
-    AbstractInsnNode last = test.label;
-    while (last.getOpcode() < 0) {
-      last = last.getPrevious();
-    }
+    AbstractInsnNode last = stepBefore(test.label);
     int opcode = last.getOpcode();
     return step > code.indexOf(test.label)
         && (opcode == GOTO

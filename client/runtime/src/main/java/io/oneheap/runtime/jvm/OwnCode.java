@@ -59,8 +59,13 @@ public record OwnCode(List<ClassNode> classes) {
 
   /** Reads the class of this name that a {@code neighbour} would get, or returns null. */
   public static @Nullable ClassNode read(Class<?> neighbour, String name) {
+    byte[] classFile = fileOf(neighbour, name);
+    return classFile == null ? null : parse(classFile);
+  }
+
+  static byte @Nullable [] fileOf(Class<?> neighbour, String name) {
     try (InputStream in = neighbour.getResourceAsStream("/" + name.replace('.', '/') + ".class")) {
-      return in == null ? null : parse(in.readAllBytes());
+      return in == null ? null : in.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the class file of " + name, e);
     }

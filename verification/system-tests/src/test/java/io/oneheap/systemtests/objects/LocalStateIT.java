@@ -27,7 +27,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transient fields and lambdas, of which each node has its own. */
 class LocalStateIT extends TwoNodes {
@@ -303,7 +302,6 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("transient-field-goes-stale: nothing ties a list to a cache of its holder")
   void aCacheOfAListThatChangesIsTheSameOnAllNodes_orIsRefused() {
     Root<Party> root = share(Party::new);
     try {

@@ -1,0 +1,313 @@
+package io.oneheap.systemtests.objects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Transient caches that are made from other objects, which change between two nodes' fills. */
+class ChangedSourcesIT extends TwoNodes {
+  interface Priced {
+    int price();
+  }
+
+  static class Item implements Priced {
+    int cents = 5;
+
+    @Override
+    public int price() {
+      return cents;
+    }
+  }
+
+  static class Order {
+    static final BigDecimal RATE = new BigDecimal("1.19");
+    final List<Item> items = new ArrayList<>(List.of(new Item(), new Item()));
+    transient String label;
+    transient int sum;
+    transient BigDecimal gross;
+    transient Map<Integer, Integer> counts;
+    transient volatile Integer most;
+    transient String line;
+    transient Integer first;
+    transient List<Item> view;
+    transient String signed;
+
+    String label() {
+      if (label == null) {
+        label = items.stream().map(item -> "" + item.cents).toList().toString();
+      }
+      return label;
+    }
+
+    int sum() {
+      if (sum == 0) {
+        for (Priced item : items) {
+          sum += item.price();
+        }
+      }
+      return sum;
+    }
+
+    BigDecimal gross() {
+      if (gross != null) {
+        return gross;
+      }
+      gross = RATE.multiply(BigDecimal.valueOf(items.get(1).cents));
+      return gross;
+    }
+
+    int count(int cents) {
+      if (counts == null) {
+        counts = new HashMap<>();
+        for (Item item : items) {
+          counts.merge(item.cents, 1, Integer::sum);
+        }
+      }
+      return counts.getOrDefault(cents, 0);
+    }
+
+    int most() {
+      if (most == null) {
+        synchronized (this) {
+          if (most == null) {
+            most = items.stream().mapToInt(Item::price).max().orElse(0);
+          }
+        }
+      }
+      return most;
+    }
+
+    String line() {
+      if (line == null || line.isEmpty()) {
+        line = "last " + items.get(1).cents;
+      }
+      return line;
+    }
+
+    int first() {
+      if (first == null) {
+        first = items.get(0).cents;
+      }
+      return first;
+    }
+
+    List<Item> view() {
+      if (view == null) {
+        view = Collections.unmodifiableList(items);
+      }
+      return view;
+    }
+
+    String signed() {
+      if (signed == null) {
+        signed = new String(Vault.key(), UTF_8) + items.get(1).cents;
+      }
+      return signed;
+    }
+
+    Object get(String cache) {
+      return switch (cache) {
+        case "label" -> label();
+        case "sum" -> sum();
+        case "gross" -> gross();
+        case "counts" -> count(5);
+        case "most" -> most();
+        default -> line();
+      };
+    }
+  }
+
+  static class Vault {
+    static byte[] key() {
+      return System.getProperty("vault.key", "k").getBytes(UTF_8);
+    }
+  }
+
+  private static void raisePrice(Root<Order> root) {
+    root.locked(alice, order -> order.items.get(1).cents = 9);
+  }
+
+  private static void assertRefusedOnBob(Root<Order> root, String cache) {
+    root.locked(bob, order -> {});
+    for (int use = 0; use < 2; use++) {
+      assertThatThrownBy(() -> root.on(bob, order -> order.get(cache)))
+          .isInstanceOf(UnshareableException.class)
+          .hasMessageContainingAll("has changed", "Order#" + cache + " = shared");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"label", "sum", "gross", "counts", "most", "line"})
+  void aNodeThatWorksOutAnotherValueThrows(String cache) {
+    Root<Order> root = share(Order::new);
+    root.on(alice, order -> order.get(cache));
+    raisePrice(root);
+    assertRefusedOnBob(root, cache);
+    root.on(alice, order -> assertThat(order.get(cache)).isEqualTo(new Order().get(cache)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"label", "sum", "gross", "counts", "most", "line"})
+  void aSourceMayChangeBeforeTheFirstFill(String cache) {
+    Root<Order> root = share(Order::new);
+    raisePrice(root);
+    for (var node : List.of(alice, bob)) {
+      root.locked(node, order -> {});
+      root.on(
+          node,
+          order -> {
+            Order unshared = new Order();
+            unshared.items.get(1).cents = 9;
+            assertThat(order.get(cache)).isEqualTo(unshared.get(cache));
+          });
+    }
+  }
+
+  @Test
+  void orAfterItIfTheValueStaysRight() {
+    Root<Order> root = share(Order::new);
+    root.on(alice, order -> assertThat(order.first() + order.view().size()).isEqualTo(7));
+    root.locked(alice, order -> order.items.add(new Item()));
+    root.locked(bob, order -> {});
+    root.on(bob, order -> assertThat(order.first() + order.view().size()).isEqualTo(8));
+  }
+
+  @Test
+  void aFillCountsThatCameBeforeItsObjectWasSharedOrSaved() {
+    Root<Box> root = share(Box::new);
+    root.locked(
+        alice,
+        box -> {
+          Order early = new Order();
+          early.label();
+          List<Order> both = List.of(early, new Order());
+          box.value = both;
+          both.get(1).label();
+        });
+    root.locked(alice, box -> ordersIn(box).forEach(order -> order.items.clear()));
+    root.locked(
+        bob,
+        box ->
+            assertThat(ordersIn(box))
+                .allSatisfy(it -> assertThatThrownBy(it::label).hasMessageContaining("Order#label")));
+  }
+
+  private static List<Order> ordersIn(Box box) {
+    return ((List<?>) box.value).stream().map(Order.class::cast).toList();
+  }
+
+  @Test
+  void soDoTheFillsOfASnapshot() {
+    Root<Box> root = share(() -> new Box(new ArrayList<>(Stream.generate(Order::new).limit(300).toList())));
+    root.on(
+        bob,
+        box -> Heap.connect().snapshot(() -> ordersIn(box).stream().map(Order::label).toList()));
+    root.locked(bob, box -> ordersIn(box).forEach(order -> order.items.clear()));
+    root.locked(
+        alice,
+        box ->
+            assertThat(ordersIn(box))
+                .allSatisfy(it -> assertThatThrownBy(it::label).hasMessageContaining("Order#label")));
+  }
+
+  static class Stamped {
+    final List<String> names = new ArrayList<>(List.of("Ann"));
+    transient String text;
+
+    String text() {
+      if (text == null) {
+        text = names.get(0) + Clock.now();
+      }
+      return text;
+    }
+  }
+
+  static class Clock {
+    static long now() {
+      return System.nanoTime();
+    }
+  }
+
+  @Test
+  void ofTwoNodesThatRaceToDifferentValues_oneThrows() {
+    Root<List<Stamped>> root = share(() -> Stream.generate(Stamped::new).limit(200).toList());
+    Root<AtomicInteger> arrivals = share(AtomicInteger::new);
+    Root<AtomicInteger> passed = share(AtomicInteger::new);
+    Use<List<Stamped>> race =
+        all -> {
+          AtomicInteger arrived = Heap.connect().root(arrivals.name(), AtomicInteger::new);
+          int count = 0;
+          for (int at = 0; at < all.size(); at++) {
+            for (arrived.incrementAndGet(); arrived.get() < 2 * (at + 1); ) {
+              Thread.onSpinWait();
+            }
+            count += catchThrowableOfType(UnshareableException.class, all.get(at)::text) == null ? 1 : 0;
+          }
+          Heap.connect().root(passed.name(), AtomicInteger::new).addAndGet(count);
+        };
+    CompletableFuture<?> other = CompletableFuture.runAsync(() -> root.on(alice, race));
+    root.on(bob, race);
+    other.join();
+    passed.on(alice, count -> assertThat(count.get()).isEqualTo(200));
+  }
+
+  static class Name {
+    final List<String> parts = List.of("Ann", "Lee");
+    transient String full;
+
+    String full() {
+      if (full == null) {
+        full = String.join(" ", parts);
+      }
+      return full;
+    }
+  }
+
+  private static long countSaves(Runnable work) {
+    long before = Heap.connect().statistics().batches();
+    work.run();
+    return Heap.connect().statistics().batches() - before;
+  }
+
+  @Test
+  void onlyTheFirstFillSaves_andNotIfItsValueCannotChangeOrMayBeSecret() {
+    share(Name::new).on(bob, name -> assertThat(countSaves(name::full)).isZero());
+    share(Order::new).on(bob, Order::label); // It adds the digest's slot to the class.
+    Root<Order> root = share(Order::new);
+    root.on(bob, order -> assertThat(countSaves(order::signed)).isZero());
+    root.on(bob, order -> assertThat(countSaves(order::label)).isOne());
+    root.locked(alice, order -> assertThat(countSaves(order::label)).isZero());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transient-field-goes-stale: a value that may be secret is not compared",
+      withExceptions = AssertionError.class)
+  void suchAValueIsTheSameOnAllNodes_orIsRefused() {
+    Root<Order> root = share(Order::new);
+    root.on(alice, Order::signed);
+    raisePrice(root);
+    try {
+      root.locked(bob, order -> assertThat(order.signed()).isEqualTo("k5"));
+    } catch (UnshareableException e) {
+      assertThat(e).hasMessageContaining("Order#signed");
+    }
+  }
+}
