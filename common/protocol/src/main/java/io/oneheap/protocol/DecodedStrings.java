@@ -1,19 +1,21 @@
 package io.oneheap.protocol;
 
-import java.util.function.UnaryOperator;
-
 /** Lets a node's runtime mark each string that {@link Values} decodes. Thread-safe. */
 public final class DecodedStrings {
-  private static volatile UnaryOperator<String> marker = UnaryOperator.identity();
+  private static volatile Marker marker = (decoded, sample) -> decoded;
+
+  /** Takes a new string and its {@link TextSample}, and returns an equal string. */
+  public interface Marker {
+    String mark(String decoded, long sample);
+  }
 
   private DecodedStrings() {}
 
-  /** {@code marking} must return an equal string. */
-  public static void markWith(UnaryOperator<String> marking) {
+  public static void markWith(Marker marking) {
     marker = marking;
   }
 
-  static String mark(String decoded) {
-    return marker.apply(decoded);
+  static String mark(String decoded, long sample) {
+    return marker.mark(decoded, sample);
   }
 }

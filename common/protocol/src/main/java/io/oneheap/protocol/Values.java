@@ -89,8 +89,8 @@ public final class Values {
       case FLOAT -> Float.valueOf(Float.intBitsToFloat((int) in.readSigned()));
       case WIDE_LONG -> Long.valueOf(in.readFixed());
       case DOUBLE -> Double.valueOf(Double.longBitsToDouble(in.readFixed()));
-      case LATIN1 -> DecodedStrings.mark(readLatin1(in));
-      case UTF16 -> DecodedStrings.mark(readUtf16(in));
+      case LATIN1 -> readLatin1(in);
+      case UTF16 -> readUtf16(in);
       case REF -> refs.apply(Ids.read(in));
       case COMPOSITE -> readComposite(in, refs, depth);
       default -> throw unknown(tag);
@@ -160,7 +160,7 @@ public final class Values {
   /** Reads a value that has been checked. The commonest need no {@link Input}. */
   public static @Nullable Object readAt(byte[] bytes, int at) {
     if (bytes[at] == LATIN1 && bytes[at + 1] >= 0) {
-      return DecodedStrings.mark(latin1(bytes, at + 2, bytes[at + 1]));
+      return latin1(bytes, at + 2, bytes[at + 1]);
     } else if (bytes[at] == WIDE_LONG) {
       return (long) Output.LONGS.get(bytes, at + 1);
     }
@@ -281,7 +281,7 @@ public final class Values {
 
   @SuppressWarnings("deprecation") // This constructor is right for Latin-1, and only copies.
   private static String latin1(byte[] bytes, int at, int length) {
-    return new String(bytes, 0, at, length);
+    return DecodedStrings.mark(new String(bytes, 0, at, length), TextSample.of(bytes, at, length));
   }
 
   private static String readUtf16(Input in) {
@@ -289,7 +289,8 @@ public final class Values {
     for (int i = 0; i < chars.length; i++) {
       chars[i] = (char) (in.readByte() | in.readByte() << 8);
     }
-    return new String(chars);
+    String text = new String(chars);
+    return DecodedStrings.mark(text, TextSample.of(text));
   }
 
   private static Composite readComposite(Input in, LongFunction<? extends Ref> refs, int depth) {

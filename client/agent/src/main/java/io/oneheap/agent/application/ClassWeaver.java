@@ -147,6 +147,7 @@ public final class ClassWeaver {
   private void weaveCode(ClassNode node, MethodNode method) {
     boolean hasFrames = (node.version & 0xFFFF) >= V1_7;
     StackTypes stacks = hasFrames ? new StackTypes(node.name, method) : new StackTypes();
+    var stringCopies = ComparisonWeaver.stringCopiesIn(method);
     if (shipping != null) {
       shipping.guard(method);
     } else {
@@ -171,7 +172,7 @@ public final class ClassWeaver {
     if (outline.reach() == Reach.INSTANCES && method.name.equals("<clinit>")) {
       ConstantWeaver.weave(outline, method);
     }
-    ComparisonWeaver.weave(method);
+    ComparisonWeaver.weave(method, stringCopies);
   }
 
   /** Replaces a method's body with a throw, and so leaves the rest of its class usable. */

@@ -10,9 +10,11 @@ import static org.objectweb.asm.Opcodes.NEW;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.fields.Comparisons;
 import io.oneheap.runtime.sharing.HeapBoxes;
+import io.oneheap.runtime.sharing.HeapStrings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,9 +29,12 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Has {@link Comparisons} decide each {@code ==} and {@code !=} of references, and shows {@link
- * HeapBoxes} each box that is made with {@code new}.
+ * HeapBoxes} each box that is made with {@code new}, and {@link HeapStrings} each such copy of a
+ * string.
  */
 public final class ComparisonWeaver {
+  private static final String STRING = "java/lang/String";
+  private static final Set<String> COPYING = Set.of("()V", "(Ljava/lang/String;)V");
   private static final Pattern BOX =
       Pattern.compile("java/lang/(Boolean|Byte|Character|Short|Integer|Long|Float|Double)");
 
@@ -85,24 +90,54 @@ public final class ComparisonWeaver {
     jump.setOpcode(jump.getOpcode() == IF_ACMPEQ ? IFNE : IFEQ);
   }
 
-  static void weave(MethodNode method) {
+  static void weave(MethodNode method, Set<AbstractInsnNode> stringCopies) {
     for (JumpInsnNode jump : allIn(method)) {
       ask("isSame", method, jump);
     }
-    // For each box under construction, whether a reference to it outlasts its constructor.
+    // For each box or string under construction, whether a reference outlasts its constructor.
     Deque<Boolean> stayOnStack = new ArrayDeque<>();
-    for (AbstractInsnNode instruction : method.instructions.toArray()) {
-      int opcode = instruction.getOpcode();
-      if (opcode == NEW && BOX.matcher(((TypeInsnNode) instruction).desc).matches()) {
-        stayOnStack.push(instruction.getNext().getOpcode() == DUP);
-      } else if (constructsBox(instruction) && Boolean.TRUE.equals(stayOnStack.poll())) {
+    for (AbstractInsnNode step : method.instructions.toArray()) {
+      if (step.getOpcode() == NEW && isBoxOrString(((TypeInsnNode) step).desc)) {
+        stayOnStack.push(step.getNext().getOpcode() == DUP);
+      } else if (step instanceof MethodInsnNode call
+          && call.name.equals("<init>")
+          && isBoxOrString(call.owner)
+          && Boolean.TRUE.equals(stayOnStack.poll())
+          && (constructsBox(call) || stringCopies.contains(call))) {
+        Class<?> hooks = constructsBox(call) ? HeapBoxes.class : HeapStrings.class;
         method.instructions.insert(
-            instruction,
+            call,
             Code.listOf(
-                new InsnNode(DUP),
-                Code.hook(HeapBoxes.class, "constructed", Type.VOID_TYPE, Code.OBJECT)));
+                new InsnNode(DUP), Code.hook(hooks, "constructed", Type.VOID_TYPE, Code.OBJECT)));
       }
     }
+  }
+
+  private static boolean isBoxOrString(String type) {
+    return type.equals(STRING) || BOX.matcher(type).matches();
+  }
+
+  /**
+   * Returns the constructors whose only purpose is a string that no other is. It takes unwoven
+   * code. A static initializer's strings are left to {@link ConstantWeaver}.
+   */
+  static Set<AbstractInsnNode> stringCopiesIn(MethodNode method) {
+    Set<AbstractInsnNode> copies = new HashSet<>();
+    for (AbstractInsnNode step : method.instructions) {
+      if (step instanceof MethodInsnNode call
+          && call.owner.equals(STRING)
+          && call.name.equals("<init>")
+          && (COPYING.contains(call.desc) || givesChars(call.getPrevious()))) {
+        copies.add(call);
+      }
+    }
+    return method.name.equals("<clinit>") ? Set.of() : copies;
+  }
+
+  private static boolean givesChars(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        && call.owner.equals(STRING)
+        && call.name.equals("toCharArray");
   }
 
   static boolean constructsBox(AbstractInsnNode instruction) {

@@ -64,7 +64,9 @@ public final class CacheDigests {
     Node node = Shared.node();
     Object value = cache.valueIn(instance);
     // In an outage, a fill can have read only what never changes.
-    if (value == null || !node.lookUps.isServing(node.strand(), handle) || !cache.mayDiffer(instance)) {
+    if (value == null
+        || !node.lookUps.isServing(node.strand(), handle)
+        || !cache.mayDiffer(instance)) {
       return;
     }
     NodeWideState.stopAnySpeculation();

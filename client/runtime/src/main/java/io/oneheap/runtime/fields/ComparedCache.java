@@ -125,7 +125,8 @@ final class ComparedCache {
       }
       release = Objects.hash(program.getAsInt(), field.getDeclaringClass().getName());
       String type = Installation.get().soleHeapNameOf(layout.name());
-      TypeTableFormat.Field stored = new TypeTableFormat.Field("[digest]" + field.getName(), "long");
+      TypeTableFormat.Field stored =
+          new TypeTableFormat.Field("[digest]" + field.getName(), "long");
       try {
         layout.register();
         slot = JoinedHeap.get().types().register(type, List.of(stored)).slots().get(0);

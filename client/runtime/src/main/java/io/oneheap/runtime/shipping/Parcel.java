@@ -231,6 +231,8 @@ final class Parcel {
       kind = Sentinels.KIND;
     } else if (ConstantValues.contain(value)) {
       kind = ConstantValues.KIND;
+    } else if (HeapStrings.isNumbered(value)) {
+      kind = ValueInstances.KIND;
     }
     if (kind != Constants.KIND && StaticConstants.travelsByName(value)) {
       kind = StaticConstants.KIND;

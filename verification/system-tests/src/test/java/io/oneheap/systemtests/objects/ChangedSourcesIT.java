@@ -206,7 +206,8 @@ class ChangedSourcesIT extends TwoNodes {
         bob,
         box ->
             assertThat(ordersIn(box))
-                .allSatisfy(it -> assertThatThrownBy(it::label).hasMessageContaining("Order#label")));
+                .allSatisfy(
+                    it -> assertThatThrownBy(it::label).hasMessageContaining("Order#label")));
   }
 
   private static List<Order> ordersIn(Box box) {
@@ -215,7 +216,8 @@ class ChangedSourcesIT extends TwoNodes {
 
   @Test
   void soDoTheFillsOfASnapshot() {
-    Root<Box> root = share(() -> new Box(new ArrayList<>(Stream.generate(Order::new).limit(300).toList())));
+    Root<Box> root =
+        share(() -> new Box(new ArrayList<>(Stream.generate(Order::new).limit(300).toList())));
     root.on(
         bob,
         box -> Heap.connect().snapshot(() -> ordersIn(box).stream().map(Order::label).toList()));
@@ -224,7 +226,8 @@ class ChangedSourcesIT extends TwoNodes {
         alice,
         box ->
             assertThat(ordersIn(box))
-                .allSatisfy(it -> assertThatThrownBy(it::label).hasMessageContaining("Order#label")));
+                .allSatisfy(
+                    it -> assertThatThrownBy(it::label).hasMessageContaining("Order#label")));
   }
 
   static class Stamped {
@@ -258,7 +261,8 @@ class ChangedSourcesIT extends TwoNodes {
             for (arrived.incrementAndGet(); arrived.get() < 2 * (at + 1); ) {
               Thread.onSpinWait();
             }
-            count += catchThrowableOfType(UnshareableException.class, all.get(at)::text) == null ? 1 : 0;
+            count +=
+                catchThrowableOfType(UnshareableException.class, all.get(at)::text) == null ? 1 : 0;
           }
           Heap.connect().root(passed.name(), AtomicInteger::new).addAndGet(count);
         };

@@ -2,6 +2,7 @@ package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -43,11 +44,22 @@ class JdkComparisonsIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "jdk-tells-string-from-literal: the comparisons of java.base are not woven",
-      withExceptions = AssertionError.class)
   void soDoesAShortCutOfJavaBase() {
     share(() -> new Box("text"))
         .on(bob, box -> assertThat(Objects.compare(box.value, "text", (one, other) -> 1)).isZero());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "jdk-tells-string-from-literal: only the program's own literals are looked up",
+      withExceptions = AssertionError.class)
+  void alsoOnALiteralOfTheJdks() {
+    share(() -> new Box(ChronoUnit.MILLENNIA.name()))
+        .on(
+            bob,
+            box -> {
+              Object literal = ChronoUnit.MILLENNIA.name();
+              assertThat(Objects.compare(box.value, literal, (one, other) -> 1)).isZero();
+            });
   }
 }

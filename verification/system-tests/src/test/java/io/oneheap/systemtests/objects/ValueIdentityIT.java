@@ -431,9 +431,6 @@ class ValueIdentityIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "value-has-no-identity: only the text is stored",
-      withExceptions = AssertionError.class)
   void aStringThatWasMadeWithNewIsNotTheLiteral() {
     share(Box::new)
         .on(
@@ -446,6 +443,15 @@ class ValueIdentityIT extends TwoNodes {
               evict(booking, box);
               assertThat(booking.state).isSameAs(second).isNotSameAs("OPEN");
             });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "value-has-no-identity: of a string that is worked out, only the text is stored",
+      withExceptions = AssertionError.class)
+  void norIsOneThatWasWorkedOut() {
+    share(() -> new Box("open".toUpperCase(Locale.ROOT)))
+        .on(bob, box -> assertThat(box.value).isNotSameAs("OPEN"));
   }
 
   private static List<Object> notValueBased() {
