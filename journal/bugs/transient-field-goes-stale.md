@@ -55,8 +55,7 @@ A model-run reading of the limits did not accept the comparison with a deseriali
 A write to a shared object's field now throws if an unlisted cache is worked out from it (`LocalStateIT.aFieldThatACacheIsFilledFromCannotChange`, which had asserted the two answers).
 That also refuses a program that sets the field after sharing, and before any node's first use. Each write costs one more load.
 
-It stays open for a change to another object, such as a list that the cache is made from. Refusing every cache that reads one would fail the right programs whose list never changes.
-`aCacheOfAListThatChangesIsTheSameOnAllNodes_orIsRefused` is expected to fail.
+That left a change to another object, such as a list that the cache is made from. Refusing every cache that reads one would fail the right programs whose list never changes.
 
 `faaafd2f` had the first node that fills a cache save a digest of its value in the object. Any node that worked out another value threw, and that test passed. It was removed, for these reasons:
 
@@ -64,8 +63,30 @@ It stays open for a change to another object, such as a list that the cache is m
 - Each first fill, which only reads, waited for a save.
 - A cached secret, such as a decrypted PIN, could be guessed from its digest in the servers' files.
 
-A digest of the list, in place of the value, would refuse a cache of its first element after any addition. That was not built.
+## A digest of the value, again
 
-## A second reading
+"A fills, the list changes, B fills" and "the list changes, B fills" look alike to B. So any fix must save a trace of the first fill. Only the last of these was built:
 
-A second, model-run reading found a real attempt, but no proof that this cannot be fixed. A node could note the versions that a fill has read, and fill again when they change. That is untried.
+| Option | Why not |
+|---|---|
+| Fill again when a source changes | One JVM keeps the old value |
+| Refuse such a cache at its first fill | It fails every cache of a list that never changes |
+| Save the trace only when the source changes | No writer waits for the nodes that have a copy, so B could fill first |
+| A digest of the slots that the fill has read | It refuses right caches, and late: that of a first element after an addition, or of one price after any other is put in its map |
+| A digest of the value | Chosen. It throws only where two nodes do differ |
+
+`CacheDigests` answers each fault of `faaafd2f`:
+
+- **Edited code.** The digest comes with a hash of all the program's class files, the Java release, the locale and the time zone. Another release replaces it, as a deploy empties one JVM's caches.
+  A hash of the filling code alone would miss an edited `toString` that the JDK calls.
+- **Secrets.** `FillingCode` follows the fill. It is digested only if it rests on nothing but the heap and the program's code, from which anybody could work it out.
+- **Sums and maps** that grow after their first store are digested where the filling code ends. A shared object counts by its id, so a live view always passes.
+- **The save** is made once for each object and release, and only if a source can change. It needs no lock of the program's, and splits no block. A snapshot saves 256 at a time as it ends.
+  A fill before its object is shared or saved goes along with the object. In an outage or a full heap the getter works, and saves nothing.
+  The write takes a lock that no other node wants, and a lost race refuses its batch: in 200 races of two nodes, exactly one passed each.
+
+**Cost:** that first fill waits for a save, and the object grows by a slot. A node reads its class files once, to hash them. Neither was timed.
+The exception comes at the second fill, and not at the change. It also comes if two nodes differ for another reason, such as a helper's clock or the order of a `Set.of`.
+
+**Left:** nodes still differ in silence if the fill may be secret, if they run different releases, if the first fill could not be saved, or if it came before sharing and was made from a set or a map, whose order may then change.
+So do two snapshots that race, once. `ChangedSourcesIT` has the tests, and `suchAValueIsTheSameOnAllNodes_orIsRefused` is expected to fail.

@@ -75,8 +75,22 @@ An independent, model-run test of that change found three faults, and the first 
 - `old-node-strips-string-number`: so did a node of 45bfa442 that wrote back what it had read.
 - `added-new-string-is-two`: an added field with such an initializer was another string on each node.
 
-Left to try: let a string keep its number once it has one, number none below level 2, and refuse such an added field. A string that was stored before `upgrade --finish` must then stay bare.
-`ValueIdentityIT.aStringThatWasMadeWithNewIsNotTheLiteral` is expected to fail.
+## The same, built again
+
+Only `new String(text)`, `new String()` and `new String(text.toCharArray())` are marked, since they have no purpose but to differ. A string from other characters is ordinary data, and should not pay.
+The mark is in the byte that every store reads anyway: storing another string took 32 to 37 ns before, and 33 to 38 ns after.
+
+| The earlier fault | Now |
+|---|---|
+| Interning stripped the number | The first store decides for good. From then on another instance is kept interned, so this one never is |
+| An older node stripped it | None is numbered below level 3. One that was stored before stays bare. By hand, nodes of both releases took turns on servers of 0.2.0, and all read it bare |
+| An added field's was two | Its value counts as stored bare, as it did |
+
+`NewStringsIT` tests all but the second. Such a string costs about 12 bytes, an `intern` and three weak entries, and has a shared monitor by its number.
+
+**Left:** any other string is stored as its text, so one that was worked out comes back `==` to an equal one. So does a copy that a library or a static initializer makes, unless a static final field gets it.
+Telling those apart takes a number for every string, and no design for that without a table is known. `NewStringsIT.soIsOneThatWasWorkedOut` is expected to fail.
+Nothing could be deleted: the marks and the woven `==` still serve those strings, and all that are stored already.
 
 ## Not chosen
 
@@ -88,7 +102,3 @@ Left to try: let a string keep its number once it has one, number none below lev
 | Throwing at `synchronized` on a value | It stops programs that are right on the node that stored it |
 
 Nothing else broke. On three stripes that `6a3c0785` had filled, a node on JDK 25 found all 360 keys of nine kinds, and nodes on JDK 17 and 25 added to its decimals with no loss.
-
-## A second reading
-
-A second, model-run reading found two real attempts, but no proof that this cannot be fixed. A string that keeps its number, as above, is untried.

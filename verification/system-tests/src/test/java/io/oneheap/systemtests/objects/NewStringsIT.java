@@ -6,6 +6,7 @@ import io.oneheap.Heap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A string that is copied with {@code new} keeps its identity, and is otherwise as any other. */
 @SuppressWarnings("ReferenceEquality")
@@ -35,6 +37,15 @@ class NewStringsIT extends MoreFields {
               assertThat(all[4]).isEmpty();
               assertThat(all[4] == "").isFalse();
             });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "value-has-no-identity: of a string that is worked out, only the text is stored",
+      withExceptions = AssertionError.class)
+  void soIsOneThatWasWorkedOut() {
+    share(() -> new Box("open".toUpperCase(Locale.ROOT)))
+        .on(bob, box -> assertThat(box.value).isNotSameAs("OPEN"));
   }
 
   static class Claim {

@@ -34,7 +34,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values come from the heap as copies, yet two reads of one are the same object. */
 @SuppressWarnings({
@@ -443,15 +442,6 @@ class ValueIdentityIT extends TwoNodes {
               evict(booking, box);
               assertThat(booking.state).isSameAs(second).isNotSameAs("OPEN");
             });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "value-has-no-identity: of a string that is worked out, only the text is stored",
-      withExceptions = AssertionError.class)
-  void norIsOneThatWasWorkedOut() {
-    share(() -> new Box("open".toUpperCase(Locale.ROOT)))
-        .on(bob, box -> assertThat(box.value).isNotSameAs("OPEN"));
   }
 
   private static List<Object> notValueBased() {
