@@ -8,4 +8,4 @@
   The lock of the page's time replaces the node's own lock for turning a page, since a body could have kept the one while it waited for the other.
 - **Left:** a body that files several sessions takes their pages in no fixed order, as before. By reading, two such bodies can wait for each other, if their sessions differ in stripe or timeout.
 - **Not built:** forgetting the page when a body is undone. That misses a refused batch, and another thread may take the page first.
-- **Tests:** `BodiesIT.aSessionThatAFailedBodyBeganLeavesNothing_andOthersStillExpire` and `aSlowBodyThatBeganASessionHoldsUpNoOtherNewVisitor`.
+- **Tests:** `BodiesIT.aSessionThatAFailedBodyBeganLeavesNothing_andOthersStillExpire`, `soDoTheyAfterABodyThatFailsOnceItsSessionIsFiled` and `aSlowBodyThatBeganASessionHoldsUpNoOtherNewVisitor`.

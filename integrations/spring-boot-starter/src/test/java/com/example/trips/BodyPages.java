@@ -3,6 +3,7 @@ package com.example.trips;
 import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.http.HttpServletRequest;
@@ -73,6 +74,14 @@ class BodyPages
     }
   }
 
+  /** Stands for a batch that is dropped after its sessions have been filed. */
+  static final class LastFailure implements FrameworkHooks.Sequel {
+    @Override
+    public void saving() {
+      failIf(true);
+    }
+  }
+
   private static Trip.Train train(String name) {
     return Heap.connect().root("train " + name, Trip.Train::new);
   }
@@ -137,6 +146,7 @@ class BodyPages
       case "brief" -> session.setMaxInactiveInterval(3);
       case "rotate" -> request.changeSessionId();
       case "invalidate" -> session.invalidate();
+      case "failLast" -> ((FrameworkHooks) Heap.connect()).follow(new LastFailure());
       case "pause" -> pause(name);
       default -> throw new IllegalArgumentException(step);
     }

@@ -86,8 +86,18 @@ class BodiesIT extends OnTripSite {
     assertThat(answer.headers().allValues("Set-Cookie")).isEmpty();
     assertHolds(0);
 
-    for (int round = 0; round < 3; round++) {
-      new Client().visit(a, path("/body", "brief", true));
+    assertOthersExpireAfter(path("/body", "brief", true));
+  }
+
+  @Test
+  void soDoTheyAfterABodyThatFailsOnceItsSessionIsFiled() {
+    assertOthersExpireAfter(path("/body", "brief,failLast", false));
+  }
+
+  /** The two sessions of a round are due in the same second, unless one has just begun. */
+  private void assertOthersExpireAfter(String failure) {
+    for (int round = 0; round < 2; round++) {
+      assertThat(new Client().get(a, failure)).isEqualTo("none");
       String other = new Client().get(a, path("/body", "brief", false));
       await(() -> ends(other) == 1);
     }
