@@ -7,9 +7,27 @@
   A log line, a counter and a permit that is given back do not count, or hardly any block could be repeated.
 - **Tests:** `RethrownRefusalsIT.soDoesASignalThatMayWakeAWorker` and `whatWakesNobodyDoesNot`. Tests that mark a point inside a block now use a counter, and not a latch.
 - **Cost:** a block that sets a flag which no worker watches is told to look, and not just to repeat.
-- **Left:** work that starts through a socket, a library's queue, or a counter or collection that a worker polls. Those look like logging, metering and caching.
-  `RethrownRefusalsIT.workThatIsLeftWhereTheAgentHasNoHookCountsToo` is expected to fail.
+- **That left** work that starts through a socket, a library's queue, or a counter or collection that a worker polls.
 
 ## A second reading
 
 A second, model-run reading found no proof that the rest cannot be fixed, and no attempt. Every call that `QuietCode` does not know as quiet could count, since loggers and meters are told apart already.
+
+## Every call that is not known to be harmless
+
+`WorkWeaver` puts a hook before each call that is not quiet, in place of the one that exposes the block. Behind an interface, `SetOffWork` goes by the receiver's class. A task's calls count for its parents.
+Exempt are the JDK's calls that only compute, read or wait, and those whose signals have exact hooks, such as a pool's. A missing exemption only costs a needless look.
+
+| Found on the way | Answer |
+|---|---|
+| The executor took every `PartlySavedException` for an outage. A task with a library call and too long a moment would have been repeated for ever | `Failures.isFault` goes by the cause |
+| A watch's call was not repeated after that exception, so one with a library call would have missed a change in an outage | It is repeated |
+| The check of the promises wrote its record to a file inside blocks, so each would have counted | It writes through `System.out`, and the judge is unchanged |
+| With every write to an unshared concurrent map counted, the tests' own cues counted: they are counters in a map, filled by `computeIfAbsent` | A map's `merge` and `compute…` do not count. They are how programs count and cache |
+
+**Cost.** A plain block stores one more flag as it takes a lock and as it ends. A block with a library call, even a harmless one, is told to look. A loop that repeats only on `LeaseExpiredException` now lets that through.
+
+**Left.** A worker that polls an unshared counter, a map's computed entry, or plain data under an unshared lock. Those make the same calls as a block that keeps statistics, which is then safe to repeat.
+Counting them is one line each, and would tell most blocks to look. Calls that a library makes in a block of its own are not seen either.
+
+**Tests.** `RethrownRefusalsIT.soDoesASignalThatMayWakeAWorker` and `whatWakesNobodyDoesNot` have the new kinds. `workThatAWorkerFindsByPollingACounterCountsToo` is expected to fail.

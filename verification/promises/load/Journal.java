@@ -6,12 +6,12 @@ import io.oneheap.LeaseExpiredException;
 import io.oneheap.UnshareableException;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Writes this node's part of the record. judge/Record.java lists the lines. */
 final class Journal {
-  private static FileOutputStream out;
   private static final AtomicLong ids = new AtomicLong();
 
   private static final ThreadLocal<Boolean> timedCallThrew = ThreadLocal.withInitial(() -> false);
@@ -20,7 +20,8 @@ final class Journal {
   private static final ThreadLocal<long[]> open = ThreadLocal.withInitial(() -> new long[1]);
 
   static void open(String file) throws IOException {
-    out = new FileOutputStream(file, true);
+    // Any other output inside a block would count as work that the block has set off.
+    System.setOut(new PrintStream(new FileOutputStream(file, true)));
   }
 
   /** Microseconds of CLOCK_MONOTONIC, which all processes of a machine share. */
@@ -35,11 +36,11 @@ final class Journal {
       line.append(word).append(' ');
     }
     line.setCharAt(line.length() - 1, '\n');
-    try {
-      out.write(line.toString().getBytes());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (System.out.checkError()) { // This call also saves the additions that wait.
+      throw new UncheckedIOException(new IOException("The record lacks a line"));
     }
+    byte[] bytes = line.toString().getBytes();
+    System.out.write(bytes, 0, bytes.length);
   }
 
   static long begin(String kind, String keys) {

@@ -6,6 +6,9 @@ package io.oneheap;
  * of it. That stays saved and the rest is dropped, so look before repeating the work. The cause is
  * what a thread that had saved nothing would get.
  *
+ * <p>It also comes, though nothing may be saved, if the thread may have set off other work under
+ * the lock, as by a signal, by output or through a library. A repeat would do that work twice.
+ *
  * <p>Releasing a lost {@linkplain Heap#permits permit} also throws this, since any thread may have
  * saved work under it.
  */

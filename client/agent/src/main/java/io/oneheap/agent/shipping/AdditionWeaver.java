@@ -146,11 +146,14 @@ public final class AdditionWeaver {
       if (mustSave) {
         boolean mayThrow =
             !method.name.equals("<clinit>") && (!unlocks || isBeforeFinally(method, instruction));
-        if (!(instruction instanceof MethodInsnNode call && weaveIfPrint(method, call, mayThrow))) {
+        boolean prints =
+            instruction instanceof MethodInsnNode call && weaveIfPrint(method, call, mayThrow);
+        if (!prints) {
           method.instructions.insertBefore(
               instruction, hook(mayThrow ? "save" : "saveBeforeUnlock"));
         }
-        if (instruction instanceof MethodInsnNode call) {
+        if (instruction instanceof MethodInsnNode call
+            && (prints || !WorkWeaver.weave(method, call, declarerOf(call)))) {
           ExposureWeaver.weaveCall(method, call);
         }
       }
@@ -221,7 +224,7 @@ public final class AdditionWeaver {
   /** For a method that is too large for the hooks, sees to it that nothing waits while it runs. */
   void weaveWithoutRoom(MethodNode method) {
     method.instructions.insert(hook("saveBeforeUnlock"));
-    method.instructions.insert(ExposureWeaver.expose());
+    method.instructions.insert(WorkWeaver.unseen());
     ExposureWeaver.weaveLocks(method);
     QuietCode.Methods.lacksHooks(className, method.name);
   }
@@ -239,8 +242,7 @@ public final class AdditionWeaver {
       return true;
     }
     Check check = checks.of(call);
-    String declarer =
-        hierarchy.isNamed(call.owner) ? hierarchy.unwovenDeclarer(call).orElse("") : call.owner;
+    String declarer = declarerOf(call);
     boolean isConcurrent = declarer.startsWith(CONCURRENT) && !declarer.equals(TIME_UNIT);
     if (check instanceof Check.Clock || name.equals("java/lang/System.nanoTime")) {
       method.instructions.insertBefore(call, hook("saveIfDue"));
@@ -253,6 +255,11 @@ public final class AdditionWeaver {
       weaveArguments(method, call);
     }
     return true;
+  }
+
+  /** Returns an empty name for the application's own method, which has hooks inside. */
+  private String declarerOf(MethodInsnNode call) {
+    return hierarchy.isNamed(call.owner) ? hierarchy.unwovenDeclarer(call).orElse("") : call.owner;
   }
 
   /** Whether a stream is a log is known only as the call is made. */

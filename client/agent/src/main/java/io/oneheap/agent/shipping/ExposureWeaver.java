@@ -56,7 +56,7 @@ public final class ExposureWeaver {
     return call.owner.startsWith(LOCKS) && TAKING.contains(call.name);
   }
 
-  static MethodInsnNode expose() {
+  private static MethodInsnNode expose() {
     return Code.hook(BlockExposure.class, "expose", Type.VOID_TYPE);
   }
 }

@@ -147,6 +147,9 @@ public final class Parents {
   public void links(List<Link> now) {
     links = now;
     task.reads.workFor(strands());
+    NotedReads noted = task.reads.noted;
+    noted.isTask = !now.isEmpty();
+    noted.mayHideWork = noted.isTask || noted.hasHold;
   }
 
   /** Returns the links, less those that came through a queue from sections that have ended. */

@@ -44,7 +44,7 @@ public final class Section {
   /** Whether any of the section's work is saved, or a task's may be. See {@link Failures#in}. */
   public boolean hasSaved;
 
-  /** Whether it has queued an item or woken a worker. Nothing marks the end of that work. */
+  /** Whether it may have woken a worker, here or elsewhere. Nothing marks the end of that work. */
   public volatile boolean hasSetOffWork;
 
   /** Set while the section has tasks. */
@@ -92,8 +92,11 @@ public final class Section {
 
   /** Returns whether repeating the section could do some of its work twice. */
   public boolean maySave() {
+    return hasWorkUnderWay() || hasSaved; // In this order, as a task saves before it finishes.
+  }
+
+  boolean hasWorkUnderWay() {
     UnfinishedTasks all = tasks;
-    // A task saves before it finishes.
-    return (all != null && all.any()) || hasSetOffWork || hasSaved;
+    return (all != null && all.any()) || hasSetOffWork;
   }
 }

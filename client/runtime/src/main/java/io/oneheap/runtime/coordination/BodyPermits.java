@@ -1,6 +1,7 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.PartlySavedException;
 import java.util.IdentityHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,10 @@ final class BodyPermits {
     try {
       return call.get();
     } catch (Throwable e) {
-      boolean mayBeSaved = hasReturned && e instanceof OutcomeUnknownException;
+      boolean mayBeSaved =
+          hasReturned
+              && e instanceof OutcomeUnknownException
+              && !(e instanceof PartlySavedException);
       if (taken != null && !mayBeSaved) {
         taken.replaceAll((semaphore, permits) -> permits - semaphore.takeBack(permits));
       }

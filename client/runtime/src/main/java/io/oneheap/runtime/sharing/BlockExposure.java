@@ -33,7 +33,7 @@ public final class BlockExposure {
     Shared.node().strand().expose();
   }
 
-  static boolean isDue() {
+  private static boolean isDue() {
     NotedReads noted = ThreadReads.ifAny();
     return noted != null && noted.hasUnexposedHold;
   }

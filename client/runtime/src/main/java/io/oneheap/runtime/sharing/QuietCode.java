@@ -70,7 +70,7 @@ public final class QuietCode {
     if (Proxy.isProxyClass(type)) {
       return false;
     } else if (isNamed(type)) {
-      return !UnguardedCode.isIn(type) && (parent == null || isQuietParent(parent));
+      return isWatched(type) && (parent == null || isQuietParent(parent));
     }
     // A substitute goes by the JDK's class that it extends.
     String name =
@@ -106,6 +106,11 @@ public final class QuietCode {
         || parent == Record.class
         || parent == Enum.class
         || isAllOf(parent);
+  }
+
+  /** Tells whether a class is the application's, and has hooks in all its own code. */
+  static boolean isWatched(Class<?> type) {
+    return isNamed(type) && !Proxy.isProxyClass(type) && !UnguardedCode.isIn(type);
   }
 
   private static boolean isNamed(Class<?> type) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.node.engine.moments.MomentFailures;
 import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.section.Failures;
@@ -118,7 +119,7 @@ final class Turns {
       Thread.currentThread().setContextClassLoader(job.loader);
       job.work.run();
       job.hasFailed = false;
-    } catch (HeapUnavailableException | LeaseExpiredException e) {
+    } catch (HeapUnavailableException | LeaseExpiredException | PartlySavedException e) {
       isCutShort = !Shared.node().health().hasLeft() && mayRepeat(job, e);
     } catch (Throwable e) {
       logFailure(job, e);

@@ -10,20 +10,17 @@ import io.oneheap.BatchRefusedException;
 import io.oneheap.Delegated;
 import io.oneheap.Heap;
 import io.oneheap.LaterBatchRefusedException;
-import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
-import io.oneheap.systemtests.harness.Stranger;
 import io.oneheap.systemtests.harness.TestCluster;
-import java.time.Duration;
+import io.oneheap.unwoven.Pool;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -32,13 +29,11 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -56,6 +51,8 @@ class RethrownRefusalsIT {
 
   @RegisterExtension static final TestCluster cluster = new TestCluster();
   private static TestNode node;
+  private static Order wantsSeat;
+  private static int seatsWanted;
 
   static final class Order {
     final ReentrantLock lock = new ReentrantLock();
@@ -75,7 +72,16 @@ class RethrownRefusalsIT {
   @BeforeAll
   static void startNode() {
     node = cluster.node();
-    node.run(heap -> Stranger.hire());
+    node.run(heap -> new Thread(new FutureTask<>(RethrownRefusalsIT::takeSeats)).start());
+  }
+
+  /** A counter wakes this thread, so no block knows of its work. It ends with the node. */
+  private static Void takeSeats() throws InterruptedException {
+    for (int seat = 1; ; seat++) {
+      Cue.await("seat wanted " + seat);
+      wantsSeat.seats.add();
+      Cue.give("seat taken " + seat);
+    }
   }
 
   @ParameterizedTest
@@ -109,6 +115,35 @@ class RethrownRefusalsIT {
                   own ->
                       assertThat(own.getSuppressed())
                           .hasExactlyElementsOfTypes(LaterBatchRefusedException.class));
+        });
+  }
+
+  @Test
+  void soDoesANoteOnTheProgramsOwnException_andTheBlockAroundKeepsItsWrites() {
+    node.run(
+        heap -> {
+          Order order = heap.root("own exception", Order::new);
+          var soldOut = new ArithmeticException();
+          Consumer<Runnable> failAfter =
+              step -> {
+                synchronized (order) {
+                  order.seats.count++;
+                  heap.atomically(
+                      List.of(order),
+                      (Runnable)
+                          () -> {
+                            step.run();
+                            throw soldOut;
+                          });
+                }
+              };
+          assertThatThrownBy(() -> failAfter.accept(() -> {})).hasNoSuppressedExceptions();
+          for (int i = 0; i < 2; i++) {
+            assertThatThrownBy(() -> failAfter.accept(() -> new LinkedBlockingQueue<>().add("job")))
+                .isSameAs(soldOut);
+          }
+          assertThat(soldOut.getSuppressed()).singleElement().asString().contains("set off");
+          assertThat(order.seats.count).isEqualTo(3);
         });
   }
 
@@ -162,7 +197,17 @@ class RethrownRefusalsIT {
         "atomic by reference",
         "latch by reference",
         "promise by reference",
-        "future task"
+        "future task",
+        "pipe",
+        "other stream",
+        "library",
+        "library's queue",
+        "library's function",
+        "map",
+        "vector",
+        "interrupt",
+        "unpark",
+        "task's library"
       })
   void soDoesASignalThatMayWakeAWorker(String kind) {
     node.run(
@@ -170,51 +215,24 @@ class RethrownRefusalsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"counter", "borrowed permit", "log line"})
+  @ValueSource(
+      strings = {"counter", "borrowed permit", "log line", "console", "plain work", "looks"})
   void whatWakesNobodyDoesNot(String kind) {
     node.run(
         heap -> assertThat(failAfter(heap, kind)).isExactlyInstanceOf(BatchRefusedException.class));
   }
 
-  static final class Flag {
-    volatile boolean isSet;
-  }
-
   private static Throwable failAfter(Heap heap, String kind) {
     Order order = heap.root("signal " + kind, Order::new);
     Runnable awaited = new FutureTask<>(() -> true);
+    new Pool().giveBack("outside any block");
     return catchThrowable(
         () -> {
           synchronized (order) {
-            signal(kind, awaited);
+            Doings.signal(kind, awaited);
             debitAndReserve(order, false);
           }
         });
-  }
-
-  private static void signal(String kind, Runnable awaited) {
-    switch (kind) {
-      case "latch" -> new CountDownLatch(1).countDown();
-      case "semaphore" -> new Semaphore(0).release();
-      case "backlog" -> new Semaphore(3).release();
-      case "flag" -> new Flag().isSet = true;
-      case "atomic" -> new AtomicBoolean().set(true);
-      case "promise" -> new CompletableFuture<>().complete(true);
-      case "update" -> new AtomicReference<>().updateAndGet(old -> kind);
-      case "atomic by reference" -> Optional.of(kind).ifPresent(new AtomicReference<>()::set);
-      case "latch by reference" ->
-          List.of(new CountDownLatch(1)).forEach(CountDownLatch::countDown);
-      case "promise by reference" ->
-          Optional.of(kind).ifPresent(new CompletableFuture<>()::complete);
-      case "future task" -> awaited.run();
-      case "counter" -> new AtomicInteger().incrementAndGet();
-      case "log line" -> System.getLogger("orders").log(System.Logger.Level.INFO, "Booking");
-      default -> {
-        Semaphore permits = new Semaphore(1);
-        permits.acquireUninterruptibly();
-        permits.release();
-      }
-    }
   }
 
   @Test
@@ -264,7 +282,7 @@ class RethrownRefusalsIT {
           assertThatThrownBy(
                   () -> {
                     synchronized (order) {
-                      runToEnd(kind, pool, () -> assertThat(order.debits.count).isZero());
+                      runToEnd(kind, pool, () -> Objects.checkIndex(order.debits.count, 1));
                       debitAndReserve(order, false);
                     }
                   })
@@ -285,7 +303,9 @@ class RethrownRefusalsIT {
           ThrowingCallable block =
               () -> {
                 synchronized (order) {
-                  assertThat(heap.snapshot(() -> late.fork().isDone())).isFalse();
+                  if (heap.snapshot(() -> late.fork().isDone())) {
+                    throw new AssertionError("The fork has not begun late");
+                  }
                   debitAndReserve(order, false);
                 }
               };
@@ -485,7 +505,11 @@ class RethrownRefusalsIT {
   }
 
   private static void awaitCue(String name) {
-    assertThat(Await.within(Duration.ofMinutes(2), () -> Cue.isGiven(name))).isTrue();
+    try {
+      Cue.await(name); // A library's wait would count as work that the block has set off.
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static void debitAndReserve(Order order, boolean debits) {
@@ -505,7 +529,9 @@ class RethrownRefusalsIT {
               }
             });
     awaitCue(seen);
-    Stranger.start(Executors.callable(order.seats::add)).join();
+    wantsSeat = order;
+    Cue.give("seat wanted " + ++seatsWanted);
+    awaitCue("seat taken " + seatsWanted);
     Cue.give(changed);
     try {
       task.join();

@@ -1,0 +1,68 @@
+package io.oneheap.agent.shipping;
+
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.runtime.sharing.SetOffWork;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Tells {@link SetOffWork} of the application's calls that are not known to set off nothing. */
+final class WorkWeaver {
+  private static final String CONCURRENT = "java/util/concurrent/";
+
+  /** The calls that only compute, look or wait, and those whose signals have hooks of their own. */
+  private static final Pattern SEEN =
+      Pattern.compile(
+          String.join(
+              "|",
+              "(|io/oneheap/\\w+)\\..*",
+              "java/(lang|math|text|time|security|nio/charset)/.*|javax/crypto/.*",
+              "java/util/([\\w$]+|(function|random|regex|stream|concurrent/(atomic|locks))/.*)\\..*",
+              "java/(io/(ByteArray|CharArray|String)\\w+|nio/(\\w*Buffer|file/Paths?))\\..*",
+              "java/net/(URI|URLEncoder|URLDecoder)\\..*",
+              "java/.*\\.(<init>|(get|is|has|contains|size|exists|notExists|checkError)\\w*)",
+              "java/(io|nio|util)/.*\\.(read|available|peek|poll|take|await|join)\\w*",
+              "kotlin/(\\w+|(comparisons|jvm/internal|math|random|sequences)/.*)\\..*"));
+
+  private static final Pattern EXCEPT =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/(ProcessBuilder\\.start\\w*|Process\\w*\\.destroy\\w*|Runtime\\.exec)",
+              "java/lang/(Thread\\.interrupt|(invoke|reflect)/\\w+\\.(invoke\\w*|newInstance))",
+              "java/util/concurrent/locks/LockSupport\\.unpark",
+              "java/util/(Vector|Stack|Hashtable|Properties)\\.(add|insert|push|put|set)\\w*",
+              "java/net/\\w*(Socket\\.<init>|URL\\w*\\.get(Content|InputStream|Response|Header)\\w*)"));
+
+  private WorkWeaver() {}
+
+  /**
+   * Takes a call that is not quiet, and the class that declares its method. Returns false if that
+   * needs no hook here.
+   */
+  static boolean weave(MethodNode method, MethodInsnNode call, String declarer) {
+    String name = declarer + "." + call.name;
+    boolean isOnObject = call.getOpcode() == INVOKEVIRTUAL || call.getOpcode() == INVOKEINTERFACE;
+    boolean isConcurrent = declarer.startsWith(CONCURRENT);
+    if (!EXCEPT.matcher(name).matches()
+        && (SEEN.matcher(name).matches() || (isConcurrent && !isOnObject))) {
+      return false;
+    } else if (isOnObject && (isConcurrent || call.itf)) {
+      Code.withReceiver(
+          method,
+          call,
+          Code.listOf(Code.hook(SetOffWork.class, "calling", Type.VOID_TYPE, Code.OBJECT)));
+    } else {
+      method.instructions.insertBefore(call, unseen());
+    }
+    return true;
+  }
+
+  static MethodInsnNode unseen() {
+    return Code.hook(SetOffWork.class, "unseen", Type.VOID_TYPE);
+  }
+}
