@@ -45,6 +45,7 @@ final class Banks {
     volatile Object last = "";
     final AtomicBoolean flag = new AtomicBoolean();
     final AtomicReference<Object> latest = new AtomicReference<>("");
+    final Map<Character, String> notes = new ConcurrentHashMap<>();
     final Set<Object> keys = ConcurrentHashMap.newKeySet();
     final Map<String, Integer> owed = new ConcurrentHashMap<>(Map.of("first", 10));
     final Map<String, Integer> sorted = new ConcurrentSkipListMap<>();

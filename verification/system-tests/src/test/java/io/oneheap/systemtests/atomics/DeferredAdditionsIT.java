@@ -17,9 +17,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
@@ -29,6 +27,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -425,11 +424,10 @@ class DeferredAdditionsIT {
     one.run(
         heap -> {
           Bank bank = heap.root("large", Bank::new);
-          byte[] bytes = new byte[6 << 20];
-          new Random(1).nextBytes(bytes);
-          Step store = same -> same.last = bytes.clone();
-          transfer(bank, Collections.nCopies(12, store).toArray(Step[]::new));
-          bank.last = "";
+          List<String> texts =
+              Stream.of("a", "b", "c", "d").map(letter -> letter.repeat(17 << 20)).toList();
+          transfer(bank, same -> texts.forEach(text -> same.notes.put(text.charAt(0), text)));
+          bank.notes.clear();
           synchronized (bank) {
             for (int i = 0; i < 1500; i++) {
               bank.keys.add(i);

@@ -58,14 +58,14 @@ final class Doings {
       case "future task" -> awaited.run();
       case "pipe" -> writeToPipe();
       case "other stream" -> new PrintStream(new ByteArrayOutputStream()).println("sold");
-      case "library" -> new Pool().giveBack("job");
+      case "library" -> Pool.newJob();
       case "library's queue" -> LIBRARYS_QUEUE.add("job");
       case "library's function" -> LIBRARYS_FUNCTION.run();
       case "map" -> new ConcurrentHashMap<>().put("job", 1);
       case "vector" -> new Vector<>().add("job");
       case "interrupt" -> new Thread().interrupt();
       case "unpark" -> LockSupport.unpark(null);
-      case "task's library" -> CompletableFuture.runAsync(() -> new Pool().giveBack("job")).join();
+      case "task's library" -> CompletableFuture.runAsync(() -> Pool.newJob()).join();
       case "console" -> System.out.println("Booking");
       case "plain work" -> {
         List<String> names = new ArrayList<>(List.of(UUID.randomUUID().toString()));

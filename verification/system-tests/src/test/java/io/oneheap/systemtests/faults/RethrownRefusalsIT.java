@@ -225,7 +225,7 @@ class RethrownRefusalsIT {
   private static Throwable failAfter(Heap heap, String kind) {
     Order order = heap.root("signal " + kind, Order::new);
     Runnable awaited = new FutureTask<>(() -> true);
-    new Pool().giveBack("outside any block");
+    Pool.newJob(); // A call before the block does not count.
     return catchThrowable(
         () -> {
           synchronized (order) {
