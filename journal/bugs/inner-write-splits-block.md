@@ -92,6 +92,7 @@ So the run equals one in which the thread made its plain accesses, and then all 
 | Problem | Answer | Not chosen |
 |---|---|---|
 | A view of a map, such as its key set, counts as quiet code, and would not show the thread's own `put` | The runtime's reads of volatile state and of concurrent collections save first, whoever calls them | Serving the read from the waiting writes. A read of any other key must save in any case, or two threads could each miss the other's flag |
+| As first committed, a walk that was under way missed the thread's own `put` or `remove` of a key ahead of it | The walk saves first if it comes to a key that has a waiting write | Saving at each step, which would split a loop that changes each key as it meets it |
 | A function of `compute` keeps its key while it waits for a flag. A block sets that flag and then puts that key. One batch needs both locks, so both would hang | After 5 s without a lock, while its stripe serves, the writes are made one by one. That outlasts a dead node's lease | Never waiting for a key's lock, which would split blocks under any contention |
 | Puts that each fit a batch could pass 64 MiB together, and be refused | They are saved once the thread has shared 8 MiB, or has 1,024 locks | |
 | A program may change a key after `remove`, or after a `put` that found an equal key | Such a `remove` does not wait. Such a `put` looks the key up, and waits with the stored one | Only immutable keys, which leaves out every bean |
@@ -103,4 +104,4 @@ The lost-update check and the refusal of a key that another version hashes other
 **Left.** A write whose result is used, or that the block follows with a signal, a wait or a read of volatile state. No fix can exist for those, by the argument at the top.
 The calls that take a function, `compareAndSet`, bulk calls and `heap.cache` do not wait either: a function would run late, on variables that may have changed, and the others have not been tried.
 
-**Tests.** `DeferredAdditionsIT`: the new kinds in `anAdditionIsSavedWithTheWholeBlockOrNotAtAll`, and one test for each of the first four rows. The case `inner-write-splits-block` now passes.
+**Tests.** `DeferredAdditionsIT`: the new kinds in `anAdditionIsSavedWithTheWholeBlockOrNotAtAll`, and one test for each of the first five rows. The case `inner-write-splits-block` now passes.

@@ -61,6 +61,10 @@ public final class DeferredAdditions {
     locks.add(addition.lock);
   }
 
+  public boolean areOn(Handle lock) {
+    return locks.contains(lock);
+  }
+
   /** Returns whether one more may wait. */
   public boolean haveRoom(long nowNanos) {
     return nanosLeft(nowNanos) > 0 && locks.size() < MAX_LOCKS;

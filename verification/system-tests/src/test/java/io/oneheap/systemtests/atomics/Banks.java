@@ -114,6 +114,7 @@ final class Banks {
     IDENTITY_KEY(bank -> bank.keys.add(new Object())),
     SKIP_LIST(bank -> bank.sorted.put("first", 10)),
     COPY_ON_WRITE_LIST(bank -> bank.listed.add("first")),
+    IN_A_WALK(bank -> bank.owed.keySet().forEach(key -> bank.owed.remove(key))),
     IN_THEIR_ORDER(
         bank -> {
           bank.receipts.put("first", 10);

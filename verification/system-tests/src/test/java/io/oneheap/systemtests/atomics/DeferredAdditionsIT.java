@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
@@ -346,6 +347,30 @@ class DeferredAdditionsIT {
             seen.add("is " + bank.latest);
           }
           assertThat(seen).containsExactly(7L, true, 1, 11, "is paid");
+        });
+  }
+
+  @Test
+  void soDoesAWalkThatHasYetToReachTheKey() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("walked", Bank::new);
+          for (Map<String, Integer> map : List.of(bank.receipts, bank.sorted)) {
+            map.putAll(Map.of("a", 0, "b", 0, "c", 0, "d", 0));
+            List<String> keys = List.copyOf(map.keySet());
+            List<Integer> seen = new ArrayList<>();
+            synchronized (bank) {
+              map.forEach(
+                  (key, value) -> {
+                    seen.add(value);
+                    if (key.equals(keys.get(0))) {
+                      map.put(keys.get(2), 7);
+                      map.remove(keys.get(3));
+                    }
+                  });
+            }
+            assertThat(seen).containsExactly(0, 0, 7);
+          }
         });
   }
 

@@ -12,6 +12,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.OwnWrites;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ final class BucketPage {
   /** Takes in what the walk's own thread has done to an entry. Returns false if that is gone. */
   boolean catchUp(int index) {
     Place place = places.get(index);
+    Additions.saveIfOn(place.bucket);
     // A bucket that is not cached has not just been written here, and would cost a round trip.
     boolean mayBeWritten =
         walker.equals(map.contents.node().strand())

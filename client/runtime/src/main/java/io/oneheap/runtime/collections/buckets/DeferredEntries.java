@@ -21,7 +21,7 @@ final class DeferredEntries {
       return false;
     }
     requireNonNull(value);
-    Shared.finishSharing(map.contents.handle());
+    map.finishEarlierChanges();
     long bucket = map.bucketToWrite(requireNonNull(key));
     K kept = isFixed(key) ? key : storedOrGiven(map, key);
     Additions.defer(
@@ -37,6 +37,7 @@ final class DeferredEntries {
         || KeyHash.of(key) == KeyHash.NONE) {
       return false;
     }
+    map.finishEarlierChanges();
     Additions.defer(map.lockOf(key), remove, map.contents.name());
     return true;
   }

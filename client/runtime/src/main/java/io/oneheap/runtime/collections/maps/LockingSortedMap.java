@@ -78,8 +78,12 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   }
 
   private <T extends @Nullable Object> T change(Supplier<T> call) {
-    contents().node().strand().work().ownWrites().add(contents().handle().id());
+    noteOwnWrite();
     return contents().changeGuarded(call);
+  }
+
+  private void noteOwnWrite() {
+    contents().node().strand().work().ownWrites().add(contents().handle().id());
   }
 
   @Override
@@ -111,6 +115,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     for (Object each : stored) {
       requireNonNull(each);
     }
+    noteOwnWrite(); // A call that is walking the map then reads it again, which saves this.
     DeferredChanges.defer(contents(), () -> this.<@Nullable V>change(change), stored);
     return true;
   }
