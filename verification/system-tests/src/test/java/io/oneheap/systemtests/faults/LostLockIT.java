@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -77,10 +78,15 @@ class LostLockIT {
                 Cue.give("written");
                 Cue.await("lost");
                 assertThat(post.lock).isSameAs(lock);
-                assertThatThrownBy(() -> post.count++).isInstanceOf(LeaseExpiredException.class);
+                // An assertion is a call into a library, which may have set off work.
+                assertThatThrownBy(() -> post.count++)
+                    .isInstanceOf(PartlySavedException.class)
+                    .hasCauseInstanceOf(LeaseExpiredException.class);
                 assertThat(post.lock).isSameAs(lock);
               } finally {
-                assertThatThrownBy(lock::unlock).isInstanceOf(LeaseExpiredException.class);
+                assertThatThrownBy(lock::unlock)
+                    .isInstanceOf(PartlySavedException.class)
+                    .hasCauseInstanceOf(LeaseExpiredException.class);
               }
             });
     Cue.awaitFrom(paused, holder, "written");
