@@ -16,7 +16,7 @@ A second, model-run reading found no proof that the rest cannot be fixed, and no
 ## Every call that is not known to be harmless
 
 `WorkWeaver` puts a hook before each call that is not quiet, in place of the one that exposes the block. Behind an interface, `SetOffWork` goes by the receiver's class. A task's calls count for its parents.
-Exempt are the JDK's calls that only compute, read or wait, and those whose signals have exact hooks, such as a pool's. A missing exemption only costs a needless look.
+Exempt are the JDK's calls that only compute, read or wait, and those whose signals have exact hooks, such as a pool's or a Kotlin coroutine's. A missing exemption only costs a needless look.
 
 | Found on the way | Answer |
 |---|---|

@@ -26,7 +26,8 @@ final class WorkWeaver {
               "java/net/(URI|URLEncoder|URLDecoder)\\..*",
               "java/.*\\.(<init>|(get|is|has|contains|size|exists|notExists|checkError)\\w*)",
               "java/(io|nio|util)/.*\\.(read|available|peek|poll|take|await|join)\\w*",
-              "kotlin/(\\w+|(comparisons|jvm/internal|math|random|sequences)/.*)\\..*"));
+              "kotlin/(\\w+|(comparisons|coroutines|jvm/internal|math|random|sequences)/.*)\\..*",
+              "kotlinx/coroutines/(\\w+|flow/FlowKt)\\..*"));
 
   private static final Pattern EXCEPT =
       Pattern.compile(
@@ -34,6 +35,7 @@ final class WorkWeaver {
               "|",
               "java/lang/(ProcessBuilder\\.start\\w*|Process\\w*\\.destroy\\w*|Runtime\\.exec)",
               "java/lang/(Thread\\.interrupt|(invoke|reflect)/\\w+\\.(invoke\\w*|newInstance))",
+              "kotlinx?/coroutines/\\w+\\.(complete|resume)\\w*",
               "java/util/concurrent/locks/LockSupport\\.unpark",
               "java/util/(Vector|Stack|Hashtable|Properties)\\.(add|insert|push|put|set)\\w*",
               "java/net/\\w*(Socket\\.<init>|URL\\w*\\.get(Content|InputStream|Response|Header)\\w*)"));

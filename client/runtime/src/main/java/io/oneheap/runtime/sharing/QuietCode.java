@@ -113,7 +113,7 @@ public final class QuietCode {
     return isNamed(type) && !Proxy.isProxyClass(type) && !UnguardedCode.isIn(type);
   }
 
-  private static boolean isNamed(Class<?> type) {
+  static boolean isNamed(Class<?> type) {
     return Installation.get().packages().contain(type);
   }
 

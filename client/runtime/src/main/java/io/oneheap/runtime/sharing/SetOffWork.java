@@ -23,6 +23,10 @@ public final class SetOffWork {
               + "|java\\.util\\.concurrent\\.(SynchronousQueue|LinkedTransferQueue|DelayQueue)"
               + "|kotlin\\.(collections|ranges|text)\\..*");
 
+  /** What Kotlin's compiler has the application's lambdas extend. */
+  private static final Pattern OF_LAMBDAS =
+      Pattern.compile("kotlin\\.(coroutines\\.)?jvm\\.internal\\.\\w*(Lambda|ReferenceImpl)");
+
   private static final ClassValue<Boolean> IS_SEEN =
       new ClassValue<>() {
         @Override
@@ -77,6 +81,8 @@ public final class SetOffWork {
       return true;
     } else if (QuietCode.isWatched(type)) {
       return IS_SEEN.get(type.getSuperclass());
+    } else if (QuietCode.isNamed(type)) {
+      return OF_LAMBDAS.matcher(type.getSuperclass().getName()).matches();
     } else if (type.isEnum() || Throwable.class.isAssignableFrom(type)) {
       return name.startsWith("java.");
     }
