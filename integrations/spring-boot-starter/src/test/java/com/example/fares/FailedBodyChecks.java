@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.assertj.core.util.Throwables;
+import org.springframework.cache.Cache;
+import org.springframework.cache.CacheManager;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.stereotype.Component;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -21,6 +23,7 @@ import org.springframework.web.bind.annotation.RestController;
 class FailedBodyChecks {
   private final Heap heap;
   private final Quotes quotes;
+  private final CacheManager caches;
 
   static final class Train {
     int free = 10;
@@ -49,7 +52,8 @@ class FailedBodyChecks {
     }
   }
 
-  FailedBodyChecks(Heap heap, Quotes quotes) {
+  FailedBodyChecks(Heap heap, Quotes quotes, CacheManager caches) {
+    this.caches = caches;
     this.heap = heap;
     this.quotes = quotes;
   }
@@ -60,6 +64,7 @@ class FailedBodyChecks {
         catchThrowable(
             () ->
                 assertAll(
+                    this::repeatedPut,
                     () -> plain("now", quotes::now),
                     () -> plain("nowOnce", quotes::nowOnce),
                     () -> future("later", quotes::later, false),
@@ -67,6 +72,21 @@ class FailedBodyChecks {
                     () -> future("laterOnce", quotes::laterOnce, false),
                     () -> future("laterOnce, in the body", quotes::laterOnce, true)));
     return failure == null ? "passed" : Throwables.getStackTrace(failure);
+  }
+
+  /** A miss in a snapshot may be outdated, however many bodies it takes to put its result. */
+  private void repeatedPut() {
+    Train train = heap.root("failedBody", Train::new);
+    Cache kept = caches.getCache("failedBody");
+    for (Supplier<Cache> cache :
+        List.<Supplier<Cache>>of(() -> kept, () -> caches.getCache("failedBody"))) {
+      assertThat(heap.snapshot(() -> cache.get().get("put") == null)).isTrue();
+      Runnable put = () -> cache.get().put("put", "old");
+      undone(train, put);
+      heap.atomically(List.of(train), put);
+
+      assertThat(cache.get().get("put")).isNull();
+    }
   }
 
   private void plain(String key, BiFunction<String, Supplier<Integer>, Integer> method) {
