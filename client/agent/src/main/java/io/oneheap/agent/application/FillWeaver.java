@@ -9,6 +9,7 @@ import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Fills;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.fields.CacheDigests;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import org.objectweb.asm.Type;
@@ -19,7 +20,9 @@ import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
@@ -62,26 +65,30 @@ final class FillWeaver {
     }
   }
 
-  /** Puts code where a jump leads, and has that jump alone lead past it. */
+  /** Puts code at the end of what a jump skips, and has the jumps in there lead through it. */
   private void insertUnlessBypassed(JumpInsnNode bypass, InsnList code) {
-    AbstractInsnNode last = bypass.label;
-    FrameNode frame = null;
-    while (last.getNext().getOpcode() < 0) {
-      last = last.getNext();
-      frame = last instanceof FrameNode found ? found : frame;
+    LabelNode end = bypass.label;
+    LabelNode start = new LabelNode();
+    for (AbstractInsnNode step = bypass.getNext(); step != end; step = step.getNext()) {
+      if (step instanceof JumpInsnNode jump && jump.label == end) {
+        jump.label = start;
+      } else if (step instanceof TableSwitchInsnNode cases) {
+        Collections.replaceAll(cases.labels, end, start);
+        cases.dflt = cases.dflt == end ? start : cases.dflt;
+      } else if (step instanceof LookupSwitchInsnNode cases) {
+        Collections.replaceAll(cases.labels, end, start);
+        cases.dflt = cases.dflt == end ? start : cases.dflt;
+      }
     }
-    bypass.label = new LabelNode();
-    code.add(bypass.label);
-    if (frame != null) {
-      code.add(
-          new FrameNode(
-              frame.type,
-              frame.local.size(),
-              frame.local.toArray(),
-              frame.stack.size(),
-              frame.stack.toArray()));
+    for (AbstractInsnNode step = end; step.getOpcode() < 0; step = step.getNext()) {
+      if (step instanceof FrameNode frame) {
+        Object[] locals = frame.local.toArray();
+        Object[] stack = frame.stack.toArray();
+        code.insert(new FrameNode(frame.type, locals.length, locals, stack.length, stack));
+      }
     }
-    method.instructions.insert(last, code);
+    code.insert(start);
+    method.instructions.insertBefore(end, code);
   }
 
   private static InsnList hook(FieldInsnNode store, Outline declarer) {

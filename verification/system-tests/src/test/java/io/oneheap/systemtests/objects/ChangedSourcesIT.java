@@ -48,6 +48,7 @@ class ChangedSourcesIT extends TwoNodes {
     transient Integer first;
     transient List<Item> view;
     transient String signed;
+    transient String title;
 
     String label() {
       if (label == null) {
@@ -122,6 +123,14 @@ class ChangedSourcesIT extends TwoNodes {
       return signed;
     }
 
+    /** A stack map names the place of the {@code new}, which is also where the fill ends. */
+    Object title(boolean isLoud) {
+      if (title == null) {
+        title = "of " + items.get(1).cents;
+      }
+      return new StringBuilder(isLoud ? title + "!" : title).toString();
+    }
+
     Object get(String cache) {
       return switch (cache) {
         case "label" -> label();
@@ -129,6 +138,7 @@ class ChangedSourcesIT extends TwoNodes {
         case "gross" -> gross();
         case "counts" -> count(5);
         case "most" -> most();
+        case "title" -> title(true);
         default -> line();
       };
     }
@@ -154,7 +164,7 @@ class ChangedSourcesIT extends TwoNodes {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"label", "sum", "gross", "counts", "most", "line"})
+  @ValueSource(strings = {"label", "sum", "gross", "counts", "most", "line", "title"})
   void aNodeThatWorksOutAnotherValueThrows(String cache) {
     Root<Order> root = share(Order::new);
     root.on(alice, order -> order.get(cache));
@@ -164,7 +174,7 @@ class ChangedSourcesIT extends TwoNodes {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"label", "sum", "gross", "counts", "most", "line"})
+  @ValueSource(strings = {"label", "sum", "gross", "counts", "most", "line", "title"})
   void aSourceMayChangeBeforeTheFirstFill(String cache) {
     Root<Order> root = share(Order::new);
     raisePrice(root);
