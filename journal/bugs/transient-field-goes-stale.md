@@ -85,6 +85,8 @@ That left a change to another object, such as a list that the cache is made from
   A fill before its object is shared or saved goes along with the object. In an outage or a full heap the getter works, and saves nothing.
   The write takes a lock that no other node wants, and a lost race refuses its batch: in 200 races of two nodes, exactly one passed each.
 
+The first hook stood behind the label where a fill ends. A stack map may name that label for a `new`, so such a class failed to load. It now stands before it.
+
 **Cost:** that first fill waits for a save, and the object grows by a slot. A node reads its class files once, to hash them. Neither was timed.
 The exception comes at the second fill, and not at the change. It also comes if two nodes differ for another reason, such as a helper's clock or the order of a `Set.of`.
 

@@ -70,7 +70,7 @@ public final class MonitorNames {
     if (value instanceof Enum<?> constant) {
       return constant.getDeclaringClass().getName() + "." + constant.name();
     }
-    return HeapBoxes.isMadeWithNew(value)
+    return HeapBoxes.isMadeWithNew(value) || HeapStrings.isMadeWithNew(value)
         ? null
         : "the " + value.getClass().getSimpleName() + " " + value;
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -86,6 +87,28 @@ class NewStringsIT extends MoreFields {
     root.on(bob, sell);
     other.join();
     root.locked(carol, till -> assertThat(till.sold).isEqualTo(200));
+  }
+
+  @Test
+  void twoEqualOnesAreTwoLocks() {
+    share(Till::new)
+        .on(
+            bob,
+            stored -> {
+              for (Till till : List.of(stored, new Till())) {
+                synchronized (till.lock) {
+                  Till other = new Till();
+                  CompletableFuture.runAsync(
+                          () -> {
+                            synchronized (other.lock) {
+                              other.sold++;
+                            }
+                          })
+                      .get(30, TimeUnit.SECONDS);
+                  assertThat(other.sold).isOne();
+                }
+              }
+            });
   }
 
   @Test
