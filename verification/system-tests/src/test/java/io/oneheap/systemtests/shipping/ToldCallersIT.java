@@ -9,14 +9,18 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Vector;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread is told of an unsaved write by a flag, and then takes a lock that is hot elsewhere. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -26,8 +30,34 @@ class ToldCallersIT {
   private static TestNode holder;
   private static TestNode caller;
 
+  /** Each round has a new show, since a lock goes to a node that has long been its only caller. */
+  private static int round;
+
   static final class Cart {
     int seats;
+    int limit;
+  }
+
+  static final class Jobs extends ConcurrentLinkedQueue<String> {}
+
+  record Signal(Runnable tell, BooleanSupplier isTold) {}
+
+  enum Way {
+    FLAG,
+    SUBCLASS_OF_A_QUEUE,
+    /** The node does not see this one. */
+    LIBRARYS_MONITOR;
+
+    Signal signal() {
+      AtomicBoolean flag = new AtomicBoolean();
+      Jobs jobs = new Jobs();
+      List<Boolean> vector = new Vector<>();
+      return switch (this) {
+        case FLAG -> new Signal(() -> flag.set(true), () -> flag.get());
+        case SUBCLASS_OF_A_QUEUE -> new Signal(() -> jobs.add("job"), () -> jobs.poll() != null);
+        case LIBRARYS_MONITOR -> new Signal(() -> vector.add(true), () -> !vector.isEmpty());
+      };
+    }
   }
 
   static final class Show {
@@ -58,6 +88,10 @@ class ToldCallersIT {
       return cart.seats;
     }
 
+    synchronized int limit() {
+      return cart.limit;
+    }
+
     synchronized int visit() {
       return visits++;
     }
@@ -68,7 +102,8 @@ class ToldCallersIT {
     DELEGATED,
     WITH_NO_ARGUMENT,
     DELEGATED_WITH_NO_ARGUMENT,
-    UNRELATED;
+    UNRELATED,
+    OTHER_FIELD;
 
     int on(Show show) {
       return switch (this) {
@@ -77,6 +112,7 @@ class ToldCallersIT {
         case WITH_NO_ARGUMENT -> show.seats();
         case DELEGATED_WITH_NO_ARGUMENT -> show.seatsMarked();
         case UNRELATED -> show.visit();
+        case OTHER_FIELD -> show.limit();
       };
     }
   }
@@ -88,7 +124,9 @@ class ToldCallersIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "UNRELATED", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(
+      names = {"UNRELATED", "OTHER_FIELD"},
+      mode = EnumSource.Mode.EXCLUDE)
   void aCallSeesTheWriteHoweverItFindsTheObject(Call call) {
     awaitServed(call, () -> callPlainly(call));
 
@@ -100,7 +138,7 @@ class ToldCallersIT {
   void itThrowsIfTheWriterWaitsForIt(Call call) {
     awaitServed(call, () -> callPlainly(call));
 
-    assertThatThrownBy(() -> callOnceTold(call, true))
+    assertThatThrownBy(() -> callOnceTold(call, Way.FLAG, true))
         .hasRootCauseInstanceOf(UnshareableException.class)
         .hasMessageContaining("Only a block's tasks see");
   }
@@ -110,23 +148,52 @@ class ToldCallersIT {
     awaitServed(Call.UNRELATED, () -> callOnceTold(Call.UNRELATED));
   }
 
+  @Test
+  void aSubclassOfAQueueTellsTheCallerToo() {
+    requireSeen(Way.SUBCLASS_OF_A_QUEUE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "handover-inside-lock: no hook sees this signal",
+      withExceptions = AssertionError.class)
+  void soDoesALibrarysMonitor() {
+    requireSeen(Way.LIBRARYS_MONITOR);
+  }
+
+  /** In place, the read would wait for no block. */
+  @Test
+  void aSectionThatReadsAnotherFieldOfAChangingObjectIsStillShipped() {
+    awaitServed(Call.OTHER_FIELD, () -> callOnceTold(Call.OTHER_FIELD, Way.LIBRARYS_MONITOR, true));
+  }
+
+  private static void requireSeen(Way way) {
+    Call call = Call.WITH_NO_ARGUMENT;
+    for (int tries = 0; tries < 5; tries++) {
+      awaitServed(call, () -> callPlainly(call));
+      assertThat(callOnceTold(call, way, false)).isOne();
+    }
+  }
+
   private static void callPlainly(Call call) {
-    caller.run(heap -> call.on(heap.root(call.name(), Show::new)));
+    String name = call.name() + round;
+    caller.run(heap -> call.on(heap.root(name, Show::new)));
   }
 
   private static int callOnceTold(Call call) {
-    return callOnceTold(call, false);
+    return callOnceTold(call, Way.FLAG, false);
   }
 
-  private static int callOnceTold(Call call, boolean writerAwaitsIt) {
+  private static int callOnceTold(Call call, Way way, boolean writerAwaitsIt) {
+    String name = call.name() + round;
     return caller.call(
         heap -> {
-          Show show = heap.root(call.name(), Show::new);
-          AtomicBoolean isTold = new AtomicBoolean();
+          Show show = heap.root(name, Show::new);
+          Signal signal = way.signal();
           FutureTask<Integer> result =
               new FutureTask<>(
                   () -> {
-                    while (!isTold.get()) {
+                    while (!signal.isTold().getAsBoolean()) {
                       Thread.yield();
                     }
                     return call.on(show);
@@ -135,7 +202,7 @@ class ToldCallersIT {
           told.start();
           synchronized (show.cart) {
             show.cart.seats = 1;
-            isTold.set(true);
+            signal.tell().run();
             while (!result.isDone() && (writerAwaitsIt || !isReading(told))) {
               Thread.yield();
             }
@@ -157,6 +224,7 @@ class ToldCallersIT {
 
   /** Repeats a call until the holder has run it. */
   private static void awaitServed(Call call, Runnable attempt) {
+    round++;
     long before = served();
     while (served() == before) {
       moveLockToHolder(call);
@@ -165,8 +233,9 @@ class ToldCallersIT {
   }
 
   private static void moveLockToHolder(Call call) {
+    String name = call.name() + round;
     for (int use = 0; use < 3; use++) {
-      holder.run(heap -> heap.root(call.name(), Show::new).fetchLock());
+      holder.run(heap -> heap.root(name, Show::new).fetchLock());
     }
   }
 
