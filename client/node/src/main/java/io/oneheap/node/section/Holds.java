@@ -3,7 +3,6 @@ package io.oneheap.node.section;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Lock;
-import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Shipment;
 import java.lang.invoke.MethodHandles;
@@ -206,11 +205,6 @@ public final class Holds {
     count = last;
     forgetChain();
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
-  }
-
-  /** Returns whether the strand has done anything under its locks that others could notice. */
-  public boolean isAnyNoticed() {
-    return count > 0 && get(0).noticedAt != Exposures.NEVER;
   }
 
   void noticed(long now) {

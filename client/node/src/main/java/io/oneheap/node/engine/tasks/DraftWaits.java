@@ -22,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,18 +112,6 @@ public final class DraftWaits {
   public boolean isChanging(Strand reader, Handle handle) {
     return writerOf(reader, handle, Edit.ANY_SLOT) != null
         || hiddenBatch(reader, handle, Edit.ANY_SLOT) != null;
-  }
-
-  /** Reports the drafts of each other block that may have told the caller in an unseen way. */
-  public void forEachExposedDraft(Strand caller, Handle lock, LongConsumer action) {
-    for (Strand other : writers) {
-      if (other != caller
-          && !other.readView().servesCalls()
-          && other.holds.isAnyNoticed()
-          && other.holds.on(lock) == null) {
-        other.drafts.handles().forEach(handle -> action.accept(handle.id()));
-      }
-    }
   }
 
   private boolean isPastSignals(Strand reader, Handle handle, int slot) {
