@@ -51,3 +51,23 @@ The application's subclass of a concurrent queue now has the hooks of that queue
 **Left.** A reader that finds the item by `forEach`, a stream or `contains`. A library's subclass. Subclasses of concurrent maps and of locks.
 
 **Tests.** `OrderingsIT`, with the four ways from `SUBCLASS_OF_A_QUEUE` on, and `RethrownRefusalsIT.aTaskThatIsStillRunningCountsToo`.
+
+## Shipped sections
+
+A call already carries the ids of the writes that its thread has been signalled about, and the holder declines it if it reads one. A signalled thread does not speculate. So a queue's subclass now counts there too.
+
+That leaves a signal that no hook sees. In place, the reader waits up to 1 s for any draft of the slot that it reads. Shipped, it waits only for drafts of its arguments.
+
+The commit "Try having a call carry the drafts of every exposed block" sent the ids of all other blocks that had called code with no hooks. The next commit removed it.
+
+| | Without | With |
+|---|---|---|
+| A section that a `Vector` has told reads the new value | No | Yes |
+| Calls shipped, of 50 that read only another field of the drafted object | 50 | 0 |
+
+The second is an ordinary right program, which waits for nothing in place, and whose hot lock would move for each call. The trial also walked all the node's threads for each offer, and still missed speculation and batches under way.
+A narrower form would name slots. A holder notes reads only by object, so that needs a check in each read of every shipped section. It was not built.
+
+**Left.** A shipped or speculated section, told in an unseen way, that finds the object by itself gets the saved value.
+
+**Tests.** `ToldCallersIT.aSubclassOfAQueueTellsTheCallerToo`, and `aSectionThatReadsAnotherFieldOfAChangingObjectIsStillShipped`. `soDoesALibrarysMonitor` is expected to fail.
