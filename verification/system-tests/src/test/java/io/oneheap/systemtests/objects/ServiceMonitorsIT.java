@@ -45,9 +45,9 @@ class ServiceMonitorsIT extends TwoNodes {
       this.sold = sold;
     }
 
-    /** The second write rests on other data, which no check of an unshared lock notices. */
+    /** It is exact only under one lock from the read to the writes. */
     void sellUpTo(int limit) {
-      int seen = getSold();
+      int seen = sold;
       if (seen < limit) {
         LockSupport.parkNanos(1_000_000);
         tickets.incrementAndGet();

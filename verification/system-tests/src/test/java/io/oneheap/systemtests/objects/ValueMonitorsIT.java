@@ -40,8 +40,8 @@ class ValueMonitorsIT extends TwoNodes {
   enum Region {
     NORTH;
 
-    synchronized void raise(AtomicInteger count) {
-      raiseSlowly(count);
+    synchronized int visit(File flag) throws IOException, InterruptedException {
+      return countOthers(flag);
     }
   }
 
@@ -72,31 +72,7 @@ class ValueMonitorsIT extends TwoNodes {
   @ParameterizedTest
   @ValueSource(strings = {"interned", "boxed", "method"})
   void aLockForEachIdKeepsOutOtherNodes_thoughTheIdIsNeverStored(String way) {
-    Stream.of(alice, alice, bob)
-        .map(node -> node.start(heap -> countById(heap, way)))
-        .toList()
-        .forEach(Pending::get);
-    bob.run(heap -> assertThat(heap.root(way, AtomicInteger::new).get()).isEqualTo(3 * ENTRIES));
-  }
-
-  private static void countById(Heap heap, String way) {
-    AtomicInteger count = heap.root(way, AtomicInteger::new);
-    for (int entry = 0; entry < ENTRIES; entry++) {
-      if (way.equals("method")) {
-        Region.NORTH.raise(count);
-        continue;
-      }
-      Object id = way.equals("boxed") ? (Object) way.length() : ("show " + way).intern();
-      synchronized (id) {
-        raiseSlowly(count);
-      }
-    }
-  }
-
-  private static void raiseSlowly(AtomicInteger count) {
-    int seen = count.get();
-    LockSupport.parkNanos(1_000_000);
-    count.set(seen + 1);
+    assertThat(meetingsUnder(way)).isZero();
   }
 
   @Test
@@ -293,19 +269,34 @@ class ValueMonitorsIT extends TwoNodes {
   /** Returns how often the file showed that another thread was inside too. */
   private static int enterOften(Heap heap, String kind, File flag)
       throws IOException, InterruptedException {
-    Object value = heap.root(kind, () -> new AtomicReference<>(valueOf(kind))).get();
+    Object value =
+        switch (kind) {
+          case "interned" -> ("show " + kind).intern();
+          case "boxed" -> 70_000 + kind.length();
+          default -> heap.root(kind, () -> new AtomicReference<>(valueOf(kind))).get();
+        };
     AtomicInteger ready = heap.root(kind + " is ready", AtomicInteger::new);
     ready.incrementAndGet();
     assertThat(Await.within(LIMIT, () -> ready.get() == 3)).isTrue();
     int meetings = 0;
     for (int entry = 0; entry < ENTRIES; entry++) {
-      synchronized (value) {
-        meetings += flag.createNewFile() ? 0 : 1;
-        Thread.sleep(5);
-        Files.deleteIfExists(flag.toPath());
-      }
+      meetings += kind.equals("method") ? Region.NORTH.visit(flag) : visitUnder(value, flag);
     }
     return meetings;
+  }
+
+  private static int visitUnder(Object monitor, File flag)
+      throws IOException, InterruptedException {
+    synchronized (monitor) {
+      return countOthers(flag);
+    }
+  }
+
+  private static int countOthers(File flag) throws IOException, InterruptedException {
+    int others = flag.createNewFile() ? 0 : 1;
+    Thread.sleep(5);
+    Files.deleteIfExists(flag.toPath());
+    return others;
   }
 
   private static Object valueOf(String kind) {
