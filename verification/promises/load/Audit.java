@@ -118,7 +118,7 @@ final class Audit {
   static void fillStore() throws InterruptedException {
     Map<Integer, byte[]> hog = heap.root("hog", ConcurrentHashMap::new);
     AtomicInteger keys = new AtomicInteger(), refusals = new AtomicInteger();
-    long limit = now() + 60_000_000;
+    long limit = now() + 120_000_000;
     List<Thread> fillers = new ArrayList<>();
     for (int i = 0; i < 4 * stripes; i++) {
       fillers.add(

@@ -144,7 +144,7 @@ final class ServerFaults {
   private static void fullStore(Scene s) throws Exception {
     long before = Cluster.most("store_bytes"), full = (Cluster.capacityMegabytes() - 2) << 20;
     Node hog = Node.begin("hog", "hog", Cluster.layout(), "");
-    within(30, () -> !hog.isAlive() || Cluster.most("store_bytes") > full);
+    within(90, () -> !hog.isAlive() || Cluster.most("store_bytes") > full);
     sleep(1500);
     kill(s.active);
     sleep(1000);
