@@ -276,3 +276,44 @@ The control never reached the fault at which the first run broke. So starvation 
 **`speculation-awaits-settled-batch`.** Two threads of one node waited for a save in `Speculations.finish` for 98 s, while every stripe served. Each held an outer lock, and 18 other threads hung too.
 `awaitObstacle` asks to be woken when an object's newest overlay is settled, though a batch across stripes may be settled already, by another stripe's word. Nothing then wakes the thread until the next welcome or outage.
 That code is the same at 91740197. A simulated story hangs in that way if the node hears of the commit from one stripe alone, and goes on if `awaitObstacle` skips a settled batch.
+
+## A check that can pass
+
+No whole deck had kept every promise for two rounds, so a new break would have hidden among the old ones. Every deck broke `moment` in renderings that take locks, and that promise is now [withdrawn](../bugs/sealed-rendering-splits.md).
+
+| Change to the judge | Why | It still demands |
+|---|---|---|
+| A rendering may show several moments | One JVM prints the same | An instant for each cell's read, in the printed order, that fits the ledgers and the calls' times. `OneJvm` asks that of every rendering, also of one with no visible tear. Each split is counted |
+| The rendering of busy locks has three minutes after a fault, and not one | It runs up to nine times, which is `repeated-rendering-is-slow`. **This is a wider limit** | It throws nothing, and then prints. Each is counted. No run below needed it, so only the self-test's lines have tried it, and nothing has tried the run's longer wait |
+| Larger stores | [The ledgers filled them](../bugs/store-fills-in-long-check.md) | No more garbage than the old store had room for |
+| Each node also clears a map of its own | Any `PartlySavedException` from a `clear` passed | What is left there must fit the exception's class, both ways. A clear of the common cache is still judged only by its cause, since other nodes refill it |
+| A wait for a future that runs out is recorded | A future that never finished passed | Nobody had seen the task end, by its future, a cancel or its writes. No stored future is unfinished at the end, and a task that is to throw has run |
+
+Not chosen: excusing a split only beside an exposed block. Nearly every block of the load is exposed, and two earlier judges of that kind failed on their margins.
+
+All runs were on a machine with one to three times as many busy threads as cores. In none was a saved change lost or doubled, and no lock had two holders.
+
+| Product | Stripes | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|
+| 79a9d6d7, with its load and judge | 1, `PACE=200` | 729593 | All 70, in 28 minutes | 1,950,429 | `moment` 178, `moment-existed` 224, `freed` 1 |
+| That record, with the new judge | | | | | `freed` 1, by the ledgers' size. Of 10,506 renderings, 236 passed as splits, and 60 of those had part of a batch |
+| 3b371322, before two fixes, with the new load | 2, TLS, `PACE=1500` | 1 | 13 | 201,845 | `additions` 15, by `inner-write-splits-block`. `whole` 16, `backup` 2 and `followed` 4, in the two carts that met `shipped-section-drops-copy`. `web-served` 2: see below |
+| 7abd5bfd | 1, with only writes, reads, fair waits, tasks and clears | 3 | 18, with seven outages | 109,526 | None |
+| 364ccf31 and later | 2 | 4 | None. Stopped as it started, to change the load | | Not judged |
+| eecc5a98, with "Count every call that may set off work unseen" | 2, `PACE=300` | 4 | 10 | 315,356 | None. 33 splits in 1,750 renderings |
+| f584080a | 1, TLS, `PACE=300` | 6 | 7 | 185,240 | None. 34 splits in 1,254 renderings |
+
+The third row shows that the new load catches both bugs. The run with set-off work had 71 blocks fail after their output, and 914 failed bodies that held a permit. Neither loop has met a product without its fix.
+
+| Finding | What is known |
+|---|---|
+| `web-served` 2 | With no fault, the first request on each web node failed: "A task of this request failed while a copied session attribute had unsaved changes". It had started a lasting thread, which counts as its task, and both used one shared lock. The manual has that rule, but **why the thread's batch was refused is not known.** The load now starts that thread in `main` |
+| `fair` 2, in three earlier runs | **Not reproduced** in 16,496 cases, and those records are gone. The longest wait for a permit outside a fault was 4.8 s, and 7.5 s can break the check. A full store refuses the feeders, and two of those runs had one or were starved. That is a guess |
+| `never-stale-in-outage` 1, in an earlier run | **Not reproduced.** All 18 reads that were served in an outage began in its first 0.3 s. So a stale one would be `stale-while-servers-are-gone`, which stays. The check was not loosened, and a deck can still break by it |
+
+### Two tests
+
+| Test | Was | Now |
+|---|---|---|
+| `LongChainGarbageTest` | Its carts had been made smaller so that it passed, and it only counted refusals | Both sizes. With the first, 2 of 6,000 writes are still refused, which it pins: two cycles make 7.2 MB of garbage, and the live carts leave 7.1 MB. Exactly the live objects must stay |
+| `StripeCommandsIT` | Any failed switchover was repeated, and the moved server could give up its role | Only a refusal that changed nothing is repeated, and the server must stay the active. So it needs cores of its own |
