@@ -77,7 +77,10 @@ final class SectionChecks {
     }
     calls.addAll(tasks);
     boolean saved = calls.stream().anyMatch(this::isSaved);
+    boolean setOff = unwound.word(4).contains("+set-off");
+    verdicts.reach("sections that failed after they had set off work", setOff);
     if (NOTHING_SAVED.contains(type)) {
+      verdicts.that("truthful", !setOff, time, "it had set off work", unwound);
       verdicts.that("truthful", !saved, time, "part of it is saved", unwound + " " + calls);
     } else if (REASONS.containsKey(type)) {
       boolean mayBeSaved =

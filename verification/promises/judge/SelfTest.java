@@ -86,6 +86,11 @@ public final class SelfTest {
               "truthful",
               "node",
               LAST,
+              "unwound LeaseExpiredException LeaseExpiredException 2 set-off+set-off+signal"),
+          new Lie(
+              "truthful",
+              "node",
+              LAST,
               "call 7 wait 99999999999998 bell0 0\nasked 7 0\n" + CLAIM + "wait0 7"),
           new Lie("additions", "node", "(bank \\w+ \\d+ \\d+) (\\d+)", "$1 1$2"),
           new Lie("additions", "restored", "(bank \\w+ \\d+ \\d+) \\d+", "$1 0"),

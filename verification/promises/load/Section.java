@@ -6,6 +6,10 @@ import static promises.load.Journal.openCall;
 
 import io.oneheap.LaterBatchRefusedException;
 import io.oneheap.PartlySavedException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,6 +24,7 @@ final class Section {
   private final List<Long> calls = new ArrayList<>();
   private boolean entered;
   private boolean hasSignalled;
+  private boolean hasSetOffWork;
   private Throwable recorded;
 
   /** Runs a body that takes a lock and leaves it. The thread's open call belongs to it. */
@@ -51,6 +56,18 @@ final class Section {
     own.get().hasSignalled = true;
   }
 
+  /**
+   * Makes output under a lock, after which no exception may say that the section can be repeated.
+   */
+  static void setOffWork() {
+    try (OutputStream outside = new FileOutputStream("/dev/null")) {
+      outside.write(0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    own.get().hasSetOffWork = own.get().hasSignalled = true;
+  }
+
   static boolean claimsASave(Throwable e) {
     return e instanceof PartlySavedException || e instanceof LaterBatchRefusedException;
   }
@@ -72,7 +89,7 @@ final class Section {
 
   private void begin(long call) {
     calls.clear();
-    hasSignalled = false;
+    hasSignalled = hasSetOffWork = false;
     if (call != 0) {
       calls.add(call);
     }
@@ -85,7 +102,9 @@ final class Section {
         e.getClass().getSimpleName(),
         reason(e).getClass().getSimpleName(),
         now(),
-        Thread.currentThread().getName().replace(' ', '-') + (hasSignalled ? "+signal" : ""),
+        Thread.currentThread().getName().replace(' ', '-')
+            + (hasSetOffWork ? "+set-off" : "")
+            + (hasSignalled ? "+signal" : ""),
         Audit.words(calls));
   }
 }

@@ -27,6 +27,7 @@ final class Writes {
     for (int i = 0; i < 3; i++) {
       loop("write" + i, 14, Writes::any);
     }
+    loop("set-off", 20, Writes::setOffWork);
     loop("overflow", 900, Writes::overflow);
     loop("seldom", 300, () -> write(Keys.SELDOM_KINDS.get(random(4)) + Keys.SELDOM));
   }
@@ -220,6 +221,22 @@ final class Writes {
       Renderings.leave(from, enteredFrom);
       Renderings.leave(to, enteredTo);
     }
+  }
+
+  /** It stays inside for long enough that most faults of its node meet it there. */
+  private static void setOffWork() {
+    String key = "cold" + random(Keys.SIZES.get("cold"));
+    long id = begin("write", key);
+    saved(
+        id,
+        under(
+            key,
+            token -> {
+              String result = append(key, id, token);
+              Section.setOffWork();
+              sleep(200);
+              return result;
+            }));
   }
 
   private static void overflow() {
