@@ -233,7 +233,7 @@ public final class SelfTest {
           new Lie("saved", "final", "(ledger seat\\d+ true 0)( \\d+){2,}$", "$1"),
           new Lie("once", "final", "(ledger seat\\d+ true 0.*) (\\d+)$", "$1 $2 $2"),
           new Lie("whole", "final", "(ledger seat\\d+) true", "$1 false"),
-          new Lie("fresh", "node", "(read held \\w+ 0 0) \\d+", "$1 99999999999999"),
+          new Lie("fresh", "node", "(read held \\w+) [1-9]\\d* \\d+ \\d+", "$1 0 0 99999999999999"),
           // Moves, a watch with no calls, calls that overlap, and permits held twice or lost.
           denial("moved", "run"),
           new Lie("watched", "node", "watching hot1", "watching hot0"),
