@@ -302,12 +302,15 @@ All runs were on a machine with one to three times as many busy threads as cores
 | 364ccf31 and later | 2 | 4 | None. Stopped as it started, to change the load | | Not judged |
 | eecc5a98, with "Count every call that may set off work unseen" | 2, `PACE=300` | 4 | 10 | 315,356 | None. 33 splits in 1,750 renderings |
 | f584080a | 1, TLS, `PACE=300` | 6 | 7 | 185,240 | None. 34 splits in 1,254 renderings |
+| cdebf35d | 4, `PACE=500`, on eight cores beside the self-test | 7 | 5 | 111,275 | `failover` 2. 6 splits in 294 renderings |
 
 The third row shows that the new load catches both bugs. The run with set-off work had 71 blocks fail after their output, and 914 failed bodies that held a permit. Neither loop has met a product without its fix.
 
 | Finding | What is known |
 |---|---|
 | `web-served` 2 | With no fault, the first request on each web node failed: "A task of this request failed while a copied session attribute had unsaved changes". It had started a lasting thread, which counts as its task, and both used one shared lock. The manual has that rule, but **why the thread's batch was refused is not known.** The load now starts that thread in `main` |
+| `failover` 2 | Two writes under locks that all nodes want took 8.2 and 9.6 s, where 8 s are allowed. They began just before every active was killed. The cores were full, and recoveries took up to 66 s. **There was no control** |
+| The self-test | On the third row's record it missed one lie of about 140: a holder's look at a seat that nobody ever bought, which was no lie. That line now doctors a sold seat, and is caught |
 | `fair` 2, in three earlier runs | **Not reproduced** in 16,496 cases, and those records are gone. The longest wait for a permit outside a fault was 4.8 s, and 7.5 s can break the check. A full store refuses the feeders, and two of those runs had one or were starved. That is a guess |
 | `never-stale-in-outage` 1, in an earlier run | **Not reproduced.** All 18 reads that were served in an outage began in its first 0.3 s. So a stale one would be `stale-while-servers-are-gone`, which stays. The check was not loosened, and a deck can still break by it |
 
