@@ -27,7 +27,7 @@ public record Zones(Map<Address, String> byServer) {
   /** Reads the zones in a list of servers, or of stripes. */
   public static Zones in(String servers) {
     Map<Address, String> found = new HashMap<>();
-    for (String server : servers.replaceAll(MARK, "@").split("[,/\\s]+")) {
+    for (String server : servers.replaceAll(MARK, "@").split("[,/\\s]+", -1)) {
       String[] parts = server.split("@", 2);
       if (parts.length == 2) {
         if (!parts[1].matches("[\\p{L}\\p{N}._-]{1,63}")) {
