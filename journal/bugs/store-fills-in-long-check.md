@@ -17,6 +17,6 @@ The same seed was run again at 79a9d6d7, without TLS and at `PACE=200`, with the
 
 - **A wrong guess:** that failovers, which abandon cycles, starve the collector. A cycle could take half a minute to come, and each then caught up.
 - **Fix:** a store has 64 MB and its share of 192 MB more. So that the room hides no garbage, `freed` now fails if a store later shrinks by 62 MB, which is all the room that the old one ever had.
-  After `full-store` it must come within 16 MB of its size before. A run whose store is nearly full ends early, and says so.
+  After `full-store` it must come within 16 MB of its size before. A store that is nearly full breaks `freed` too.
 - **Not chosen:** dropping old bookings and seat maps during the run. The final heap could then no longer show that their writes were saved.
 - **Test:** the judge's self-test has a store with 190 MB of garbage.

@@ -284,10 +284,15 @@ No whole deck had kept every promise for two rounds, so a new break would have h
 | Change to the judge | Why | It still demands |
 |---|---|---|
 | A rendering may show several moments | One JVM prints the same | An instant for each cell's read, in the printed order, that fits the ledgers and the calls' times. `OneJvm` asks that of every rendering, also of one with no visible tear. Each split is counted |
-| The rendering of busy locks has three minutes after a fault, and not one | It runs up to nine times, which is `repeated-rendering-is-slow`. **This is a wider limit** | It throws nothing, and then prints. Each is counted. No run below needed it, so only the self-test's lines have tried it, and nothing has tried the run's longer wait |
 | Larger stores | [The ledgers filled them](../bugs/store-fills-in-long-check.md) | No more garbage than the old store had room for |
 | Each node also clears a map of its own | Any `PartlySavedException` from a `clear` passed | What is left there must fit the exception's class, both ways. A clear of the common cache is still judged only by its cause, since other nodes refill it |
 | A wait for a future that runs out is recorded | A future that never finished passed | Nobody had seen the task end, by its future, a cancel or its writes. No stored future is unfinished at the end, and a task that is to throw has run |
+
+A second reading, by a model, found three places where that was looser than before, and closed them:
+
+- The rendering of busy locks had been given three minutes after a fault, since it can run nine times. A slow rendering is an open bug, and no run had needed that, so it has one minute again.
+- A collector that freed nothing under load would have passed: its garbage counted as live, and a nearly full store only ended the run. That now breaks `freed`, and the last size is taken after two more cycles.
+- `OneJvm` passed a cell's last write though another ledger put it behind a call that began after the rendering.
 
 Not chosen: excusing a split only beside an exposed block. Nearly every block of the load is exposed, and two earlier judges of that kind failed on their margins.
 

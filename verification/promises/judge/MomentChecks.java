@@ -21,7 +21,6 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
 
   void check() {
     record.all("cut").forEach(this::checkCut);
-    record.all("slow-rendering").forEach(this::checkSlowRendering);
     List<String> restored = record.all("restored").stream().map(line -> line.word(1)).toList();
     Stream.concat(record.all("backup").stream(), record.all("followed").stream())
         .filter(backup -> restored.contains(backup.word(1)))
@@ -75,25 +74,6 @@ record MomentChecks(Record record, Verdicts verdicts, Ledgers ledgers, CounterCh
     if (passes) {
       flaws.outOfOrder = flaws.neverExisted = null;
     }
-  }
-
-  /**
-   * The rendering of busy locks was not served within a minute of a fault. That passes only if it
-   * was queueing for those locks: it threw nothing, and then printed, which is judged as any cut.
-   */
-  private void checkSlowRendering(Line slow) {
-    long node = slow.number(1), from = slow.number(2), to = slow.number(3);
-    boolean printed =
-        record.all("cut").stream()
-            .filter(cut -> cut.node() == node && cut.word(1).equals("rendering"))
-            .filter(cut -> !cut.word(4).startsWith("shown"))
-            .anyMatch(cut -> cut.number(2) >= from && cut.number(3) <= to);
-    boolean threw =
-        record.all("threw").stream()
-            .filter(line -> line.node() == node && line.word(4).equals("rendering"))
-            .anyMatch(line -> line.number(2) >= from && line.number(2) <= to);
-    verdicts.that("recovering", printed && !threw, from, "it threw, or printed nothing", slow);
-    verdicts.reach("renderings that passed over a minute after a fault", printed && !threw);
   }
 
   private void checkBackup(Line backup) {

@@ -22,6 +22,9 @@ record OneJvm(Record record, Ledgers ledgers) {
       String key = cell.getKey();
       before.addAll(withEarlier(writeAt(key, cell.getValue()), start));
       long earliest = before.stream().mapToLong(call -> call.start).reduce(start, Math::max);
+      if (earliest > end) {
+        return key + " has a write that followed one which began after the rendering";
+      }
       for (Call after : withLater(writeAt(key, cell.getValue() + 1), end)) {
         if (before.contains(after) || after.acknowledged() < earliest) {
           return key + " was read before " + after + ", and yet after it";

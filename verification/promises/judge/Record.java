@@ -60,7 +60,6 @@ import java.util.stream.Stream;
  *   two-copies -1 STRIPE FROM TO          only two servers took writes, and one was then damaged
  *   revoked NODE -1 FROM TO               no server trusted its certificate
  *   killed-in-move UNDER-WAY              whether the command still ran as an active was killed
- *   slow-rendering NODE FROM TO           only renderings of busy locks were still not served
  *   store STRIPE BYTES TIME               after each fault, and after the audit
  *   logged COUNT EVENT                    how often a server logged that
  * </pre>

@@ -44,6 +44,10 @@ public final class SelfTest {
   private static final String ORDERED_BY_C =
       write(7, 10, 20, "b,c") + write(8, 10, 20, "a,c") + ledgers("a 8", "b 7", "c 7 8");
 
+  /** The cell c shows that a's write came after one which began at time 40. */
+  private static final String AFTER_A_LATE_ONE =
+      write(7, 40, 50, "c") + write(8, 10, 60, "a,c") + ledgers("a 8", "c 7 8");
+
   /** One JVM can print these, so each must pass, and be counted. */
   private static final List<Lie> SPLITS =
       List.of(
@@ -207,19 +211,12 @@ public final class SelfTest {
           cut("moment", BATCH, "rendering 21 30 a:0:true,b:1:true"),
           cut("moment", BATCH, "rendering 5 9 a:0:true,b:1:true"),
           cut("moment", BATCH, "rendering 5 30 a:0:true,b:1:false"),
+          cut("moment", AFTER_A_LATE_ONE, "rendering 5 30 a:1:true"),
           // What a rendering may print, a read without those locks may not.
           cut("moment", BATCH, "call 5 30 a:0:true,b:1:true"),
           cut("moment", BATCH, "call-locked 5 30 a:0:true,b:1:true"),
           cut("moment-existed", B_THEN_A, "call 5 30 b:0:true,a:1:true"),
           cut("snapshot", BATCH, "snapshot 5 30 a:0:true,b:1:true"),
-          // A late rendering that never prints, and one that throws first.
-          new Lie("recovering", "run", "stopped", "slow-rendering 99 1 2\nstopped"),
-          new Lie(
-              "recovering",
-              "run",
-              "stopped",
-              "slow-rendering 0 1 9\nthrew LeaseExpiredException 2 3 rendering 0 why\n"
-                  + "cut rendering 4 5 a:0:true 4\nstopped"),
           // Bookings and purses.
           new Lie("saved", "final", "ledger booking\\d+ true 0 \\d.*", "lost"),
           new Lie("saved", "final", "(ledger stamp\\d+ true 0 \\d.*) \\d+$", "$1"),

@@ -157,7 +157,7 @@ public final class Run {
         break;
       }
       if (megabytes > Cluster.capacityMegabytes() - 16) {
-        System.out.println("The run ends here, since a store is nearly full.");
+        holds("freed", false, now(), "a store is nearly full, so the run ends here");
         break;
       }
       sleep(1000);
@@ -169,9 +169,6 @@ public final class Run {
   private static boolean recover(String fault) throws Exception {
     long over = now();
     boolean settled = Cluster.settle(), served = within(60, () -> Node.allUnserved(over).isEmpty());
-    if (!served && onlyRenderingsAreLate(over)) {
-      served = awaitRenderings(over);
-    }
     holds("recovering", settled, over, "the servers were not in step a minute after " + fault);
     holds(
         "recovering",
@@ -188,24 +185,6 @@ public final class Run {
     // That stays broken. But if it was only slow, the other faults can still be judged.
     System.out.println("Over a minute to recover from " + fault);
     return Cluster.settle() && within(120, () -> Node.allUnserved(over).isEmpty());
-  }
-
-  private static boolean onlyRenderingsAreLate(long over) throws IOException {
-    List<String> late = Node.allUnserved(over);
-    return !late.isEmpty() && late.stream().allMatch(loop -> loop.endsWith("/rendering"));
-  }
-
-  /** A rendering of busy locks may run nine times, and queues for every lock in each run. */
-  private static boolean awaitRenderings(long over) throws Exception {
-    List<Node> late = new ArrayList<>();
-    for (Node node : Node.all) {
-      if (!node.unserved(over).isEmpty()) {
-        late.add(node);
-      }
-    }
-    boolean served = within(120, () -> Node.allUnserved(over).isEmpty());
-    late.forEach(node -> note("slow-rendering", node.number, over, now()));
-    return served;
   }
 
   private static void finish() throws Exception {
@@ -233,6 +212,11 @@ public final class Run {
       throw new IOException("the final heap could not be read");
     }
     Visitor.audit(Cluster.layout(), "carts");
+    Cluster.noteStores();
+    // Garbage that the load has left would otherwise count as live. One cycle may be under way.
+    Server active = Cluster.byRole(0).get(0);
+    long cycles = active.metric("garbage_cycles_total") + 2;
+    within(60, () -> active.metric("garbage_cycles_total") >= cycles);
     Cluster.noteStores();
     long start = now(), before = Cluster.most("objects");
     Node.begin("free", "free", Cluster.layout(), roots()).succeeds();
