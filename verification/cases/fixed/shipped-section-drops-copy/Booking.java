@@ -7,7 +7,10 @@ import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.web.bind.annotation.*;
 
-/** A request adds a seat to its cart, takes it under the seat map's lock, and may crash before answering. */
+/**
+ * A request adds a seat to its cart, takes it under the seat map's lock, and may crash before
+ * answering.
+ */
 @SpringBootApplication
 @RestController
 public class Booking {
@@ -19,7 +22,9 @@ public class Booking {
     final int[] sold = new int[3]; // By buyer.
   }
 
-  static Seats seats() { return Heap.connect().root("seats", Seats::new); }
+  static Seats seats() {
+    return Heap.connect().root("seats", Seats::new);
+  }
 
   static void take(Seats seats, int buyer) {
     synchronized (seats) {
@@ -40,7 +45,8 @@ public class Booking {
   }
 
   @GetMapping("/book")
-  String book(HttpSession session, @RequestParam("buyer") int buyer, @RequestParam("crash") String crash) {
+  String book(
+      HttpSession session, @RequestParam("buyer") int buyer, @RequestParam("crash") String crash) {
     long before = elsewhere();
     ((Cart) session.getAttribute("cart")).seats++;
     take(seats(), buyer);
@@ -56,7 +62,11 @@ public class Booking {
     Seats seats = seats();
     synchronized (seats) {
       int held = ((Cart) session.getAttribute("cart")).seats;
-      return (held == seats.sold[buyer] ? "whole" : "split") + ": cart " + held + ", sold " + seats.sold[buyer];
+      return (held == seats.sold[buyer] ? "whole" : "split")
+          + ": cart "
+          + held
+          + ", sold "
+          + seats.sold[buyer];
     }
   }
 
