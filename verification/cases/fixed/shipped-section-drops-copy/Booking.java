@@ -5,7 +5,9 @@ import jakarta.servlet.http.HttpSession;
 import java.io.Serializable;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
-import org.springframework.web.bind.annotation.*;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RequestParam;
+import org.springframework.web.bind.annotation.RestController;
 
 /**
  * A request adds a seat to its cart, takes it under the seat map's lock, and may crash before
@@ -71,7 +73,9 @@ public class Booking {
   }
 
   public static void main(String[] args) throws Exception {
-    if (args[0].equals("rival")) sellForEver();
+    if (args[0].equals("rival")) {
+      sellForEver();
+    }
     SpringApplication.run(Booking.class, args);
   }
 
@@ -79,6 +83,8 @@ public class Booking {
   static void sellForEver() throws Exception {
     Seats seats = seats();
     System.out.println("selling");
-    for (; ; Thread.sleep(1)) take(seats, 0);
+    for (; ; Thread.sleep(1)) {
+      take(seats, 0);
+    }
   }
 }

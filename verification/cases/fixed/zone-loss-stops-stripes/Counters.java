@@ -1,6 +1,8 @@
 package check;
 
-import static check.Kit.*;
+import static check.Kit.await;
+import static check.Kit.root;
+import static check.Kit.say;
 
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,13 +16,16 @@ public class Counters {
     Kit.main(
         () -> {
           Counters[] all = new Counters[32];
-          for (int i = 0; i < all.length; i++) all[i] = root("counter " + i, Counters::new);
+          for (int i = 0; i < all.length; i++) {
+            all[i] = root("counter " + i, Counters::new);
+          }
           if (args[0].equals("sum")) {
             long sum = 0;
-            for (Counters one : all)
+            for (Counters one : all) {
               synchronized (one) {
                 sum += one.count;
               }
+            }
             say("sum " + sum);
             return;
           }
@@ -37,7 +42,9 @@ public class Counters {
                           synchronized (one) {
                             one.count++;
                           }
-                          if (saved.incrementAndGet() % 20 == 0) say("saved " + saved);
+                          if (saved.incrementAndGet() % 20 == 0) {
+                            say("saved " + saved);
+                          }
                         } catch (RuntimeException e) {
                           say("threw " + e);
                         }
@@ -47,7 +54,9 @@ public class Counters {
           }
           await("stop");
           stop.set(true);
-          for (Thread thread : threads) thread.join();
+          for (Thread thread : threads) {
+            thread.join();
+          }
           say("total " + saved);
         });
   }
