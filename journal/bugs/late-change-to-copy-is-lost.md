@@ -81,7 +81,7 @@ All the attempts above tried to keep the late write working, and so had to learn
 (`aRequestOnAnotherNodeMayWaitForOne` and `oneThatRacesWithAnotherNodesRequestIsSavedOrRefused`), so one program had to be refused. Shared attributes already refuse it.
 
 **The rule.** `CopyWatcher` lets a write or a hand-over pass only under the session's lock, or in a task of a request that has the copy and has not begun its last save. Anything else throws first, and names `withLock`.
-A block that has already written is refused with it. That removed `LateChanges`, `Contact` and `Contacts`, and the sets of written objects by which a `Claim` told two threads' changes apart.
+A block that has already written is refused with it. That removed `LateChanges`, the node's holding back of a recall for it, `Contact` and `Contacts`, and the sets of written objects by which a `Claim` told two threads' changes apart.
 
 | Question | Options | Chosen, and why |
 |---|---|---|

@@ -81,22 +81,6 @@ class RoundTripScenariosTest extends Story {
   }
 
   @Test
-  void aLentLockWithALastCallStaysUntilThatHasRun() {
-    learn();
-    Session session = newSession();
-    b.core.handle(session.field.lock).lastCall = () -> {};
-    roundTrips(b, thread -> change(thread, session));
-    aWhile();
-    var reader = a.thread().lock(session.field.lock).unlock(session.field.lock);
-    aWhile();
-
-    var call = b.core.lastCalls().next(b.core.newStrand(() -> {}).waiter);
-    assertThat(call).isNotNull();
-    b.core.lastCalls().end(call);
-    succeeds(reader);
-  }
-
-  @Test
   void aNodeStopsGuessingWhenTheGrantsGoUnused() {
     learn();
     for (int i = 0; i < 3; i++) {
