@@ -7,11 +7,11 @@
 - **Cost:** a look at the clock as such a block ends, and about 250 bytes for its lock. A rendering beside it runs twice, as beside a writer. One that cannot may show two moments, as in one JVM.
 - **Second fix, at level 3:** a return says when the node's silent blocks were exposed and how long ago they ended. The stripe dates the ends by its own clock, keeps them by the lock's hash, and sends them ahead of later grants.
   A rendering that began inside one asks every stripe again, so a change on another stripe is covered too. Both messages are new, and go only with locks whose hash has had such a block. Other grants are byte for byte as before.
-  The stripe needs no test of the level: it sends only what a node has sent it. Below level 3, the first fix's rule for a block that ends in a recall stays.
+  The stripe needs no test of the level: it sends only what a node has sent it. The first fix's rule for a block that ends in a recall stays at every level. For a while level 3 dropped it, and a page that had thrown inside a changed lock showed the old value instead.
 - **Not chosen:** the stripe's latest stamp for every such block, which would split each rendering of an object that a getter had once logged. The end alone, with no time of exposure: a busy lock whose getters log would split every run.
   A renewal's stamp, which is 250 ms too coarse. A message at each block's end, which a web node would pay for every read-only request.
 - **Wrong guess:** I dated the rendering's start by the node's latest reading of the stripe's clock. With the drift that leases allow, a ninth, that was 110 ms off after a second, and `ExposedBlocksIT.laterBlocksOnANodeThatHadTheLockAllAlongAreNotShown` showed a later, though whole, state.
   The start now goes by the rendering's own round trip. The block's end stays in doubt for a ninth of its age, so that test now pauses after its first block, as it did before its later ones.
 - **Cost:** 3 MB on an active once a node has reported such a block, and up to about 80 bytes with a grant or return of such a lock.
-- **Left:** a lock inside another that has changed since the rendering began. A new moment there would fail the page, though the block has most likely heard of nothing. Also a block whose node dies, or whose stripe changes its active, before the lock is returned: only the lock's own stripe is then covered.
+- **Left:** a lock inside another that has changed since the rendering began, unless the block ended during a recall. A new moment there would fail the page, though the block has most likely heard of nothing. Also a block whose node dies, or whose stripe changes its active, before the lock is returned: only the lock's own stripe is then covered.
 - **Tests:** `RenderingScenariosTest.soItDoesIfOnlyASocketCouldHaveToldIt` and `soDoesAnotherNodesBlockThatTheRenderingWaitsFor`. `andOneThatHasEndedBefore` and `andOneUnderALockOfAnotherStripe` need the second fix. `aSilentBlockPassesAChangeOnInsideALockThatHasChanged` is expected to fail.

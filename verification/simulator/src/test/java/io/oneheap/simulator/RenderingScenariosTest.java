@@ -118,6 +118,20 @@ class RenderingScenariosTest extends StripesStory {
     assertThat(getter.lock(LOCK).readUnder(EARLIER).unlock(LOCK).finish().seen).isOne();
   }
 
+  @Test
+  void ifTheRenderingHasWaitedForThatBlockItFailsInstead() {
+    Getter block = new Getter(join("c")).lock(EARLIER).finish();
+    block.strand.expose();
+    Getter getter = new Getter(a).render().readCounter().finish();
+    new Getter(b).increment().finish();
+    getter.run(() -> getter.strand.readView().seal.bodyOnlyReads = true);
+    getter.lock(LOCK).readUnder(EARLIER);
+    aWhile();
+    block.unlock(EARLIER).finish();
+
+    assertThat(getter.finish().failures).first().asString().contains("rendering");
+  }
+
   private int counterSeenAfterARemoteSilentBlock(boolean isAwaited) {
     Getter block = new Getter(join("c")).lock(BESIDE_COUNTER).finish();
     block.strand.expose();

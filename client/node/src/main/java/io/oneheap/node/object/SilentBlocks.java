@@ -50,7 +50,7 @@ public final class SilentBlocks {
     return has ? own.get() : Exposures.NONE;
   }
 
-  /** Returns when the first was exposed that has ended during this recall, for level 2. */
+  /** Returns when the first was exposed that has ended during this recall. */
   public long takeEndedInRecall() {
     long time = inRecallAt;
     inRecallAt = Exposures.NEVER;
