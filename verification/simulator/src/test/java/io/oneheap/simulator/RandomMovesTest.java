@@ -35,12 +35,6 @@ class RandomMovesTest {
     assertThat(RandomRun.run(5_410_900_003_697L, 2, null)).isNotEmpty();
   }
 
-  /** In this run the last stripe has given all away while a delegated call there is still open. */
-  @Test
-  void aStripeIsNotRemovedBeforeACallerHasItsAnswer() {
-    assertThat(RandomRun.run(5_310_900_010_084L, 1, null)).containsKey("partitions move");
-  }
-
   /**
    * In this run a call begins before a new stripe has welcomed the node, and reads what moves
    * there.

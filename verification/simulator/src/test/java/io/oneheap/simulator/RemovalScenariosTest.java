@@ -10,6 +10,11 @@ import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.faults.Mover;
 import io.oneheap.simulator.faults.Resizer;
 import io.oneheap.simulator.faults.SimulatedOperator;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.workload.Cashier;
+import io.oneheap.simulator.workload.Payer;
+import io.oneheap.simulator.workload.Transfers;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,16 +67,44 @@ class RemovalScenariosTest extends Story {
     a.core.watches.unwatch(watcher, map);
   }
 
+  /** The stripe cannot tell a caller that has yet to print from one that has yet to hear. */
+  @Test
+  void aStripeIsNotRemovedBeforeACallerHasConfirmedItsAnswer() {
+    for (SimulatedNode node : List.of(a, b)) {
+      new Cashier(sim, node, sim.tills, sim.transfers, sim.garden).start();
+    }
+    Payer caller = sim.transfers.payer(a);
+    List.of(caller, caller, sim.transfers.payer(b)).forEach(this::pay);
+    caller.strand.waiter.printsLate = answer -> {};
+    pay(caller);
+
+    new Resizer(sim, sim.faults).remove();
+    sim.poll("the move back", () -> drainsAndIsRemoved() || sim.owners.of(one.lock()) == 0);
+    for (int i = 0; i < 20; i++) {
+      aWhile();
+      assertThat(drainsAndIsRemoved()).isFalse();
+    }
+
+    a.execute(caller.strand.waiter.outputTurn::end);
+    sim.poll("the removal", this::drainsAndIsRemoved);
+  }
+
+  private void pay(Payer payer) {
+    payer.make(sim.transfers.newTransfer(0, Transfers.ACCOUNTS.get(0), 0));
+    sim.await("a transfer", payer::isIdle);
+    assertThat(payer.failures).isEmpty();
+  }
+
+  private boolean drainsAndIsRemoved() {
+    Mover.drainLast(sim);
+    return sim.stripes.get(1).active().status().isRemoved();
+  }
+
   private void removeItUnseen() {
     Faults.Fault pause = sim.faults.pause(a);
     sim.servers.forEach(server -> sim.faults.reset(a, server));
     new Resizer(sim, sim.faults).remove();
-    sim.poll(
-        "the removal",
-        () -> {
-          Mover.drainLast(sim);
-          return sim.stripes.get(1).active().status().isRemoved();
-        });
+    sim.poll("the removal", this::drainsAndIsRemoved);
     pause.heal();
     sim.poll("a to join", () -> a.core.memberships().count() == 1 && a.hasLease());
     aWhile();
