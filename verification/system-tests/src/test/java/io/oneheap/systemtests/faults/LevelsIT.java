@@ -21,7 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A rolling upgrade to a stand-in for a later release: this code, saying that it has level 3. */
+/**
+ * A rolling upgrade to a stand-in for a later release: this code, saying that it has the next
+ * level.
+ */
 class LevelsIT {
   private static final String OLD = ThisRelease.RELEASE.version();
   private static final int NEXT = ThisRelease.RELEASE.highestLevel() + 1;
