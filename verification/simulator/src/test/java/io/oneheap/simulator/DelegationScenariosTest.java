@@ -3,26 +3,15 @@ package io.oneheap.simulator;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.HeapException;
-import io.oneheap.node.engine.delegation.Run;
-import io.oneheap.node.object.Handle;
-import io.oneheap.node.section.Strand;
-import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedNode;
-import io.oneheap.simulator.workload.TillWorker;
-import io.oneheap.simulator.workload.Tills;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Many nodes call a delegated method that adds one to a count. */
 class DelegationScenariosTest extends Story {
-  private static final long COUNTER = Tills.TILLS.get(0);
-
   private final LongSummaryStatistics waitsNanos = new LongSummaryStatistics();
   private final List<Long> results = new ArrayList<>();
 
@@ -30,8 +19,8 @@ class DelegationScenariosTest extends Story {
   void withTwoHundredCallersAndSomeReadersTheLockStaysPutAndEveryWaitIsShort() {
     List<SimulatedNode> nodes = IntStream.range(0, 200).mapToObj(i -> sim.node("n" + i)).toList();
     sim.await("the nodes", () -> nodes.stream().allMatch(SimulatedNode::hasLease));
-    nodes.forEach(node -> new Adder(node).serve(null));
-    List<Adder> callers = nodes.stream().map(Adder::new).toList();
+    nodes.forEach(node -> threadOn(node).serve(null));
+    List<CounterThread> callers = nodes.stream().map(this::threadOn).toList();
     callers.get(0).call();
     sim.await("the first call", callers.get(0).steps::isEmpty);
     long grants = sim.trace.count("grant");
@@ -40,11 +29,11 @@ class DelegationScenariosTest extends Story {
     int rounds = 10;
     int readers = 5;
     for (int round = 0; round < rounds; round++) {
-      callers.forEach(Adder::call);
+      callers.forEach(CounterThread::call);
     }
     for (SimulatedNode node : nodes.subList(1, 1 + readers)) {
       sim.world.runFor(2 * MILLISECOND);
-      new Adder(node).readLocked();
+      threadOn(node).readLocked();
     }
     callers.forEach(caller -> sim.await("a caller", caller.steps::isEmpty));
     aWhile();
@@ -57,66 +46,7 @@ class DelegationScenariosTest extends Story {
     assertThat(sim.trace.count("batch") - batches).isLessThan(calls);
   }
 
-  /** A thread that calls, serves or reads. */
-  private final class Adder extends TillWorker {
-    private final Handle counter;
-    private long beganNanos;
-
-    Adder(SimulatedNode node) {
-      super(sim, node, sim.tills);
-      counter = node.handle(COUNTER);
-    }
-
-    void call() {
-      run(() -> beganNanos = world.nowNanos());
-      await(
-          () -> core.call(strand, counter, new Object[] {"add"}),
-          answer -> {
-            if (answer.length > 0) {
-              results.add((Long) answer[0]);
-              return;
-            }
-            steps.add(() -> core.acquire(strand, counter, Mode.WRITE));
-            add(strand, results::add);
-            steps.add(() -> core.release(strand, counter));
-          });
-      run(() -> waitsNanos.accept(world.nowNanos() - beganNanos));
-    }
-
-    void readLocked() {
-      beganNanos = world.nowNanos();
-      steps.add(() -> core.acquire(strand, counter, Mode.READ));
-      steps.add(() -> core.release(strand, counter));
-      run(() -> waitsNanos.accept(world.nowNanos() - beganNanos));
-    }
-
-    void serve(@Nullable Run ended) {
-      await(() -> core.nextRun(strand, ended), this::serveAll);
-    }
-
-    private void serveAll(Run run) {
-      if (run.next() == null) {
-        serve(run);
-      } else {
-        add(run.strand(), run::answer);
-        run(() -> serveAll(run));
-      }
-    }
-
-    private void add(Strand holder, Consumer<Long> then) {
-      read(
-          holder,
-          COUNTER,
-          version -> {
-            long count = version.get(0) instanceof Long old ? old + 1 : 1;
-            steps.add(() -> core.set(holder, counter, 0, count));
-            run(() -> then.accept(count));
-          });
-    }
-
-    @Override
-    public void failed(HeapException failure, long sinceNanos) {
-      throw failure;
-    }
+  private CounterThread threadOn(SimulatedNode node) {
+    return new CounterThread(sim, node, results, waitsNanos);
   }
 }

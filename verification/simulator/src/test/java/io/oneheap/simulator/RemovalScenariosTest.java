@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.node.engine.cache.Watches;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.Faults;
@@ -14,7 +16,10 @@ import io.oneheap.simulator.faults.SimulatedOperator;
 import io.oneheap.simulator.workload.Cashier;
 import io.oneheap.simulator.workload.Payer;
 import io.oneheap.simulator.workload.Transfers;
+import io.oneheap.simulator.world.World;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +103,48 @@ class RemovalScenariosTest extends Story {
   private boolean drainsAndIsRemoved() {
     Mover.drainLast(sim);
     return sim.stripes.get(1).active().status().isRemoved();
+  }
+
+  /** A call that first saves its thread's writes can leave after the node has agreed to a move. */
+  @Test
+  void aStripeIsNotRemovedBeforeACallerHasItsAnswer() {
+    List<Long> results = new ArrayList<>();
+    var waits = new LongSummaryStatistics();
+    List.of(a, b).forEach(node -> new CounterThread(sim, node, results, waits).serve(null));
+    var holder = new CounterThread(sim, b, results, waits);
+    holder.call();
+    holder.call();
+    sim.await("the first calls", holder.steps::isEmpty);
+    var caller = new CounterThread(sim, a, results, waits);
+    Handle own = a.handle(Ids.named(1L << 40));
+    caller.steps.add(() -> a.core.acquire(caller.strand, own, Mode.WRITE));
+    caller.steps.add(() -> a.core.set(caller.strand, own, 0, 1));
+    sim.await("the write", caller.steps::isEmpty);
+    sim.cues.atNext("holdCalls", a, 1, () -> callWithALateSave(caller));
+    List<Faults.Fault> deaf = new ArrayList<>();
+    sim.cues.atNext("decline", a, 1, () -> deaf.add(sim.faults.stall(a, 1, false, true)));
+
+    new Resizer(sim, sim.faults).remove();
+    sim.poll(
+        "a call that outlasts the move",
+        () -> {
+          Mover.drainLast(sim);
+          return !deaf.isEmpty();
+        });
+    sim.world.runFor(World.SECOND);
+
+    assertThat(caller.steps.isEmpty()).as("the caller has its answer").isFalse();
+    deaf.get(0).heal();
+    caller.steps.add(() -> a.core.release(caller.strand, own));
+    sim.await("the call", caller.steps::isEmpty);
+    assertThat(results).containsExactly(1L, 2L, 3L);
+    sim.poll("the removal", () -> sim.stripes.get(1).active().status().isRemoved());
+  }
+
+  private void callWithALateSave(CounterThread caller) {
+    Faults.Fault late = sim.faults.stall(a, 1, true, false);
+    sim.world.after(5 * World.MILLISECOND, late::heal);
+    caller.callAtOnce();
   }
 
   private void removeItUnseen() {
