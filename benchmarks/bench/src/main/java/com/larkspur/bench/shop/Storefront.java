@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * The shop's requests. Each returns once two servers have its change, and throws {@link
+ * The shop's requests. Each returns once two servers have its change, and throws {@code
  * NoSuchElementException} for what does not exist. Thread-safe.
  */
 public interface Storefront {
