@@ -292,7 +292,7 @@ A second reading, by a model, found three places where that was looser than befo
 
 - The rendering of busy locks had been given three minutes after a fault, since it can run nine times. A slow rendering is an open bug, and no run had needed that, so it has one minute again.
 - A collector that freed nothing under load would have passed: its garbage counted as live, and a nearly full store only ended the run. That now breaks `freed`, and the last size is taken after two more cycles.
-- `OneJvm` passed a cell's last write though another ledger put it behind a call that began after the rendering.
+- `OneJvm` passed a cell's last write though another ledger put it behind a call that began after the rendering. Against a search of every order, on 200,000 small random histories, it passed 204 wrongly. It now agrees on all.
 
 Not chosen: excusing a split only beside an exposed block. Nearly every block of the load is exposed, and two earlier judges of that kind failed on their margins.
 
