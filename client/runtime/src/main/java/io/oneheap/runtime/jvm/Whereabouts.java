@@ -79,11 +79,12 @@ final class Whereabouts {
   private boolean gives(MethodNode method, AbstractInsnNode maker) {
     if (maker instanceof Origins.Parameter parameter) {
       boolean isThis = parameter.var == 0 && (method.access & ACC_STATIC) == 0;
+      boolean isTaker = takers.contains(method.name + method.desc);
+      // A constructor's argument is older than the object, unless it is seen to be given that.
       return isThis
           ? own.methods().anyMatch(method::equals)
-          : isOwnClass(parameter.type)
-              || (parameter.type.getDescriptor().endsWith("Ljava/lang/Object;")
-                  && takers.contains(method.name + method.desc));
+          : (isOwnClass(parameter.type) && (isTaker || !method.name.equals("<init>")))
+              || (isTaker && parameter.type.getDescriptor().endsWith("Ljava/lang/Object;"));
     } else if (maker instanceof FieldInsnNode read) {
       return isOwnClass(Type.getType(read.desc)) || members.contains(read.name + read.desc);
     } else if (maker instanceof MethodInsnNode call) {
