@@ -88,7 +88,20 @@ That left a change to another object, such as a list that the cache is made from
 The first hook stood behind the label where a fill ends. A stack map may name that label for a `new`, so such a class failed to load. It now stands before it.
 
 **Cost:** that first fill waits for a save, and the object grows by a slot. A node reads its class files once, to hash them. Neither was timed.
-The exception comes at the second fill, and not at the change. It also comes if two nodes differ for another reason, such as a helper's clock or the order of a `Set.of`.
+The exception comes at the second fill, and not at the change.
+
+### What a second attempt to break it found
+
+With three nodes in turn, and 034860e4 as the control:
+
+| It showed | Fix |
+|---|---|
+| 7 of 21 caches threw though nothing had changed. They rested on the order of a `Set.of`, on identity hashes or on a shuffle | The digest has a part for the sources (`SourceDigest`), and a fill throws only if both parts differ. A digest that ignores order was not built: it would miss a ranking that has changed, and still refuse a hash code |
+| A block changed the list and filled the cache, and its node died, or its atomic body was undone. The digest was saved and the change was not, so every later fill threw | Such a digest is saved after the block's writes, and an undo empties the cache. Putting it in the block's own batch was not built, since another node's fill could then refuse that batch |
+| The first fills of 5,000 objects took 22.5 s, against 0.8 s | A thread waits for 256 in a row, and the rest are saved in batches behind it: 2.6 s. One run each, on a busy machine |
+
+The sources are hashed by content, along the fields that the filling code reads, or that `toString` and its kin do. Beyond 2,000 values, or at a clock or a concurrent object, they count as changed.
+So a cache whose order each JVM chooses still throws if its sources are that large, or if another plain field of one of them has changed.
 
 **Left:** nodes still differ in silence if the fill may be secret, if they run different releases, if the first fill could not be saved, or if it came before sharing and was made from a set or a map, whose order may then change.
-So do two snapshots that race, once. `ChangedSourcesIT` has the tests, and `suchAValueIsTheSameOnAllNodes_orIsRefused` is expected to fail.
+So do two fills that race and do not wait, once, and a node that ends before it has saved such a digest leaves none. `ChangedSourcesIT` has the tests, and `suchAValueIsTheSameOnAllNodes_orIsRefused` is expected to fail.

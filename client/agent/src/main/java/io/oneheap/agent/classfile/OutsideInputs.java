@@ -4,11 +4,11 @@ import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 
+import io.oneheap.runtime.jvm.FillingCode;
 import io.oneheap.runtime.jvm.OwnCode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -18,14 +18,6 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /** Finds what would make two nodes work out different values from one object. */
 final class OutsideInputs {
-  /** The JDK's clocks, random numbers, counters and threads. */
-  private static final Pattern VARYING_CALL =
-      Pattern.compile(
-          "java/(lang/(System\\.(currentTimeMillis|nanoTime)|Math\\.random|Thread\\.current)"
-              + "|time/(Clock|InstantSource|.*\\.now\\()"
-              + "|util/(Date\\.<init>\\(\\)|UUID\\.random|concurrent/atomic/.*And)"
-              + "|.*Random\\w*\\.next)");
-
   private OutsideInputs() {}
 
   /**
@@ -65,8 +57,7 @@ final class OutsideInputs {
               .flatMap(each -> each.fields.stream())
               .anyMatch(it -> it.name.equals(read.name) && isVariable(it.access, it.desc));
     }
-    return step instanceof MethodInsnNode call
-        && VARYING_CALL.matcher(call.owner + "." + call.name + call.desc).lookingAt();
+    return FillingCode.isVaryingCall(step);
   }
 
   /** A logger or a mapper is often a static that is not final. */

@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One of a class's transient caches, whose values {@link CacheDigests} compares. Thread-safe. */
 final class ComparedCache {
+  /** A digest has three parts of this many bits: for the release, the sources and the value. */
+  private static final int PART_BITS = 21;
+
+  private static final long PART = (1L << PART_BITS) - 1;
+
+  /** Sources that could not be hashed may always have changed. */
+  private static final long UNKNOWN_SOURCES = 0;
+
   private static final ClassValue<Map<Field, Optional<ComparedCache>>> ALL =
       new ClassValue<>() {
         @Override
@@ -69,12 +77,24 @@ final class ComparedCache {
   }
 
   static boolean isSameRelease(long digest, long other) {
-    return digest >>> Integer.SIZE == other >>> Integer.SIZE;
+    return digest >>> (2 * PART_BITS) == other >>> (2 * PART_BITS);
+  }
+
+  /** Tells whether the same code has got two values, because their sources had changed. */
+  static boolean showChange(long digest, long other) {
+    long sources = (digest >>> PART_BITS) & PART;
+    return isSameRelease(digest, other)
+        && (digest & PART) != (other & PART)
+        && (sources == UNKNOWN_SOURCES || sources != ((other >>> PART_BITS) & PART));
   }
 
   /** Follows {@link #slot}. */
-  long digestOf(@Nullable Object value) {
-    return (long) release << Integer.SIZE | Integer.toUnsignedLong(ValueDigest.of(value));
+  long digestOf(Object instance, @Nullable Object value) {
+    OptionalInt known = SourceDigest.of(instance, code);
+    long sources = known.isEmpty() ? UNKNOWN_SOURCES : Math.max(1, known.getAsInt() & PART);
+    return ((long) release << (2 * PART_BITS))
+        | (sources << PART_BITS)
+        | (ValueDigest.of(value) & PART);
   }
 
   @Nullable Object valueIn(Object instance) {

@@ -24,6 +24,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** The methods that fill a transient cache, and all that they call. Not for programs. */
@@ -36,11 +37,33 @@ public final class FillingCode {
               + "|(kotlin|scala)/(?!io/).*|com/google/common/(base|collect)/.*"
               + "|org/apache/commons/lang3/.*|.*/(Log|Logger)(Factory|Manager)?\\..*");
 
+  /** The JDK's clocks, random numbers, counters and threads. */
+  private static final Pattern VARYING_CALL =
+      Pattern.compile(
+          "java/(lang/(System\\.(currentTimeMillis|nanoTime)|Math\\.random|Thread\\.current)"
+              + "|time/(Clock|InstantSource|.*\\.now\\()"
+              + "|util/(Date\\.<init>\\(\\)|UUID\\.random|concurrent/atomic/.*And)"
+              + "|.*Random\\w*\\.next)");
+
+  /** The fields that a class reads in the methods that the JDK calls unseen. */
+  private static final ClassValue<Set<String>> READ_FOR_JDK =
+      new ClassValue<>() {
+        @Override
+        protected Set<String> computeValue(Class<?> type) {
+          OwnCode own = OwnCode.of(type);
+          Set<MethodNode> methods =
+              own.reachedFrom(it -> it.name.matches("toString|hashCode|equals|compareTo"));
+          return own.fieldsIn(methods.stream().flatMap(OwnCode::stepsOf), GETFIELD);
+        }
+      };
+
   private final Class<?> type;
   private final Map<String, OwnCode> lineages = new HashMap<>();
   private final List<AbstractInsnNode> steps = new ArrayList<>();
   private final Set<String> followed = new HashSet<>();
   private final Set<String> ownFields = new HashSet<>();
+  private final Set<String> allFields = new HashSet<>();
+  private final boolean hasVaryingCall;
   private boolean isSelfContained = true;
 
   public FillingCode(Class<?> type, Field cache) {
@@ -58,6 +81,26 @@ public final class FillingCode {
       }
     }
     ownFields.addAll(own.fieldsIn(steps.stream(), GETFIELD));
+    hasVaryingCall = steps.stream().anyMatch(FillingCode::isVaryingCall);
+  }
+
+  /** Tells whether a step gives another result each time, as a clock does. */
+  public static boolean isVaryingCall(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        && VARYING_CALL.matcher(call.owner + "." + call.name + call.desc).lookingAt();
+  }
+
+  public boolean hasVaryingCall() {
+    return hasVaryingCall;
+  }
+
+  /** Tells whether it may read this field of any object that it comes to. */
+  public boolean mayRead(Field field) {
+    Class<?> declarer = field.getDeclaringClass();
+    return allFields.contains(field.getName())
+        || declarer.isRecord()
+        || (!declarer.isAssignableFrom(type)
+            && READ_FOR_JDK.get(declarer).contains(field.getName()));
   }
 
   /**
@@ -96,6 +139,7 @@ public final class FillingCode {
   }
 
   private void follow(FieldInsnNode read) {
+    allFields.add(read.name);
     if (!followed.add(read.owner + "." + read.name)) {
       return;
     } else if (!isProgram(read.owner)) {

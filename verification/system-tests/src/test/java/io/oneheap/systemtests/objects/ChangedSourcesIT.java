@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.Await;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -294,10 +299,14 @@ class ChangedSourcesIT extends TwoNodes {
     }
   }
 
+  private static long countSaves() {
+    return Heap.connect().statistics().batches();
+  }
+
   private static long countSaves(Runnable work) {
-    long before = Heap.connect().statistics().batches();
+    long before = countSaves();
     work.run();
-    return Heap.connect().statistics().batches() - before;
+    return countSaves() - before;
   }
 
   @Test
@@ -308,6 +317,107 @@ class ChangedSourcesIT extends TwoNodes {
     root.on(bob, order -> assertThat(countSaves(order::signed)).isZero());
     root.on(bob, order -> assertThat(countSaves(order::label)).isOne());
     root.locked(alice, order -> assertThat(countSaves(order::label)).isZero());
+  }
+
+  static class Ticket {
+    final String name;
+
+    Ticket(String name) {
+      this.name = name;
+    }
+  }
+
+  static class Party {
+    final List<String> names = new ArrayList<>(List.of("abcdefghijklmnopqrstuvwxyz".split("")));
+    int visits;
+    transient List<String> guests;
+    transient String order;
+
+    List<String> guests() {
+      if (guests == null) {
+        guests = List.copyOf(Set.copyOf(names));
+      }
+      return guests;
+    }
+
+    String order() {
+      if (order == null) {
+        Set<Ticket> byIdentity = new HashSet<>(names.stream().map(Ticket::new).toList());
+        order = byIdentity.stream().map(ticket -> ticket.name).toList().toString();
+      }
+      return order;
+    }
+  }
+
+  @Test
+  void whileTheSourcesStayTheSame_eachJvmMayChooseItsOrder() {
+    Root<Party> root = share(Party::new);
+    for (var node : List.of(alice, bob)) {
+      root.locked(node, party -> party.visits++);
+      root.on(node, party -> assertThat(party.guests()).hasSize(26));
+      root.on(node, party -> assertThat(party.order()).contains("a", "z"));
+    }
+  }
+
+  @Test
+  void aFillThatRestsOnUndoneWritesIsForgotten() {
+    Root<Order> root = share(Order::new);
+    root.on(
+        alice,
+        order -> {
+          Runnable body =
+              () -> {
+                order.items.clear();
+                throw new IllegalStateException(order.label());
+              };
+          assertThatThrownBy(() -> Heap.connect().atomically(List.of(order), body))
+              .hasMessage("[]");
+        });
+    for (var node : List.of(bob, alice)) {
+      root.locked(node, order -> assertThat(order.label()).isEqualTo("[5, 5]"));
+    }
+  }
+
+  @Test
+  void oneThatRestsOnABlocksWritesIsSavedAfterThem() {
+    share(Order::new).on(alice, Order::label); // It adds the digest's slot to the class.
+    Root<Order> root = share(Order::new);
+    root.on(
+        alice,
+        order -> {
+          long before = countSaves();
+          synchronized (order) {
+            order.items.get(1).cents = 7;
+            assertThat(countSaves(order::label)).isZero();
+          }
+          assertThat(Await.within(Duration.ofMinutes(1), () -> countSaves() >= before + 2))
+              .isTrue();
+        });
+    raisePrice(root);
+    assertRefusedOnBob(root, "label");
+  }
+
+  @Test
+  void aWalkDoesNotWaitForASaveForEachObject() {
+    Root<List<Order>> root = share(() -> Stream.generate(Order::new).limit(3000).toList());
+    root.on(
+        bob,
+        all -> {
+          all.forEach(order -> order.items.forEach(Item::price));
+          Runnable walk = () -> all.forEach(Order::label);
+          Executor ownThread = work -> new Thread(work).start();
+          assertThat(countSaves(CompletableFuture.runAsync(walk, ownThread)::join))
+              .isLessThan(2000);
+          assertThat(Await.within(Duration.ofMinutes(1), () -> !isSavingBehind())).isTrue();
+        });
+    root.locked(bob, all -> all.get(2999).items.clear());
+    root.locked(
+        alice, all -> assertThatThrownBy(all.get(2999)::label).hasMessageContaining("Order#label"));
+  }
+
+  private static boolean isSavingBehind() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(thread -> thread.getName().equals("oneheap-handover"));
   }
 
   @Test

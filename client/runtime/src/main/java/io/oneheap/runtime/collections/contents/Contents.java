@@ -17,6 +17,7 @@ import io.oneheap.runtime.sharing.NodeWideState;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
+import io.oneheap.runtime.sharing.Undoing;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;

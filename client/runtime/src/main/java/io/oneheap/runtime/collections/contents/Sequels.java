@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections.contents;
 
 import io.oneheap.FrameworkHooks.Sequel;
+import io.oneheap.runtime.sharing.Undoing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

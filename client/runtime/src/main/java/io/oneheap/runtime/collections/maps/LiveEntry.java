@@ -3,7 +3,7 @@ package io.oneheap.runtime.collections.maps;
 import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.collections.contents.Edits;
-import io.oneheap.runtime.collections.contents.Undoing;
+import io.oneheap.runtime.sharing.Undoing;
 import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.Map;

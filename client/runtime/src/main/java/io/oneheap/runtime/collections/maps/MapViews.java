@@ -2,9 +2,9 @@ package io.oneheap.runtime.collections.maps;
 
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.ManySaves;
-import io.oneheap.runtime.collections.contents.Undoing;
 import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
 import io.oneheap.runtime.sharing.Places;
+import io.oneheap.runtime.sharing.Undoing;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
 import java.util.Collection;

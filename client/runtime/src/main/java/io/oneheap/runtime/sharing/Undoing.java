@@ -1,14 +1,12 @@
-package io.oneheap.runtime.collections.contents;
+package io.oneheap.runtime.sharing;
 
-import io.oneheap.runtime.sharing.NodeWideState;
-import io.oneheap.runtime.sharing.Shared;
 import java.util.IdentityHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts back what collections and their entries keep beside the heap, when an atomic body throws.
- * The node undoes only slots.
+ * Puts back what collections, their entries and caches keep beside the heap, when an atomic body
+ * throws. The node undoes only slots.
  */
 public final class Undoing {
   /** The innermost body's steps, by the object that each puts back. */
@@ -18,7 +16,7 @@ public final class Undoing {
   private Undoing() {}
 
   /** Runs an atomic body, whose locks are held. */
-  static <T extends @Nullable Object> T around(Supplier<T> body) {
+  public static <T extends @Nullable Object> T around(Supplier<T> body) {
     IdentityHashMap<Object, Runnable> outer = STEPS.get();
     IdentityHashMap<Object, Runnable> steps = new IdentityHashMap<>(4);
     STEPS.set(steps);
