@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.session.FindByIndexNameSessionRepository;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -29,6 +30,9 @@ import org.springframework.web.bind.annotation.RestController;
 @ConditionalOnBooleanProperty("trips.bodies")
 class BodyPages
     implements HttpSessionListener, HttpSessionIdListener, HttpSessionAttributeListener {
+  /** The note on the exception of any body that has called a library, such as the session. */
+  private static final String WORK_GOES_ON = "heap.atomically has undone the body's writes, but";
+
   private static volatile OneHeapSessionRepository sessions;
 
   /** By id, the last value that was heard of for the attribute "note". */
@@ -124,7 +128,9 @@ class BodyPages
     try {
       Heap.connect().atomically(List.of(train(name)), body);
     } catch (ArithmeticException e) {
-      List.of(e.getSuppressed()).forEach(also -> note("also failed"));
+      Stream.of(e.getSuppressed())
+          .filter(also -> !String.valueOf(also.getMessage()).startsWith(WORK_GOES_ON))
+          .forEach(also -> note("also failed"));
     }
   }
 
