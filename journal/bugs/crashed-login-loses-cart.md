@@ -82,3 +82,20 @@ It covers a first and a second login, `migrateSession`, a program's `changeSessi
 
 A session that has no user when its change of id is saved is lost with that answer. That is a program's `changeSessionId` for a visitor whom the store knows by no name, or a login whose node dies between saving the change and storing the user.
 No password can then tell the visitor from whoever planted the id, so the two runs above apply. `LostLoginsIT.aChangeOfIdWithNoUserWhoseAnswerIsLostLeavesTheCart` is expected to fail.
+
+## A password took over a second factor
+
+An independent, model-run reading found that the second fix gave away too much. A visitor logs in by password, and then passes a second factor. The program marks that in the session and changes its id, as it should.
+Until the new id was used, anyone with the old id and the password got the mark. That is the very person whom a second factor must stop. The manual only warned of it.
+
+| Option | Verdict |
+|---|---|
+| Leave behind the attributes that the request has set | Not enough: a flag in a session-scoped bean looks like a seat in a cart |
+| Compare the two logins' authorities | A program's own mark is no authority |
+| **Only a first login leaves an orphan** | Chosen. A program changes the id of a user's session because it has gained a right, and a password does not prove that one |
+
+A first login may itself check a second factor, as for a trusted device. So the attributes that it adds, or gives another plain value, stay behind too. The repeated login sets its own.
+An object that replaces an older one still moves, since a login may merge two carts. So does a mark inside an older object, which the manual says.
+
+- **Tests:** `LostLoginsIT.aPasswordTakesOverNoSecondFactorThatWasPassedAfterTheLogin` and `norOneThatTheLoginItselfHasMarked`. Both failed before.
+- **The price:** a later change of id whose answer is lost loses the cart again. `aLaterChangeOfIdWhoseAnswerIsLostLeavesTheCart` is expected to fail. It and the first of those tests make the same calls, and need opposite answers.

@@ -189,6 +189,21 @@ class LoginPages {
     return basket.add(add == null ? new String[0] : add).toString();
   }
 
+  /** Marks a passed second factor, in a bean that the session has. */
+  @GetMapping("/secondFactor")
+  void secondFactor() {
+    basket.add(new String[] {"verified"});
+    request.changeSessionId();
+  }
+
+  @GetMapping("/verified")
+  String verified(HttpSession session, Boolean set) {
+    if (set != null) {
+      session.setAttribute("verified", set);
+    }
+    return String.valueOf(session.getAttribute("verified"));
+  }
+
   @GetMapping("/names")
   String names(HttpSession session) {
     return Collections.list(session.getAttributeNames()).toString();
@@ -219,6 +234,7 @@ class LoginPages {
     String name = event.getAuthentication().getName();
     switch (String.valueOf(request.getParameter("then"))) {
       case "write" -> Trip.train(request.getSession()).free--;
+      case "verify" -> verified(request.getSession(), true);
       case "block" -> takeSeat(request.getSession());
       case "list" -> note(name + " has " + sessionsOf(name));
       case "fail" -> Trip.of(request.getSession()).extra = Thread.currentThread();

@@ -190,19 +190,36 @@ class LostLoginsIT extends OnTripSite {
     assertThat(a.number("/sessionsOf?name=" + name)).isOne();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"/ousting/login", "/migrating/login", "/rotate"})
-  void soDoesALaterChangeOfIdWhoseAnswerIsLost(String page) {
+  @Test
+  void aPasswordTakesOverNoSecondFactorThatWasPassedAfterTheLogin() {
+    user.get(a, "/basket");
+    logIn(user, a, "").join();
+    Client verified = user.copy();
+    verified.get(a, "/secondFactor");
+    logIn(user, b, "").join();
+
+    assertThat(user.get(a, "/basket")).isEqualTo("[]");
+    assertThat(verified.get(b, "/basket")).isEqualTo("[verified]");
+  }
+
+  @CartesianTest
+  void norOneThatTheLoginItselfHasMarked(
+      @Values(strings = {"/ousting", "/migrating"}) String area,
+      @Values(strings = {"", "false"}) String markBefore) {
+    user.get(a, "/verified?set=" + markBefore);
+    logIn(area, user.copy(), a, "then=verify").join();
+    logIn(area, user, b, "").join();
+
+    assertThat(user.get(a, "/verified")).isEqualTo("null");
+    assertEverywhere("10 ");
+  }
+
+  @Test
+  @ExpectedToFail(value = "crashed-login-loses-cart", withExceptions = AssertionError.class)
+  void aLaterChangeOfIdWhoseAnswerIsLostLeavesTheCart() {
     logInAs(gate, "/ousting", user, a, "").join();
     user.get(b, "/add?seat=4C");
-    String query = "?" + Client.credentials(gate);
-    Client lost = user.copy();
-    if (page.endsWith("login")) {
-      lost.post(a, page + query, "none", "");
-    } else {
-      lost.get(a, page);
-    }
-    assertThat(user.get(b, "/ousting/name")).isEqualTo("nobody");
+    user.copy().get(a, "/rotate");
 
     logInAs(gate, "/ousting", user, b, "").join();
     assertEverywhere("10 4C");

@@ -13,8 +13,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.DigestUtils;
 import org.springframework.util.ReflectionUtils;
 
@@ -25,7 +27,9 @@ import org.springframework.util.ReflectionUtils;
  * <p>A session notes the ids that its visitor had before, and forgets them once it has a user and
  * its own id is used. An earlier id opens nothing. But a visitor who has had it, and logs in as the
  * same user, takes the attributes over. Whoever has planted that id lacks the password.
- * Thread-safe.
+ *
+ * <p>A password must not gain what only a second factor has earned. So the id of a session that has
+ * a user is not noted, and what the login itself has put in the session stays behind. Thread-safe.
  */
 final class LostLogins {
   /** A visitor may change an id many times before the login. The oldest ones are kept. */
@@ -41,7 +45,16 @@ final class LostLogins {
   /** What a session notes if this request gives it its id, but for {@link #liveId}. */
   private volatile List<String> toNote = List.of();
 
+  /** The id that the request came with, and its session, if that had no user. */
   private volatile @Nullable String liveId;
+
+  private volatile @Nullable OneHeapSession live;
+
+  /** The attributes that this request has added, or given another plain value. */
+  private final Set<String> added = ConcurrentHashMap.newKeySet();
+
+  /** The session in which this request has noted earlier ids. */
+  private volatile @Nullable StoredSession notedIn;
 
   /** Has the request look for its session, and so call one of the methods {@code found...}. */
   private volatile Runnable search = () -> {};
@@ -64,8 +77,11 @@ final class LostLogins {
 
   /** Returns whether it has changed the session, which is no orphan since its id has come. */
   boolean found(OneHeapSession session, String id) {
-    liveId = id;
     StoredSession stored = session.stored();
+    if (stored.principal() == null) {
+      liveId = id;
+      live = session;
+    }
     List<String> earlier = stored.earlierIds();
     if (earlier.isEmpty()) {
       return false;
@@ -86,10 +102,27 @@ final class LostLogins {
 
   /** Call it before the request gives a session an id, so that both are in one batch. */
   void noteIn(StoredSession stored) {
-    Stream<String> live = Stream.ofNullable(liveId).map(LostLogins::digestOf);
-    List<String> ids = Stream.concat(toNote.stream(), live).distinct().toList();
+    Stream<String> own = Stream.ofNullable(liveId).map(LostLogins::digestOf);
+    List<String> ids = Stream.concat(toNote.stream(), own).distinct().toList();
     if (!ids.isEmpty() && store.table().knowsEarlierIds()) {
       stored.earlierIds(ids);
+      stored.addedAtLogin(List.copyOf(added));
+      notedIn = stored;
+    }
+  }
+
+  /** Call it before the request sets an attribute. Needs the session's lock. */
+  void setting(StoredSession stored, String name, Object value) {
+    OneHeapSession found = live;
+    if ((found == null && toNote.isEmpty()) || isOfLogin(name, value)) {
+      return;
+    }
+    Object before = found == null ? null : found.copies().stored(name);
+    boolean isNew =
+        before == null
+            || (ClassUtils.isSimpleValueType(before.getClass()) && !before.equals(value));
+    if (isNew && added.add(name) && stored.equals(notedIn)) {
+      stored.addedAtLogin(List.copyOf(added));
     }
   }
 
@@ -177,7 +210,7 @@ final class LostLogins {
     }
     for (String name : List.copyOf(from.keySet())) {
       Object value = view.copies().stored(name);
-      if (value == null || isOfLogin(name, value)) {
+      if (value == null || isOfLogin(name, value) || orphan.stored.addedAtLogin().contains(name)) {
         continue;
       }
       Object own = heir.copies().stored(name);

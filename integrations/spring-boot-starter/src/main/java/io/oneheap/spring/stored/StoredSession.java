@@ -41,6 +41,9 @@ public final class StoredSession {
    */
   private @Nullable List<String> earlierIds;
 
+  /** The attributes that the request which noted those ids has added. Null if there are none. */
+  private @Nullable List<String> addedAtLogin;
+
   /** How often the timeout has changed. Only the timetable's entry for the latest one counts. */
   private int timeoutChanges;
 
@@ -144,6 +147,17 @@ public final class StoredSession {
 
   public void earlierIds(List<String> digests) {
     earlierIds = digests.isEmpty() ? null : digests;
+    if (digests.isEmpty()) {
+      addedAtLogin = null;
+    }
+  }
+
+  public List<String> addedAtLogin() {
+    return addedAtLogin == null ? List.of() : addedAtLogin;
+  }
+
+  public void addedAtLogin(List<String> names) {
+    addedAtLogin = names.isEmpty() ? null : names;
   }
 
   /** Returns all the keys under which its login is listed. */
