@@ -103,3 +103,21 @@ A request that ends amid its task's change in a block is now refused with that b
 **Left.** The hook precedes the write. If the request ends between the two, as during a task's long call of a library, the change misses the last save. The node's next request saves it, unless another node changes the attribute first.
 A task that makes two writes around the request's end has the first saved, and the second refused. `HandedCopiesIT.aTasksCallThatOutlastsItsRequestIsSavedOrRefused` is expected to fail.
 A second hook after each write and call could report it, though no longer before the harm. It would double the hooks in every method of a web application, and was not built.
+
+## A job that only read the cart was refused
+
+An independent, model-run reading tried an `@Async` method that mails an order after the response. Logging the cart threw. So did `String.join`, `new ArrayList<>(lines)`, a getter's `Collections.unmodifiableList`, and the null check that `javac` puts in `cart::total`.
+
+| Option | Verdict |
+|---|---|
+| Refuse only a part that leads to a text, an array or a library's object | No: a map's entry and a hash set's iterator also change with no hook |
+| **Calls that are known only to read are no hand-over** | Chosen: loggers, `String`, `Objects`, `Optional`, formats, and the methods of the JDK's collections but for those that fill an argument. A call that the list lacks is still refused, which is loud |
+
+Jackson and templates are still refused there. A part that the job has put in a list of its own reaches a library unseen, as one from a stream always did.
+The test is the row `describe` of `HandedCopiesIT.anyThreadMayReadACopyOrALogin_andChangeWhatHasLeftTheSession`.
+
+## Why the last save cannot wait for a change under way
+
+Take a task that has handed a text to the JDK, and is parked when its request ends. In `aTasksCallThatOutlastsItsRequestIsSavedOrRefused` it is inside that call. In `aRequestDoesNotWaitForATaskThatHasMadeItsChangeAndGoesOn` it has returned, and waits for the client.
+The hooks have seen the same in both. Waiting for the task hangs the second, and failing the request refuses it, though it is right. A wait with a limit slows every such request, and still loses the first.
+These were judged by reasoning. Only the second hook would tell the two apart, and even that leaves the first of two writes saved alone.

@@ -14,6 +14,7 @@ import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.WatchedWrites;
 import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.Loggers;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -28,8 +29,9 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Has an application with web sessions tell {@link WatchedWrites} of each write to a field or an
  * array, and of each call that changes an object of the JDK or a library. Such a call is known by
- * its name. Any other call of their code may change what it is given, so that is told too. So is
- * its receiver, unless that is of a JDK's type whose changes are all known by name.
+ * its name. Any other call of their code may change what it is given, so that is told too, unless
+ * it is known only to read. So is its receiver, unless that is of a JDK's type whose changes are
+ * all known by name.
  */
 public final class ChangeWeaver {
   /** An application that lacks this class has no copies, and gets no hooks. */
@@ -48,6 +50,17 @@ public final class ChangeWeaver {
   /** No method of these changes its receiver. */
   private static final Pattern READ_ONLY_TYPES =
       Pattern.compile("java/lang/(Object|CharSequence|Iterable|Comparable)|\\[.*");
+
+  /** Calls that change none of their arguments. They print, compare, check or collect them. */
+  private static final Pattern READS =
+      Pattern.compile(
+          "java/(lang/(String|Object)|io/PrintStream|util/(Objects|Optional))\\..*"
+              + "|java/text/\\w*Format\\.format|kotlin/jvm/internal/Intrinsics\\..*"
+              + "|java/util/Arrays\\.(copyOf.*|equals|hashCode|stream|toString|deep.*)"
+              + "|java/util/Collections\\.(disjoint|frequency|max|min|unmodifiable.*)"
+              + "|("
+              + COPIED_JDK_TYPES.pattern()
+              + ")\\.(?!drainTo|toArray|getChars).*");
 
   private static final Pattern STATIC_CHANGES =
       Pattern.compile(
@@ -81,7 +94,9 @@ public final class ChangeWeaver {
       method.maxLocals = locals; // The variables of one hook serve the next.
       if (instruction instanceof MethodInsnNode call) {
         weaveCall(method, call, hierarchy);
-        if (!call.owner.startsWith("io/oneheap/") && leavesApplication(call, hierarchy)) {
+        if (!call.owner.startsWith("io/oneheap/")
+            && leavesApplication(call, hierarchy)
+            && !onlyReads(call)) {
           mostLocals = Math.max(mostLocals, method.maxLocals);
           method.maxLocals = locals;
           hookOperands(method, call);
@@ -161,6 +176,11 @@ public final class ChangeWeaver {
     }
     kept.forEach(operand -> before.add(operand.take()));
     method.instructions.insertBefore(call, before);
+  }
+
+  private static boolean onlyReads(MethodInsnNode call) {
+    return READS.matcher(call.owner + "." + call.name).matches()
+        || Loggers.isLogger(call.owner.replace('/', '.'));
   }
 
   private static boolean mayLeadToCopy(Type type) {

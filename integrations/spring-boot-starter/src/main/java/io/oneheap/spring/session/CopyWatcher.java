@@ -85,7 +85,11 @@ final class CopyWatcher {
     Copies copies = visit == null ? null : visit.copiesOf(session);
     if (visit == null || copies == null) {
       return null;
-    } else if (visit.keeps(session)) {
+    }
+    if (!Copier.isAtWork()) {
+      store.visits().noteUse(copies);
+    }
+    if (visit.keeps(session)) {
       if (!copies.has(now) && !Copier.isAtWork()) {
         if (!isInSession() || (isWrite && !now.isGood())) {
           return null;

@@ -12,9 +12,9 @@ final class TaskCopies implements Participant {
   private final Visit visit;
   private final CopyChanges changes;
 
-  TaskCopies(Visit visit) {
+  TaskCopies(Visit visit, Visits visits) {
     this.visit = visit;
-    changes = CopyChanges.fromNow(visit);
+    changes = CopyChanges.fromNow(visit, visits);
   }
 
   /** The release does that. */
