@@ -18,9 +18,12 @@ A first reading called this unsafe, because a `finally` outside the body would t
 
 A release inside a failed body stays. Putting it off to the body's end would hang a body that releases and acquires again, and taking it back would leak the permit of each body that releases in a `finally` of its own.
 
+As first committed, a permit that the body's worker had already released went back a second time. That freed another thread's, whose own `release` then threw.
+So the body gives back that many fewer as threads have meanwhile released without an acquire of their own. If those were other permits, one stays taken, as in one JVM.
+
 **Cost.** One small object and three uses of a thread-local variable for each `atomically`.
 
-**Tests.** `PermitsIT.aBodyThatThrowsKeepsNoPermit`, and the two after it.
+**Tests.** `PermitsIT.aBodyThatThrowsKeepsNoPermit`, and the three after it.
 
 ## The root
 

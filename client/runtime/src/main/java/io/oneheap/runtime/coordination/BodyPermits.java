@@ -13,18 +13,29 @@ import org.jspecify.annotations.Nullable;
 final class BodyPermits {
   private static final ThreadLocal<@Nullable BodyPermits> INNERMOST = new ThreadLocal<>();
 
-  private @Nullable IdentityHashMap<LeasedSemaphore, Integer> taken;
+  /** What the body holds of one semaphore, and its count of releases for others at the start. */
+  private record Taken(int permits, long freedBefore) {
+    Taken plus(int more) {
+      return new Taken(permits + more, freedBefore);
+    }
+  }
+
+  private @Nullable IdentityHashMap<LeasedSemaphore, Taken> taken;
   private boolean hasReturned;
 
   /** Follows an acquire, or with a negative number a release. */
   static void count(LeasedSemaphore semaphore, int permits) {
     BodyPermits body = INNERMOST.get();
     if (body != null) {
-      if (body.taken == null) {
-        body.taken = new IdentityHashMap<>(1);
-      }
-      body.taken.merge(semaphore, permits, Integer::sum);
+      body.add(semaphore, new Taken(permits, semaphore.freedForOthers()));
     }
+  }
+
+  private void add(LeasedSemaphore semaphore, Taken more) {
+    if (taken == null) {
+      taken = new IdentityHashMap<>(1);
+    }
+    taken.merge(semaphore, more, (earlier, later) -> earlier.plus(later.permits));
   }
 
   /** Runs the program's body. */
@@ -46,13 +57,14 @@ final class BodyPermits {
               && e instanceof OutcomeUnknownException
               && !(e instanceof PartlySavedException);
       if (taken != null && !mayBeSaved) {
-        taken.replaceAll((semaphore, permits) -> permits - semaphore.takeBack(permits));
+        taken.replaceAll(
+            (semaphore, held) -> held.plus(-semaphore.takeBack(held.permits, held.freedBefore)));
       }
       throw e;
     } finally {
       INNERMOST.set(outer);
-      if (taken != null) {
-        taken.forEach(BodyPermits::count);
+      if (taken != null && outer != null) {
+        taken.forEach(outer::add);
       }
     }
   }

@@ -128,10 +128,18 @@ final class LeasedSemaphore extends Semaphore implements HeapBacked {
     ledger.giveBack(permits);
   }
 
-  /** Gives back what a failed atomic body has taken, if that is positive. Returns how many. */
+  long freedForOthers() {
+    return returned.freedForOthers();
+  }
+
+  /**
+   * Gives back what a failed atomic body has taken, less what other threads may have released for
+   * it since {@link #freedForOthers} was {@code freedBefore}. Returns how many.
+   */
   @SuppressWarnings("EmptyCatch")
-  int takeBack(int permits) {
-    if (permits <= 0) {
+  int takeBack(int taken, long freedBefore) {
+    int permits = (int) Math.max(0, taken - (freedForOthers() - freedBefore));
+    if (permits == 0) {
       return 0;
     }
     try {

@@ -21,6 +21,13 @@ final class ReturnedPermits {
   /** Of all threads. */
   private long returned;
 
+  /** Counts the permits that threads have freed without having acquired them. */
+  private long freedForOthers;
+
+  synchronized long freedForOthers() {
+    return freedForOthers;
+  }
+
   void acquired(int permits) {
     own.get().heldSince += permits;
   }
@@ -44,12 +51,13 @@ final class ReturnedPermits {
     long earlier = Math.min(permits - latest - ownReturned, thread.heldBefore);
     thread.heldBefore -= earlier;
     // Any others were handed to this thread, perhaps by a body that then failed.
-    return permits - takeUpTo(permits - latest - earlier);
+    return permits - takeUpTo(ownReturned, permits - latest - ownReturned - earlier);
   }
 
-  private synchronized int takeUpTo(long most) {
-    long taken = Math.min(most, returned);
+  private synchronized int takeUpTo(long ownReturned, long handed) {
+    long taken = Math.min(ownReturned + handed, returned);
     returned -= taken;
+    freedForOthers += Math.min(handed, ownReturned + handed - taken);
     return (int) taken;
   }
 }

@@ -181,6 +181,25 @@ class PermitsIT {
   }
 
   @Test
+  void aPermitThatTheBodysWorkerHasReleasedDoesNotGoBackTwice() {
+    first.run(
+        heap -> {
+          Semaphore permits = heap.permits("handed", 2);
+          permits.acquire();
+          failAfter(
+              heap,
+              () -> {
+                permits.acquireUninterruptibly();
+                CompletableFuture.runAsync(permits::release, task -> new Thread(task).start())
+                    .join();
+              });
+          assertThat(permits.availablePermits()).isOne();
+          permits.release();
+          assertThat(permits.availablePermits()).isEqualTo(2);
+        });
+  }
+
+  @Test
   void onlyWhatTheFailedBodyItselfStillHoldsGoesBack() {
     first.run(
         heap -> {
