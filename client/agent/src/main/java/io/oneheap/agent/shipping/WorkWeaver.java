@@ -23,11 +23,29 @@ final class WorkWeaver {
               "java/(lang|math|text|time|security|nio/charset)/.*|javax/crypto/.*",
               "java/util/([\\w$]+|(function|random|regex|stream|concurrent/(atomic|locks))/.*)\\..*",
               "java/(io/(ByteArray|CharArray|String)\\w+|nio/(\\w*Buffer|file/Paths?))\\..*",
-              "java/net/(URI|URLEncoder|URLDecoder)\\..*",
+              "java/(net/(URI|URLEncoder|URLDecoder)|sql/(Date|Time|Timestamp))\\..*",
+              "java/util/zip/(CRC32C?|Adler32)\\..*",
               "java/.*\\.(<init>|(get|is|has|contains|size|exists|notExists|checkError)\\w*)",
               "java/(io|nio|util)/.*\\.(read|available|peek|poll|take|await|join)\\w*",
               "kotlin/(\\w+|(comparisons|coroutines|jvm/internal|math|random|sequences)/.*)\\..*",
               "kotlinx/coroutines/(\\w+|flow/FlowKt)\\..*"));
+
+  /** The common libraries' checks, helpers and tools for logs and meters, which only compute. */
+  private static final Pattern HARMLESS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "org/springframework/util/((Assert|(String|Object)Utils)\\..*|CollectionUtils\\.isEmpty)",
+              "org/apache/commons/lang3/(Validate|(String|Object|Boolean)Utils)\\..*",
+              "com/google/common/(base/(Preconditions|Verify|Strings|(More)?Objects)"
+                  + "|collect/Immutable\\w+)[\\w$]*\\..*",
+              "(com/fasterxml|tools)/jackson/databind/(Object(Mapper|Writer)\\.writeValueAs\\w+"
+                  + "|ObjectMapper\\.(create\\w+Node|convertValue|valueToTree)"
+                  + "|(JsonNode|node/\\w+)\\..*)",
+              "io/micrometer/core/instrument/(MeterRegistry\\.(counter|timer|summary)"
+                  + "|(Counter|Timer|DistributionSummary|Tags?)(\\$\\w+)?\\..*)",
+              "org/(slf4j/(Logger\\w*|MDC)|apache/logging/log4j/(LogManager|ThreadContext))\\..*",
+              ".*(Exception|Error)\\.<init>"));
 
   private static final Pattern EXCEPT =
       Pattern.compile(
@@ -51,7 +69,9 @@ final class WorkWeaver {
     boolean isOnObject = call.getOpcode() == INVOKEVIRTUAL || call.getOpcode() == INVOKEINTERFACE;
     boolean isConcurrent = declarer.startsWith(CONCURRENT);
     if (!EXCEPT.matcher(name).matches()
-        && (SEEN.matcher(name).matches() || (isConcurrent && !isOnObject))) {
+        && (SEEN.matcher(name).matches()
+            || HARMLESS.matcher(name).matches()
+            || (isConcurrent && !isOnObject))) {
       return false;
     } else if (isOnObject && (isConcurrent || call.itf)) {
       Code.withReceiver(

@@ -21,7 +21,8 @@ public final class SetOffWork {
       Pattern.compile(
           "java\\.lang\\.(Object|Boolean|Byte|Short|Character|Float|Enum|Record|StringBuffer|Thread)"
               + "|java\\.util\\.concurrent\\.(SynchronousQueue|LinkedTransferQueue|DelayQueue)"
-              + "|kotlin\\.(collections|ranges|text)\\..*");
+              + "|kotlin\\.(collections|ranges|text)\\..*"
+              + "|com\\.google\\.common\\.collect\\.(\\w*Immutable|Iterators\\$).*");
 
   /** What Kotlin's compiler has the application's lambdas extend. */
   private static final Pattern OF_LAMBDAS =

@@ -2,6 +2,12 @@ package io.oneheap.systemtests.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Preconditions;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableList;
+import com.google.gson.JsonIOException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.oneheap.unwoven.Pool;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
@@ -29,9 +36,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+import tools.jackson.databind.ObjectMapper;
 
 /** What a block of {@link RethrownRefusalsIT} does before it fails. */
 final class Doings {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final MeterRegistry METERS = new SimpleMeterRegistry();
   private static final Queue<Object> LIBRARYS_QUEUE = Pool.newQueue();
   private static final Runnable LIBRARYS_FUNCTION = Pool.newJob();
 
@@ -78,6 +90,16 @@ final class Doings {
         CompletableFuture.completedFuture(1).join();
         LockSupport.parkNanos(1);
       }
+      case "Guava" -> {
+        List<String> names = ImmutableList.of("ann", "bob");
+        for (String name : names) {
+          Preconditions.checkArgument(!Strings.isNullOrEmpty(name));
+        }
+      }
+      case "JSON" -> JSON.writeValueAsString(JSON.createObjectNode().put("seat", 1));
+      case "log context" -> MDC.put("order", LoggerFactory.getLogger("orders").getName());
+      case "new meter" -> METERS.counter("orders", "kind", kind).increment();
+      case "library's exception" -> Objects.requireNonNull(new JsonIOException(kind).getMessage());
       case "counter" -> new AtomicInteger().incrementAndGet();
       case "log line" -> System.getLogger("orders").log(System.Logger.Level.INFO, "Booking");
       default -> {

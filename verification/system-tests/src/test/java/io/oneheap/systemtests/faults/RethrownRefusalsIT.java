@@ -216,7 +216,19 @@ class RethrownRefusalsIT {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"counter", "borrowed permit", "log line", "console", "plain work", "looks"})
+      strings = {
+        "counter",
+        "borrowed permit",
+        "log line",
+        "console",
+        "plain work",
+        "looks",
+        "Guava",
+        "JSON",
+        "log context",
+        "new meter",
+        "library's exception"
+      })
   void whatWakesNobodyDoesNot(String kind) {
     node.run(
         heap -> assertThat(failAfter(heap, kind)).isExactlyInstanceOf(BatchRefusedException.class));
@@ -226,6 +238,7 @@ class RethrownRefusalsIT {
     Order order = heap.root("signal " + kind, Order::new);
     Runnable awaited = new FutureTask<>(() -> true);
     Pool.newJob(); // A call before the block does not count.
+    Doings.signal("counter", awaited); // Nor does what the class does as it loads.
     return catchThrowable(
         () -> {
           synchronized (order) {

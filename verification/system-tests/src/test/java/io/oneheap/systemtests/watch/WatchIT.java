@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 import io.oneheap.Delegated;
 import io.oneheap.Heap;
 import io.oneheap.HeapUnavailableException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.junit.Pending;
@@ -324,10 +325,12 @@ class WatchIT {
               () -> {
                 if (calls.incrementAndGet() == 1) {
                   throw new HeapUnavailableException("No server");
+                } else if (calls.get() == 2) {
+                  throw new PartlySavedException("No server, after a call into a library");
                 }
               });
           train(heap, "again").sell();
-          until(() -> calls.get() == 2);
+          until(() -> calls.get() == 3);
         });
   }
 

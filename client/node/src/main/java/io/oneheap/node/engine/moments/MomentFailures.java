@@ -2,6 +2,7 @@ package io.oneheap.node.engine.moments;
 
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
+import io.oneheap.PartlySavedException;
 
 /** What a call or a rendering throws when it cannot go on in one moment. */
 public final class MomentFailures {
@@ -12,6 +13,9 @@ public final class MomentFailures {
 
   /** Tells whether a call failed for its length, as a repeat would too. */
   public static boolean isTooOld(Throwable failure) {
+    if (failure instanceof PartlySavedException && failure.getCause() != null) {
+      return isTooOld(failure.getCause());
+    }
     return failure instanceof HeapUnavailableException
         && String.valueOf(failure.getMessage()).startsWith(TOO_OLD);
   }
