@@ -105,3 +105,32 @@ The lost-update check and the refusal of a key that another version hashes other
 The calls that take a function, `compareAndSet`, bulk calls and `heap.cache` do not wait either: a function would run late, on variables that may have changed, and the others have not been tried.
 
 **Tests.** `DeferredAdditionsIT`: the new kinds in `anAdditionIsSavedWithTheWholeBlockOrNotAtAll`, and one test for each of the first five rows. The case `inner-write-splits-block` now passes.
+
+## An attempt to break the waiting writes
+
+Ordinary programs ran on real processes, with a plain JVM and 034860e4 as controls. These went wrong only with waiting writes.
+
+| Program | It got | Answer |
+|---|---|---|
+| A ranking: `set.remove(name); scores.put(name, 9); set.add(name)`, in a skip list whose comparator reads the scores | The name twice, since the removal compared late | Only the JDK's own comparison of its own immutable keys may wait |
+| The same with a record that holds a shared object, in a skip list or a hash set | The key twice. The test for an immutable key was that of static constants, which excuses shared parts | No part of the key may be able to change |
+| Two puts of equal keys, and then a change to the second key | Two entries | The second saves the first, and so finds its key |
+| `putIfAbsent(key, list)` of a present key, and then an unlocked `list.add` | `UnlockedWriteException`, since the value had been shared | A call that changes nothing shares nothing |
+| A volatile write and a `remove` of an absent key, in each thread's own block, on two nodes | 1,152 blocks in 2.7 s, where 034860e4 did 3,403. The key's write lock went to and fro | Such a call is a read |
+
+For the last row, three ways were weighed.
+
+| Way | Result |
+|---|---|
+| Save what waits, and then read, as 034860e4 did | By reasoning: whether a block is split would depend on the map's contents |
+| Drop the call once a look has found nothing to do | By reasoning: the look would pass the earlier flag. Another thread could remove the key and then miss the flag, which no order of one JVM allows |
+| With nothing waiting, just read. Otherwise wait, and at the save look again under the other writes' locks. Take the key's lock only if it has changed | Chosen. 3,964 blocks, beside 1,930 for 034860e4. Each number is one run on a crowded machine, so only the lock's movement is sure: a test counts it |
+
+A random comparison with unshared collections found nothing, in blocks of eight calls on maps, sets, lists, queues, atomics, volatile fields and views.
+
+**Cost.** A skip list with the program's own order no longer waits, so it splits its block as before. A block with a waiting volatile write took about 60% more of its thread's processor time than at 034860e4, which saved it at once. The walk of the stack is a likely cause, but was not profiled.
+A plain block, and a volatile write or a `put` outside any block, differed by less than the runs of one version did.
+
+**Left.** A skip list's waiting `put` of a key of the wrong class fails the section at its save, with a message that names the `ClassCastException`. One JVM throws at the call.
+
+**Tests.** `DeferredKeysIT`.

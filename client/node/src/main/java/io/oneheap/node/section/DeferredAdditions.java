@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  * thread uses this, outside the core.
  */
 public final class DeferredAdditions {
-  /** A call that takes no lock but the one named. */
-  public record Addition(Handle lock, Runnable call) {}
+  /**
+   * A call that takes no lock but the one named.
+   *
+   * @param changesNothing tells, without waiting, that the call is sure to do nothing just now
+   */
+  public record Addition(Handle lock, Runnable call, BooleanSupplier changesNothing) {}
 
   private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 

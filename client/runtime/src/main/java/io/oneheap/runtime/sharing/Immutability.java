@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells whether an object is immutable all the way down, apart from its shared parts. */
+/** Tells whether an object is immutable all the way down. A constant's shared parts are exempt. */
 public final class Immutability {
   private static final Class<?> ARRAY_AS_LIST = Arrays.asList().getClass();
 
@@ -33,10 +33,19 @@ public final class Immutability {
 
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private Immutability() {}
+  private final boolean excusesSharedParts;
 
-  public static boolean holdsFor(Object constant) {
-    return new Immutability().isImmutable(constant, true);
+  private Immutability(boolean excusesSharedParts) {
+    this.excusesSharedParts = excusesSharedParts;
+  }
+
+  static boolean holdsFor(Object constant) {
+    return new Immutability(true).isImmutable(constant, true);
+  }
+
+  /** Tells whether nothing in the object can change, not even a shared part. */
+  public static boolean holdsForAllOf(Object key) {
+    return new Immutability(false).isImmutable(key, false);
   }
 
   /**
@@ -47,14 +56,15 @@ public final class Immutability {
     if (part == null
         || Shared.isSlotValue(part)
         || part.getClass() == Object.class
-        || Shared.handleOf(part) != null
+        || (excusesSharedParts && Shared.handleOf(part) != null)
         || !seen.add(part)) {
       return true;
     }
     Object kind = Kinds.of(part.getClass());
     if (kind instanceof KindWithFields withFields) {
-      return areImmutable(
-          isGuavas(part) ? elementsOf(part) : withFields.finalContents(part), false);
+      return Shared.handleOf(part) == null
+          && areImmutable(
+              isGuavas(part) ? elementsOf(part) : withFields.finalContents(part), false);
     } else if (kind instanceof ValueKind value) {
       boolean byElements = isInValuesOnly && isReadOnlyCollection(part);
       return areImmutable(byElements ? elementsOf(part) : value.parts(part), isInValuesOnly);

@@ -4,52 +4,116 @@ import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.runtime.collections.contents.DeferredChanges;
 import io.oneheap.runtime.sharing.Additions;
+import io.oneheap.runtime.sharing.Immutability;
 import io.oneheap.runtime.sharing.Shared;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Puts off a {@link BucketMap}'s change to one key, if {@link DeferredChanges} allows it. */
+/**
+ * Puts off a {@link BucketMap}'s change to one key, if {@link DeferredChanges} allows it. Each
+ * method returns false if the caller must make the change now. A call that changes nothing stays a
+ * read, so that many nodes can make it on one key without passing a lock around.
+ */
 final class DeferredEntries {
   private DeferredEntries() {}
 
-  /** Returns false if the caller must store the value now. Otherwise {@code store} will. */
-  static <K> boolean store(BucketMap<K, ?> map, K key, Object value, Consumer<K> store) {
+  static <K> boolean put(BucketMap<K, ?> map, K key, Object value, Consumer<K> put) {
     if (!DeferredChanges.areAllowed(map.contents)) {
       return false;
     }
     requireNonNull(value);
-    map.finishEarlierChanges();
-    long bucket = map.bucketToWrite(requireNonNull(key));
-    K kept = isFixed(key) ? key : storedOrGiven(map, key);
-    Additions.defer(
-        Shared.node().handle(bucket), () -> store.accept(kept), map.contents.name(), kept, value);
+    Handle bucket = bucketOf(map, key);
+    K kept = keyToKeep(map, bucket, key);
+    Additions.defer(bucket, () -> put.accept(kept), map.contents.name(), kept, value);
     return true;
   }
 
-  /** Does the same for a removal. A program may well change a key once it has removed that. */
-  static boolean remove(BucketMap<?, ?> map, @Nullable Object key, Runnable remove) {
-    if (!DeferredChanges.areAllowed(map.contents)
-        || key == null
-        || !isFixed(key)
-        || KeyHash.of(key) == KeyHash.NONE) {
+  static <K> boolean putIfAbsent(BucketMap<K, ?> map, K key, Object value, Consumer<K> put) {
+    if (!Additions.isResultUnused(map.contents.handle())) {
       return false;
     }
-    map.finishEarlierChanges();
-    Additions.defer(map.lockOf(key), remove, map.contents.name());
+    requireNonNull(value);
+    if (!Additions.areWaiting() && map.containsKey(key)) {
+      return true;
+    } else if (!DeferredChanges.mayWait()) {
+      return false;
+    }
+    Handle bucket = bucketOf(map, key);
+    K kept = keyToKeep(map, bucket, key);
+    Runnable call = () -> put.accept(kept);
+    if (!defersAsLook(map, bucket, kept, true, call)) {
+      Additions.defer(bucket, call, map.contents.name(), kept, value);
+    }
     return true;
   }
 
+  /** A program may well change a key once it has removed that. */
+  static boolean remove(BucketMap<?, ?> map, @Nullable Object key, Runnable remove) {
+    if (!Additions.isResultUnused(map.contents.handle()) || key == null) {
+      return false;
+    } else if (!Additions.areWaiting() && map.hasNothingToRemove(key)) {
+      return true;
+    } else if (!isFixed(key) || KeyHash.of(key) == KeyHash.NONE || !DeferredChanges.mayWait()) {
+      return false;
+    }
+    Handle bucket = bucketOf(map, key);
+    if (!defersAsLook(map, bucket, key, false, remove)) {
+      Additions.defer(bucket, remove, map.contents.name());
+    }
+    return true;
+  }
+
+  /** Returns false unless the key is already present or absent, as the call would leave it. */
+  private static boolean defersAsLook(
+      BucketMap<?, ?> map, Handle bucket, Object key, boolean isPresent, Runnable call) {
+    if (!Additions.areWaiting() || Additions.areWaitingOn(bucket)) {
+      return false;
+    }
+    BooleanSupplier changesNothing =
+        () -> {
+          Slots latest = Shared.node().lookUps.peek(bucket.id());
+          return latest != null
+              && !map.clears.parked.isAnyIn(latest)
+              && map.holds(latest, key) == isPresent;
+        };
+    // One read may fetch the grant, and only the next leaves the bucket at hand for a peek.
+    for (int reads = 0; reads < 2 && !changesNothing.getAsBoolean(); reads++) {
+      if (map.holds(readApart(map, key), key) != isPresent) {
+        return false;
+      }
+    }
+    Additions.deferLook(bucket, call, changesNothing);
+    return true;
+  }
+
+  private static Handle bucketOf(BucketMap<?, ?> map, Object key) {
+    map.finishEarlierChanges();
+    return map.lockOf(requireNonNull(key));
+  }
+
+  /** Tells whether a key is sure to stand for the same entry when its call is made at last. */
   private static boolean isFixed(Object key) {
-    return Equality.of(key.getClass()).isIdentity() || DeferredChanges.isFixed(key);
+    return Equality.of(key.getClass()).isIdentity() || Immutability.holdsForAllOf(key);
   }
 
   /** A map keeps the key that it has, and so leaves the program free to change the equal one. */
-  private static <K> K storedOrGiven(BucketMap<K, ?> map, K key) {
-    Slots version = Shared.node().apart(strand -> map.table.read(strand, KeyHash.of(key)));
+  private static <K> K keyToKeep(BucketMap<K, ?> map, Handle bucket, K key) {
+    if (isFixed(key)) {
+      return key;
+    }
+    Additions.saveIfOn(bucket); // The equal key may be one that waits.
+    Slots version = readApart(map, key);
     int entry = map.find(version, key);
     return entry == ABSENT ? key : map.contents.get(version, entry + KEY);
+  }
+
+  /** The thread's own read would save what waits. */
+  private static Slots readApart(BucketMap<?, ?> map, Object key) {
+    return Shared.node().apart(strand -> map.table.read(strand, KeyHash.of(key)));
   }
 }

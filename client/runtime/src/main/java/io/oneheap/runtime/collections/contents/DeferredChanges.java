@@ -2,8 +2,6 @@ package io.oneheap.runtime.collections.contents;
 
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.sharing.Additions;
-import io.oneheap.runtime.sharing.Immutability;
-import io.oneheap.runtime.sharing.Shared;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +15,16 @@ public final class DeferredChanges {
    * uses up the caller's word that the result is unused.
    */
   public static boolean areAllowed(Contents contents) {
-    return Additions.isResultUnused(contents.handle())
-        && Additions.mayDefer(ExplicitHolds.latest() != null);
+    return Additions.isResultUnused(contents.handle()) && mayWait();
+  }
+
+  /** Returns whether a call whose {@link Additions#isResultUnused} may wait. */
+  public static boolean mayWait() {
+    return Additions.mayDefer(ExplicitHolds.latest() != null);
   }
 
   /** Puts off a change to a collection that has one lock of its own. */
   public static void defer(Contents contents, Runnable change, @Nullable Object... stored) {
     Additions.defer(contents.node().guardOf(contents.handle()), change, contents.name(), stored);
-  }
-
-  /** Tells whether a key is sure to stand for the same entry when its call is made at last. */
-  public static boolean isFixed(Object key) {
-    return Shared.handleOf(key) == null && Immutability.holdsFor(key);
   }
 }

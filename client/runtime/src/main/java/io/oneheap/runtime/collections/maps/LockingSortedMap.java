@@ -8,8 +8,11 @@ import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.DeferredChanges;
 import io.oneheap.runtime.collections.contents.ManySaves;
+import io.oneheap.runtime.collections.contents.Orders;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
+import io.oneheap.runtime.sharing.Additions;
 import io.oneheap.runtime.sharing.BlindFunctions;
+import io.oneheap.runtime.sharing.Immutability;
 import io.oneheap.runtime.sharing.Places;
 import java.io.Serializable;
 import java.util.AbstractMap;
@@ -106,10 +109,18 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return now().containsValue(requireNonNull(value));
   }
 
-  /** Returns false if the caller must make the change now. Only a likely key is compared late. */
+  private boolean isResultUnused() {
+    return Additions.isResultUnused(contents().handle());
+  }
+
+  /**
+   * Returns false if the caller must make the change now. The program's own comparison cannot wait,
+   * since the block may go on to change what that reads.
+   */
   private boolean defers(Object key, Supplier<@Nullable V> change, Object... stored) {
-    if (!DeferredChanges.areAllowed(contents())
-        || !(key instanceof Comparable && DeferredChanges.isFixed(key))) {
+    if (!(key instanceof Comparable && Immutability.holdsForAllOf(key))
+        || !DeferredChanges.mayWait()
+        || !Orders.isFixed(comparator(), key)) {
       return false;
     }
     for (Object each : stored) {
@@ -123,7 +134,8 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   @Override
   public @Nullable V put(K key, V value) {
     Supplier<@Nullable V> put = () -> range.put(requireNonNull(key), requireNonNull(value));
-    return defers(key, put, key, value) ? null : this.<@Nullable V>change(put);
+    boolean waits = isResultUnused() && defers(key, put, key, value);
+    return waits ? null : this.<@Nullable V>change(put);
   }
 
   @Override
@@ -146,10 +158,13 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public @Nullable V putIfAbsent(K key, V value) {
-    if (defers(key, () -> range.putIfAbsent(key, value), key, value)) {
+    boolean isUnused = isResultUnused();
+    requireNonNull(value);
+    if (isUnused
+        && (Additions.areWaiting() || !containsKey(key))
+        && defers(key, () -> range.putIfAbsent(key, value), key, value)) {
       return null;
     }
-    requireNonNull(value);
     V present = get(key);
     return present != null
         ? present
@@ -159,7 +174,9 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   @Override
   public @Nullable V remove(Object key) {
     Supplier<@Nullable V> remove = () -> range.remove(key);
-    return !defers(key, remove) && containsKey(key) ? this.<@Nullable V>change(remove) : null;
+    boolean waits =
+        isResultUnused() && (Additions.areWaiting() || containsKey(key)) && defers(key, remove);
+    return !waits && containsKey(key) ? this.<@Nullable V>change(remove) : null;
   }
 
   @Override
