@@ -35,6 +35,6 @@ Counting them is one line each, and would tell most blocks to look. Calls that a
 ## Ordinary blocks that were told to look
 
 Of about 50 kinds of call that set nothing off, 20 counted. Among them were argument checks, Guava's immutable collections, Jackson to a string, a logging context, looking up a meter, and making a library's exception.
-Those are now exempt, by name. Any other library still counts, and so do Jackson's `readValue`, which may be given a socket, and a local `Stack`. `whatWakesNobodyDoesNot` has the new kinds.
+Those are now exempt, by name, as are the getters of a servlet request or session. Any other library still counts, and so do Jackson's `readValue`, which may be given a socket, and a local `Stack`. `whatWakesNobodyDoesNot` has the new kinds.
 
 A watch's call that had read one moment for too long was repeated 12 times if it had called a library, since `isTooOld` did not go by the cause. `MomentFailuresTest` covers that and `isFault`.

@@ -45,6 +45,7 @@ final class WorkWeaver {
               "io/micrometer/core/instrument/(MeterRegistry\\.(counter|timer|summary)"
                   + "|(Counter|Timer|DistributionSummary|Tags?)(\\$\\w+)?\\..*)",
               "org/(slf4j/(Logger\\w*|MDC)|apache/logging/log4j/(LogManager|ThreadContext))\\..*",
+              "jakarta/servlet/(http/)?(HttpSession|\\w*ServletRequest|Cookie)\\.(get|is)\\w*",
               ".*(Exception|Error)\\.<init>"));
 
   private static final Pattern EXCEPT =
