@@ -103,7 +103,7 @@ No check can tell the right program from the wrong one, but none is needed if th
 | Proxies | The bean is named before its initialization, and its proxy afterwards, apart | They are two monitors in one JVM too |
 | Fields | Plain objects, arrays, collections and the program's own objects | A stream or a socket is locked for its own sake, perhaps for a blocking read |
 | Sparing | For each statement, as the class is woven (`NamedStatements`, `LocalCode`) | Every statement takes the real monitor, so they need not agree. A `notify` is spared only if all of its class is, since a waiter elsewhere may wait for shared data |
-| Taking the lock only at the first use of shared data | Not built | It needs a hook in every read, and would leave a file or a database unguarded |
+| Taking the lock only at the first use of shared data | [Built later](#the-lock-is-taken-at-the-first-use), in place of that sparing | It seemed to need a hook in every read, and to leave a file or a database unguarded |
 | The checks of unshared locks | They stay on under such a monitor | Nodes of an older release take no shared lock |
 
 **Cost.** Calls a second on all nodes together, in a tight loop. The nodes and three servers had four cores of a busy machine, so only the ratios mean much.
@@ -119,11 +119,46 @@ No check can tell the right program from the wrong one, but none is needed if th
 | | 4 x 8 | 680 | 440 | |
 
 So a bean that guards only local state, in a way that cannot be seen, does fall to the speed of a hot lock. Open turns let threads that come during a turn join it, within the same 256 entries and 5 ms.
-The node logs such a lock with the setting that opts out. Left to try: follow helper classes, and spare a statement for as long as the node has no shared instance of any of them.
+That is the commonest use of `synchronized` in a bean, so it was a new bug. The next section mends it.
 
 **A fault on the way.** The starter asks the JVM whether a request waits for a job's monitor, and the JVM does not see a wait for a shared lock. So `RequestsIT.aJobIsToldOfADeadlockWithARequest` failed.
 Setting the thread's park blocker did not help, since the node sleeps in `wait`. The starter now asks the runtime too. Across two nodes that deadlock is new, and ends at the session's time limit.
 
-**Left.** A service outside Spring that nobody names; and in any service, a class's or a static's monitor, a `ReentrantLock`, and a lock that is made after the naming. Those have only the checks above.
+## The lock is taken at the first use
 
-**Tests.** `ServiceMonitorsIT`, `BeanMonitorsIT`, `NamedStatementsTest`.
+A thread takes only the real monitor, and leaves a hook on its strand. The next read, write or lock runs that, and it takes the shared locks of the monitors around it, outermost first (`NamedMonitors`).
+What the thread did before could not affect another node, so the block is as if it had begun there. Reads under an unshared lock already miss the fast path, which therefore has no hook. The analysis of each class's code is deleted.
+
+| Question | Choice | Why |
+|---|---|---|
+| Always late? | No: a `MonitorHabit` turns early after four uses close together, and late again after 64 visits with none | A late thread waits inside the real monitor, so each turn serves one. Turning early for good would leave a local cache slow after its first miss |
+| Both orders at once | Never for one object. The habit changes only inside the real monitor, and a thread checks it again once it has either lock | A thread at the door would hold the lock that the one inside needs. That also rules out a habit for each statement |
+| `atomically` | Turns it early | The body keeps the lock, and may come to the door again |
+| A first use under an inner monitor | Turns it early for good | Waiting there can close a circle of three threads that one JVM would not have. That stays possible once for each object and node, and at each late use under an inner `ReentrantLock` |
+| Files, databases and tasks | A hook ahead of such calls (`OutsideWeaver`) | They use no shared object on this thread. With H2's own client making the statements, two nodes' 400 raises gave 400 |
+| `notify` with no use | Looks for other nodes' waiters under a read grant, which all nodes keep. If that takes 100 ms, another thread wakes them later (`FarWaiters`) | A local queue must not wait in an outage. Asking on each call gave 51,000 calls a second |
+| A `@Delegated` method | Takes no such lock | It may take no other, and a call of a synchronized bean was refused |
+
+**Cost.** Calls a second on two nodes of four threads, together. The nodes and three servers had four cores of a busy machine, so only large ratios mean anything.
+
+| The block | 0.2.0 | Lock at the door | Lock at first use |
+|---|---|---|---|
+| Counts in a helper object | 5.3 to 7.5 M | 1,100 to 3,100 | 0.8 to 4.2 M |
+| The same, and calls `notifyAll` | 4.8 to 5.9 M | 1,800 to 9,300 | 0.4 to 1.4 M |
+| Reads a shared field on one call in 100 | 4.1 to 5.9 M | 12,000 to 20,000 | 110,000 to 710,000 |
+| Reads it on every call | 640,000 to 740,000 | 5,600 to 33,000 | 2,200 to 29,000 |
+| Raises a shared count by its getter and setter | 300 to 440 | 210 to 410 | 210 to 490 |
+| Works locally under one of 10,000 interned strings | 2.0 to 3.0 M | 4,100 to 5,300 | 0.5 to 2.6 M |
+| Works locally under one of 100 small boxes | 3.1 to 3.3 M | 30,000 to 40,000 | 0.7 to 2.7 M |
+
+**A fault on the way.** With 40 threads a node, turning early stalled for over 20 s. The threads that were already at the real monitor had to outwait each newcomer that had the lock, with ever longer tries.
+A newcomer now gives the lock back while such a thread needs it. That helps threads that return from `wait` too.
+
+In an outage of 14 s, a bean with a local queue, `wait` and `notifyAll` paused once for 100 ms. Two nodes that took turns by `wait` on a bean went on after that outage, and after one had lost its lease.
+
+A block that reads shared data on most calls still runs at the speed of a hot lock. Nothing shows whether a write will rest on the read.
+
+**Left.** A block whose only use of shared data is by a thread that it starts, or by a task whose future it drops (`LateMonitorsIT.soDoesOneByAThreadThatItStarts`), and one that guards only a call to another server.
+Also a service outside Spring that nobody names; and in any service, a class's or a static's monitor, a `ReentrantLock`, and a lock that is made after the naming. Those have only the checks above.
+
+**Tests.** `ServiceMonitorsIT`, `LateMonitorsIT`, `BeanMonitorsIT`, `NamedStatementsTest`.

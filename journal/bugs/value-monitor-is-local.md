@@ -30,3 +30,11 @@ In the named packages, `synchronized` on a string, a box, a time or a constant f
 - **A static constant** gets its name when the node first stores or reads it. Until then only the node's own statics lead to it, as with a `LOCK` that a getter returns.
 - **Cost.** The best of 8 s on a plain `Object` was 160 ns, against 165 ns in 0.2.0; on an unshared object of the program's, 43 against 44; on a shared one, 304 against 319. A string's monitor with an idle grant takes about 3 µs, against 0.25 µs, and each `wait` on it starts a thread.
 - **Left:** a statement that names a literal or a static field, or is in a library, keeps out only its node. So does the monitor of an `Optional`, a `List.of` or another value with neither number nor name (`ValueMonitorsIT.norAreTheyInAnOptional`). Equal strings have one lock, even if they are not interned.
+
+## Only once it is needed
+
+A lock for each id around local work fell from millions of calls a second to thousands, and two threads could no longer hold equal strings that were not interned.
+So these monitors too [take their lock at the first use of shared data](singleton-monitor-two-nodes.md#the-lock-is-taken-at-the-first-use), which has the figures.
+
+- **A value that has been in the heap** still takes it at the door. Its copies may be several instances, so even on one node only the shared lock keeps them apart. The result of `intern()` is one instance.
+- **Left:** equal strings that are not interned still have one lock once their blocks use shared data. That matters only to a program that relies on both being inside at once.

@@ -125,6 +125,7 @@ public final class ClassWeaver {
       ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);
       ClockWeaver.weave(method);
+      OutsideWeaver.weave(method, outline.reach() == Reach.INSTANCES);
       if (!tooLargeToShip.contains(method.name + method.desc)) {
         ChangeWeaver.weave(method, hierarchy);
       }

@@ -5,8 +5,8 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.BIPUSH;
 import static org.objectweb.asm.Opcodes.DUP;
-import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
@@ -34,6 +34,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -150,7 +151,7 @@ public final class MonitorWeaver {
       code.set(
           enter.getNext(),
           Code.hook(EmptyBlock.class, "enterAndExit", VOID_TYPE, OBJECT, INT_TYPE));
-      code.insert(enter, new InsnNode(ICONST_0 + sorts));
+      code.insert(enter, new IntInsnNode(BIPUSH, sorts));
       code.set(enter, new InsnNode(POP));
       return;
     }
@@ -175,7 +176,7 @@ public final class MonitorWeaver {
     return sorts == 0
         ? Code.listOf(Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT))
         : Code.listOf(
-            new InsnNode(ICONST_0 + sorts),
+            new IntInsnNode(BIPUSH, sorts),
             Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT, INT_TYPE));
   }
 

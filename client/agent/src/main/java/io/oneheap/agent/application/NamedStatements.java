@@ -1,97 +1,111 @@
 package io.oneheap.agent.application;
 
+import static io.oneheap.runtime.sharing.MonitorNames.COPIES;
 import static io.oneheap.runtime.sharing.MonitorNames.SERVICES;
 import static io.oneheap.runtime.sharing.MonitorNames.VALUES;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.LDC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
-import static org.objectweb.asm.Opcodes.MONITOREXIT;
 
-import io.oneheap.agent.application.Sources.Kind;
-import io.oneheap.agent.classfile.Flow;
 import io.oneheap.runtime.sharing.MonitorNames;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Decides, for each synchronized block and method of a class, the sorts of {@link MonitorNames} for
- * which it takes a shared lock. Each also takes the real monitor, so they may decide differently.
+ * which it may take a shared lock. That depends on where its operand comes from.
  */
 final class NamedStatements {
   /** For code outside the named packages, which takes none. */
   static final NamedStatements NONE = new NamedStatements();
 
-  /** Its key is a block's {@code monitorenter}, or a synchronized method. */
-  private record Statement(Object key, MethodNode method, Kind operand, BitSet code) {}
+  private static final int ALL = VALUES | COPIES | SERVICES;
 
+  /** Follows a reference through variables and casts. */
+  private static final class Origins extends SourceInterpreter {
+    Origins() {
+      super(ASM9);
+    }
+
+    @Override
+    public SourceValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
+      return new SourceValue(type.getSize(), new InsnNode(NOP));
+    }
+
+    @Override
+    public SourceValue copyOperation(AbstractInsnNode step, SourceValue value) {
+      return value;
+    }
+
+    @Override
+    public SourceValue unaryOperation(AbstractInsnNode step, SourceValue value) {
+      return step.getOpcode() == CHECKCAST ? value : super.unaryOperation(step, value);
+    }
+  }
+
+  /** By a block's {@code monitorenter}, or by a synchronized method. */
   private final Map<Object, Integer> sorts = new HashMap<>();
 
   private NamedStatements() {}
 
   /** Comes before any pass has changed the class. */
   static NamedStatements in(ClassNode node) {
-    LocalCode local = new LocalCode(node);
-    List<Statement> statements = new ArrayList<>();
-    node.methods.forEach(method -> collect(method, local, statements));
-    // A waiter on another node needs a notification only if it waits for something shared.
-    boolean mayNotify =
-        statements.stream().anyMatch(NamedStatements::waits)
-            && statements.stream().allMatch(each -> isLocal(each, local, true));
     NamedStatements found = new NamedStatements();
-    statements.forEach(each -> found.sorts.put(each.key, sortsOf(each, local, mayNotify)));
+    node.methods.forEach(method -> found.collect(node.name, method));
     return found;
   }
 
-  private static int sortsOf(Statement statement, LocalCode local, boolean mayNotify) {
-    return switch (statement.operand) {
-      case LITERAL -> 0;
-      case STATIC_FIELD -> SERVICES; // A value there is the node's own, as all statics are.
-      case THIS -> isLocal(statement, local, mayNotify) ? 0 : VALUES | SERVICES;
-      // The holder of a value may be shared, and then so are the fields that the block uses.
-      case FIELD -> isLocal(statement, local, mayNotify) ? VALUES : VALUES | SERVICES;
-      default -> VALUES | SERVICES;
-    };
-  }
-
-  private static boolean isLocal(Statement statement, LocalCode local, boolean mayNotify) {
-    return local.covers(statement.method, statement.code.stream(), mayNotify);
-  }
-
-  private static boolean waits(Statement statement) {
-    return statement.code.stream()
-        .mapToObj(statement.method.instructions::get)
-        .anyMatch(step -> step instanceof MethodInsnNode call && call.name.equals("wait"));
-  }
-
-  private static void collect(MethodNode method, LocalCode local, List<Statement> into) {
+  private void collect(String owner, MethodNode method) {
     if ((method.access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
-      BitSet all = new BitSet();
-      all.set(0, method.instructions.size());
-      into.add(new Statement(method, method, Kind.THIS, all));
+      sorts.put(method, ALL);
     }
-    Flow flow = null;
+    @Nullable Frame<SourceValue>[] frames = null;
     for (AbstractInsnNode enter : method.instructions) {
       if (enter.getOpcode() == MONITORENTER) {
-        flow = flow != null ? flow : new Flow(method);
-        BitSet block = flow.reachedFrom(flow.indexOf(enter) + 1, step -> ends(enter, step));
-        into.add(new Statement(enter, method, local.operandOf(method, enter).kind, block));
+        frames = frames != null ? frames : analyze(owner, method);
+        Frame<SourceValue> frame = frames[method.instructions.indexOf(enter)];
+        sorts.put(enter, frame == null ? 0 : sortsOf(frame.getStack(frame.getStackSize() - 1)));
       }
     }
   }
 
-  private static boolean ends(AbstractInsnNode enter, AbstractInsnNode step) {
-    return step.getOpcode() == MONITOREXIT
-        && enter.getPrevious() instanceof VarInsnNode locked
-        && step.getPrevious() instanceof VarInsnNode unlocked
-        && locked.var == unlocked.var;
+  private static @Nullable Frame<SourceValue>[] analyze(String owner, MethodNode method) {
+    try {
+      return new Analyzer<>(new Origins()).analyze(owner, method);
+    } catch (AnalyzerException e) {
+      throw new IllegalArgumentException("the code of " + method.name + " is not valid", e);
+    }
+  }
+
+  private static int sortsOf(SourceValue operand) {
+    return operand.insns.stream().mapToInt(NamedStatements::sortsFrom).reduce(0, (a, b) -> a | b);
+  }
+
+  private static int sortsFrom(AbstractInsnNode origin) {
+    if (origin.getOpcode() == LDC) {
+      return 0;
+    } else if (origin.getOpcode() == GETSTATIC) {
+      return SERVICES; // A value there is the node's own, as all statics are.
+    }
+    return origin instanceof MethodInsnNode call
+            && call.owner.equals("java/lang/String")
+            && call.name.equals("intern")
+        ? VALUES
+        : ALL;
   }
 
   /**

@@ -425,6 +425,7 @@ public final class Survey {
           || ReflectionWeaver.hooks(virtual)
           || ListingWeaver.hooks(virtual)
           || ClockWeaver.hooks(virtual)
+          || OutsideWeaver.hooksInLibrary(virtual)
           || IdentityHashWeaver.isSystems(virtual)
           || NameWeaver.asksName(reader.getClassName(), virtual)
           || MonitorWeaver.hooks(virtual)

@@ -56,7 +56,7 @@ public final class HotLockAdvice {
         locked,
         caller().map(HotLockAdvice::describe).orElse(NOWHERE),
         "locks a service or a value",
-        "Lock the shared data instead. If it is a bean that guards only its node's state, list it in oneheap.beans.local-monitors.");
+        "Lock the shared data instead, or read it before the block. A bean that need not keep out other nodes can be listed in oneheap.beans.local-monitors.");
   }
 
   private static void report(
@@ -99,9 +99,14 @@ public final class HotLockAdvice {
   }
 
   private static Optional<StackFrame> caller() {
-    return STACK.walk(
-        frames ->
-            frames.filter(f -> !f.getClassName().startsWith(Packages.RUNTIME_PREFIX)).findFirst());
+    return STACK.walk(frames -> frames.dropWhile(HotLockAdvice::isOwn).findFirst());
+  }
+
+  private static boolean isOwn(StackFrame frame) {
+    String name = frame.getClassName();
+    return name.startsWith(Packages.RUNTIME_PREFIX)
+        || name.startsWith("io.oneheap.node.")
+        || frame.getMethodName().startsWith("oneheap$get$");
   }
 
   /** A synchronized method takes its lock before its first line. */

@@ -1,79 +1,188 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.node.api.Node;
-import io.oneheap.node.host.TimedCalls;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.SignalHooks;
-import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.HeldMonitors;
+import io.oneheap.runtime.sharing.MonitorHabit;
 import io.oneheap.runtime.sharing.MonitorLocks;
 import io.oneheap.runtime.sharing.MonitorNames;
+import io.oneheap.runtime.sharing.MonitorVisit;
+import io.oneheap.runtime.sharing.MonitorVisit.State;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.JoinedHeap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The monitors of unshared objects that have {@link MonitorNames}. A thread takes the shared lock
- * of the name, and then the real monitor. So it also keeps out the threads of its node that take
- * only the real one: in a library, by a static field, or since before the node joined.
+ * The monitors of unshared objects that have {@link MonitorNames}. A thread always takes the real
+ * monitor, and has the shared lock of the name before it first uses shared data in there. What it
+ * does until then cannot affect another node, and a thread that uses none never leaves its own.
  *
- * <p>Only a thread that returns from {@code wait} has the two in the other order. See {@link
- * #retake}. Not for programs.
+ * <p>A {@link MonitorHabit} says whether the shared lock is taken ahead of the real monitor. Not
+ * for programs.
  */
-@SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
 public final class NamedMonitors {
-  private static final long FIRST_TRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long LONGEST_TRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A thread that has woken inside a real monitor, and has yet to get the shared lock back. */
-  private record Woken(Object monitor, Handle lock, CountDownLatch isBack) {}
-
-  private static final Queue<Woken> WOKEN = new ConcurrentLinkedQueue<>();
-
   /** The threads that are asking for a shared lock. The JVM cannot show whom they wait for. */
   private static final Map<Thread, Handle> ENTERING = new ConcurrentHashMap<>();
+
+  private static final Runnable BEFORE_USE = NamedMonitors::beforeUse;
 
   private NamedMonitors() {}
 
   /** Precedes {@code monitorenter}. A thread that is inside already goes on as it came in. */
   static void enter(Object monitor, int sorts) {
-    String name = JoinedHeap.exists() ? MonitorNames.of(monitor, sorts) : null;
-    if (name != null && !Thread.holdsLock(monitor)) {
-      take(monitor, MonitorLocks.named("the monitor of " + name));
+    if (!JoinedHeap.exists() || !MonitorNames.has(monitor, sorts) || Thread.holdsLock(monitor)) {
+      return;
+    }
+    Strand strand = Shared.node().strand();
+    if (!strand.mayTakeAnyLock()) {
+      return;
+    }
+    HeldMonitors held = HeldMonitors.current();
+    MonitorVisit visit = new MonitorVisit(monitor, strand, held.visit);
+    if ((sorts & MonitorNames.COPIES) != 0 && MonitorNames.isCopy(monitor)) {
+      stayEarly(visit);
+    }
+    if (visit.isEarly()) {
+      takeEarly(visit);
+    }
+    held.visit = visit;
+  }
+
+  private static void stayEarly(MonitorVisit visit) {
+    MonitorHabit habit = visit.requireHabit();
+    if (!habit.isAlwaysEarly()) {
+      synchronized (visit.monitor) {
+        habit.stayEarly();
+      }
     }
   }
 
-  private static void take(Object monitor, Handle lock) {
+  private static void takeEarly(MonitorVisit visit) {
+    visit.strand.usesSharedData(); // The monitors around this one take their locks first.
+    Handle lock = lockOf(visit);
+    boolean isKept = visit.strand.holds(lock);
+    while (visit.lock == null && visit.isEarly()) {
+      if (!isKept) {
+        NamedWaits.letWokenPass(lock);
+      }
+      acquire(visit, lock);
+      if (visit.isEarly() && (isKept || !NamedWaits.isRetaken(lock))) {
+        visit.lock = lock;
+        SignalHooks.entering(visit.monitor);
+      } else { // A thread inside needs the lock, or may, since the habit has changed.
+        Shared.node().releaseUnchanged(visit.strand, lock);
+      }
+    }
+  }
+
+  static Handle lockOf(MonitorVisit visit) {
+    return MonitorLocks.named("the monitor of " + MonitorNames.of(visit.monitor));
+  }
+
+  private static void acquire(MonitorVisit visit, Handle lock) {
     Node node = Shared.node();
-    Strand strand = node.strand();
-    if (strand.isInSnapshot()) {
-      return; // It takes no shared locks.
-    }
     if (node.hotLocks().isSought(lock)) {
-      HotLockAdvice.giveForNamed(node, monitor);
-    }
-    if (!WOKEN.isEmpty() && !strand.holds(lock)) {
-      letWokenPass(lock);
+      HotLockAdvice.giveForNamed(node, visit.monitor);
     }
     lock.hasOpenTurns = true; // Such a lock is often hot, and its sections brief.
-    HeldMonitors held = HeldMonitors.current();
-    HeldMonitors.Named hold = held.newNamed(monitor, lock); // While a lack of memory does no harm.
     ENTERING.put(Thread.currentThread(), lock);
     try {
-      node.acquireMonitor(strand, lock);
+      node.acquireMonitor(visit.strand, lock);
     } finally {
       ENTERING.remove(Thread.currentThread());
     }
-    held.addNamed(hold);
-    SignalHooks.entering(monitor);
+  }
+
+  /** Follows {@code monitorenter}, for any unshared monitor. */
+  static void entered(HeldMonitors held) {
+    MonitorVisit visit = held.visit;
+    if (visit == null || visit.state != State.OUTSIDE) {
+      return;
+    }
+    visit.monitors = held.count();
+    cameIn(visit);
+    MonitorHabit habit = visit.habit;
+    if (habit != null) {
+      Strand strand = visit.strand;
+      habit.visited(visit.lock != null && !strand.isAtomic() && strand.holds(visit.lock));
+    }
+    watch(visit);
+  }
+
+  /** Follows an entry, or a wait, with no shared lock. The habit may have changed meanwhile. */
+  static void cameIn(MonitorVisit visit) {
+    try {
+      if (visit.lock == null && visit.isEarly()) {
+        visit.strand.usesSharedData();
+        Handle lock = lockOf(visit);
+        NamedWaits.retake(visit.monitor, lock);
+        tookInside(visit, lock);
+      }
+    } finally {
+      visit.state = State.LOCAL;
+    }
+  }
+
+  private static void tookInside(MonitorVisit visit, Handle lock) {
+    visit.lock = lock;
+    if (visit.strand.isAtomic()) {
+      visit.requireHabit().turnEarly(); // The body keeps the lock, and may come to the door again.
+    }
+  }
+
+  /** Has the next use of shared data reported, if a visit from this one outwards needs that. */
+  static void watch(MonitorVisit visit) {
+    visit.strand.beforeNextUse(visit.state == State.SHARED ? null : BEFORE_USE);
+  }
+
+  /** Precedes a call that may reach data outside the heap which other nodes use too. */
+  public static void reachingOut() {
+    if (JoinedHeap.exists()) {
+      MonitorVisit visit = HeldMonitors.current().visit;
+      if (visit != null) {
+        visit.strand.usesSharedData();
+      }
+    }
+  }
+
+  private static void beforeUse() {
+    HeldMonitors held = HeldMonitors.current();
+    MonitorVisit innermost = held.visit;
+    if (innermost != null && innermost.strand.mayTakeAnyLock()) {
+      innermost.strand.beforeNextUse(null);
+      try {
+        share(innermost, held.count());
+      } finally {
+        watch(innermost);
+      }
+    }
+  }
+
+  /** Takes the locks in the order in which the thread entered the monitors. */
+  private static void share(@Nullable MonitorVisit visit, int monitors) {
+    if (visit == null || visit.state == State.SHARED) {
+      return;
+    }
+    share(visit.outer, monitors);
+    if (visit.state == State.OUTSIDE) {
+      return;
+    }
+    MonitorHabit habit = visit.requireHabit();
+    if (visit.lock == null) {
+      Handle lock = lockOf(visit);
+      acquire(visit, lock);
+      tookInside(visit, lock);
+      if (monitors > visit.monitors) {
+        habit.stayEarly(); // It has waited with an inner monitor, which one JVM never does.
+      }
+    }
+    habit.used();
+    visit.state = State.SHARED;
   }
 
   /** Describes the monitor at which a thread waits, if the current one is inside that. */
@@ -84,84 +193,22 @@ public final class NamedMonitors {
         : null;
   }
 
-  private static void letWokenPass(Handle lock) {
-    for (Woken woken : WOKEN.stream().filter(each -> each.lock.equals(lock)).toList()) {
-      TimedCalls.despiteInterrupts(() -> woken.isBack.await(Waiters.FOREVER, TimeUnit.NANOSECONDS));
-    }
-  }
-
-  /** Follows {@code monitorexit}. */
+  /** Follows {@code monitorexit}, for any unshared monitor. */
   static void leave(HeldMonitors held, Object monitor) {
-    Handle lock = held.removeNamed(monitor);
-    if (lock != null) {
-      HeapLock.monitorOf(lock).release(Mode.WRITE);
+    MonitorVisit visit = held.visit;
+    if (visit == null || visit.monitor != monitor || held.contains(monitor)) {
+      return;
     }
-  }
-
-  /** Wakes the waiters of this node, and of the others if the thread has the shared lock. */
-  static void signal(Object monitor, boolean all) {
-    Handle lock = HeldMonitors.current().namedLockOf(monitor);
-    if (lock != null) {
-      HeapLock.monitorOf(lock).signal();
-    }
-    if (all || lock != null || isRetaken(monitor)) {
-      monitor.notifyAll();
-    } else {
-      monitor.notify();
-    }
-  }
-
-  /** A pause in {@link #retake} would swallow a notification that is meant for one waiter. */
-  private static boolean isRetaken(Object monitor) {
-    return !WOKEN.isEmpty() && WOKEN.stream().anyMatch(woken -> woken.monitor == monitor);
-  }
-
-  /** Leaves both locks. The thread sleeps in the real monitor, and another watches the heap. */
-  static void await(Object monitor, Handle lock, long limitNanos) throws InterruptedException {
-    HeapLock.monitorOf(lock)
-        .await(
-            Waiters.MONITOR,
-            (waiters, generation) -> sleep(monitor, waiters, generation, limitNanos),
-            (node, strand, handle, mode) -> retake(monitor, handle));
-  }
-
-  private static void sleep(Object monitor, Waiters waiters, Handle generation, long limitNanos)
-      throws InterruptedException {
-    Thread watcher =
-        Background.start(() -> EarlyWaits.watch(monitor, waiters, generation, Waiters.FOREVER));
+    held.visit = visit.outer;
+    visit.strand.beforeNextUse(null);
     try {
-      EarlyWaits.awaitUnshared(
-          monitor,
-          limitNanos / Monitors.NANOS_PER_MILLI,
-          (int) (limitNanos % Monitors.NANOS_PER_MILLI));
+      if (visit.lock != null) {
+        HeapLock.monitorOf(visit.lock).release(Mode.WRITE);
+      }
     } finally {
-      watcher.interrupt();
+      if (visit.outer != null) {
+        watch(visit.outer);
+      }
     }
-  }
-
-  /**
-   * Takes the shared lock from inside the real monitor. Another thread of this node may have that
-   * lock and wait for the monitor, so this one steps aside between its tries. Newcomers wait for
-   * it, or it might never get in.
-   */
-  private static boolean retake(Object monitor, Handle lock) {
-    Woken woken = new Woken(monitor, lock, new CountDownLatch(1));
-    WOKEN.add(woken);
-    try {
-      return Boolean.TRUE.equals(TimedCalls.despiteInterrupts(() -> keepTrying(monitor, lock)));
-    } finally {
-      WOKEN.removeIf(each -> each.isBack == woken.isBack);
-      woken.isBack.countDown();
-    }
-  }
-
-  private static boolean keepTrying(Object monitor, Handle lock) throws InterruptedException {
-    Node node = Shared.node();
-    long tryNanos = FIRST_TRY_NANOS;
-    while (!node.acquire(node.strand(), lock, Mode.WRITE, tryNanos)) {
-      EarlyWaits.awaitUnshared(monitor, 1, 0);
-      tryNanos = Math.min(tryNanos + tryNanos / 2, LONGEST_TRY_NANOS);
-    }
-    return true;
   }
 }

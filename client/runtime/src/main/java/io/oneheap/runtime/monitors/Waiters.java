@@ -146,6 +146,11 @@ public final class Waiters {
     }
   }
 
+  /** Tells whether any thread waits. The strand needs the lock, at least to read. */
+  boolean areAny(Strand reader) {
+    return find(node.read(reader, bucket)) != ABSENT;
+  }
+
   private void remove(int entry) {
     node.splice(Shared.writer("a wait set"), bucket, entry, ENTRY_SLOTS, 0);
   }

@@ -57,11 +57,8 @@ public final class HeldMonitors {
   /** A lock that nobody else knows, which lets this thread write while a proxy holds its own. */
   private @Nullable Handle pass;
 
-  /** The shared lock that the thread took on its way into a monitor that has a name. */
-  public record Named(Object monitor, Handle lock, @Nullable Named outer) {}
-
-  /** The innermost. Only the owner uses it. */
-  private @Nullable Named named;
+  /** The innermost of the monitors that have names. Only the owner uses it. */
+  public @Nullable MonitorVisit visit;
 
   private static HeldMonitors enrol() {
     HeldMonitors monitors = new HeldMonitors();
@@ -157,30 +154,17 @@ public final class HeldMonitors {
     }
   }
 
-  public Named newNamed(Object monitor, Handle lock) {
-    return new Named(monitor, lock, named);
-  }
-
-  public void addNamed(Named innermost) {
-    named = innermost;
-  }
-
-  /** Returns the lock that the thread took for this monitor, once it has left that for good. */
-  public @Nullable Handle removeNamed(Object monitor) {
-    Named innermost = named;
-    if (innermost == null || innermost.monitor != monitor || contains(monitor)) {
-      return null;
-    }
-    named = innermost.outer;
-    return innermost.lock;
-  }
-
-  public @Nullable Handle namedLockOf(Object monitor) {
-    Named each = named;
+  public @Nullable MonitorVisit visitTo(Object monitor) {
+    MonitorVisit each = visit;
     while (each != null && each.monitor != monitor) {
       each = each.outer;
     }
-    return each == null ? null : each.lock;
+    return each;
+  }
+
+  /** Counts the monitors, with those of classes as one. */
+  public int count() {
+    return locks.monitors();
   }
 
   /** Notes the monitor that this thread has let go of in {@code wait}, or null for none. */

@@ -2,7 +2,7 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * Names the unshared objects that one JVM would have once, and of which each node has its own. The
@@ -14,6 +14,9 @@ public final class MonitorNames {
 
   /** The sort of a service, and of the locks in its fields. */
   public static final int SERVICES = 2;
+
+  /** Added to {@link #VALUES} where a value may be one of several copies. See {@link #isCopy}. */
+  public static final int COPIES = 4;
 
   private record Name(int sort, String text) {}
 
@@ -40,17 +43,41 @@ public final class MonitorNames {
 
   private MonitorNames() {}
 
-  /** Takes what {@link StandIns#monitorOf} gives. Returns null unless it is of these sorts. */
-  public static @Nullable String of(Object monitor, int sorts) {
+  /**
+   * Takes what {@link StandIns#monitorOf} gives, and tells whether it has a name of these sorts.
+   */
+  public static boolean has(Object monitor, int sorts) {
     OfClass type = CLASSES.get(monitor.getClass());
     if (!type.isNoValue) {
       if (isValue(monitor)) {
-        return (sorts & VALUES) == 0 ? null : ofValue(monitor);
+        return (sorts & VALUES) != 0
+            && !HeapBoxes.isMadeWithNew(monitor)
+            && !HeapStrings.isMadeWithNew(monitor);
       }
       type.isNoValue = true;
     }
     Name name = type.hasGivenNames && mayHaveName(monitor) ? GIVEN.get(monitor) : null;
-    return name != null && (sorts & name.sort) != 0 ? name.text : null;
+    return name != null && (sorts & name.sort) != 0;
+  }
+
+  /** Takes a monitor that {@link #has} one. */
+  public static String of(Object monitor) {
+    if (monitor instanceof Enum<?> constant) {
+      return constant.getDeclaringClass().getName() + "." + constant.name();
+    }
+    return isValue(monitor)
+        ? "the " + monitor.getClass().getSimpleName() + " " + monitor
+        : Objects.requireNonNull(GIVEN.get(monitor)).text;
+  }
+
+  /**
+   * Tells whether a value has been in the heap. Several instances may then stand for one, so its
+   * real monitor does not even keep out the threads of this node.
+   */
+  public static boolean isCopy(Object monitor) {
+    return monitor instanceof String text
+        ? HeapStrings.hasBeenInHeap(text)
+        : HeapBoxes.hasBeenInHeap(monitor);
   }
 
   /** Giving a name hashes the object. To hash any other would slow its monitor. */
@@ -64,15 +91,6 @@ public final class MonitorNames {
 
   private static boolean isValue(Object object) {
     return object instanceof Enum || Shared.isSlotValue(object) || HeapBoxes.isTime(object);
-  }
-
-  private static @Nullable String ofValue(Object value) {
-    if (value instanceof Enum<?> constant) {
-      return constant.getDeclaringClass().getName() + "." + constant.name();
-    }
-    return HeapBoxes.isMadeWithNew(value) || HeapStrings.isMadeWithNew(value)
-        ? null
-        : "the " + value.getClass().getSimpleName() + " " + value;
   }
 
   /** Replaces any name that the object has. */
