@@ -399,7 +399,8 @@ class ChangedSourcesIT extends TwoNodes {
 
   @Test
   void aWalkDoesNotWaitForASaveForEachObject() {
-    Root<List<Order>> root = share(() -> Stream.generate(Order::new).limit(3000).toList());
+    Root<List<Order>> root =
+        share(() -> new ArrayList<>(Stream.generate(Order::new).limit(3000).toList()));
     root.on(
         bob,
         all -> {
