@@ -16,8 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens backups of two sessions that the test site stored with releases 54028c1, 61f5d626 and
- * 6a3c0785.
+ * Opens backups of two sessions that the test site stored with releases 54028c1, 61f5d626, 6a3c0785
+ * and 034860e4.
  */
 @Timeout(180)
 class UpgradeIT {
@@ -60,7 +60,8 @@ class UpgradeIT {
   @CsvSource({
     "third-format-sessions, 92439801-09a0-4d0b-ab90-dc4c59fb15c1, bb32515f-9f32-463b-a0a8-faec6d6ad376",
     "fourth-format-sessions-on-1, b0dbd115-94d7-417a-acaf-095e40f647f1, f6fb71e9-8a78-474f-86b7-1af79c842f7f",
-    "fourth-format-sessions-on-3, eeacb2bc-48dd-4d5e-b79d-6c17c42530d2, 4b837f77-91b1-44e0-97e5-5d3a85103d4a"
+    "fourth-format-sessions-on-3, eeacb2bc-48dd-4d5e-b79d-6c17c42530d2, 4b837f77-91b1-44e0-97e5-5d3a85103d4a",
+    "fifth-format-sessions-on-1, a63295b1-164b-478d-a458-6084456e0884, 41973ece-542a-48fe-8972-2aa2a2f2e27a"
   })
   void sessionsOfLaterFormatsOpenWhole_andExpire(
       String file, String lasting, String overdue, @TempDir Path directory) throws IOException {

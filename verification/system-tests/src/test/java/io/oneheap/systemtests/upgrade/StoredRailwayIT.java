@@ -9,11 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.Directories;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.NodeSpec;
+import io.oneheap.cluster.Ports;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.upgrade.StoredRailway.Account;
 import io.oneheap.systemtests.upgrade.StoredRailway.Fare;
@@ -27,6 +30,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,6 +107,56 @@ class StoredRailwayIT {
     try (LocalCluster servers = LocalCluster.open(directory, lone)) {
       assertWholeAndTakesMore(servers, transfers);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5-on-3.zip, 20", "5-on-3.backup, 20", "5-on-3-archive.zip, 20"})
+  void cachesAndWaitingTasksOpenWholeToo(String file, int transfers, @TempDir Path directory)
+      throws IOException {
+    try (LocalCluster servers = open(file, directory)) {
+      TestNode node = start(servers);
+      node.run(StoredRailwayIT::assertWork);
+      node.process().stop();
+      servers.killAll();
+      assertWholeAndTakesMore(servers, transfers);
+    }
+  }
+
+  private LocalCluster open(String file, Path directory) throws IOException {
+    if (file.equals("5-on-3.zip")) {
+      LocalCluster servers = LocalCluster.launch(directory, spec.withStripes(3));
+      replaceDirectories(servers, file);
+      return servers;
+    }
+    Path source = STORED.resolve(file).toAbsolutePath();
+    if (file.endsWith(".zip")) {
+      source = directory.resolve("archive");
+      unzip(file, source);
+    }
+    String port = "--port=" + Ports.free(3);
+    Program.oneheap(
+            directory, "restore", source.toString(), "--dir=new", "--local", "--stripes=1", port)
+        .finish()
+        .succeeded();
+    return LocalCluster.open(directory.resolve("new"), spec);
+  }
+
+  private static void assertWork(Heap heap) throws Exception {
+    StoredWork work = heap.root("work", () -> null);
+    assertThat(work.name).isEqualTo("Coast line");
+    assertThat(work.route()).isEqualTo("York-Hull");
+    assertThat(StoredWork.fares(heap)).containsExactly(Map.entry("York-Hull", 12));
+    assertThat(work.once.isDone()).isFalse();
+
+    heap.executor("later");
+
+    assertThat(work.once.get()).isOne();
+    assertThat(Await.within(Duration.ofMinutes(1), () -> work.periodicRuns.get() > 1)).isTrue();
+    assertThat(work.cancelled.isCancelled()).isTrue();
+    assertThat(work.distant.cancel(false)).isTrue();
+    assertThat(work.periodic.cancel(false)).isTrue();
+    assertThat(work.onceRuns).hasValue(1);
+    assertThat(work.unwantedRuns).hasValue(0);
   }
 
   record NewKey(int number) {}
@@ -242,10 +296,14 @@ class StoredRailwayIT {
   private static void replaceDirectories(LocalCluster servers, String zip) throws IOException {
     servers.killAll();
     servers.servers().forEach(server -> Directories.delete(server.directory()));
+    unzip(zip, servers.directory());
+  }
+
+  private static void unzip(String zip, Path target) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(STORED.resolve(zip));
         Stream<Path> files = Files.walk(archive.getPath(""))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Path copy = servers.directory().resolve(file.toString());
+        Path copy = target.resolve(file.toString());
         Files.createDirectories(copy.getParent());
         Files.copy(file, copy);
       }
