@@ -170,6 +170,31 @@ public final class Exposures {
     return new Exposures(capped);
   }
 
+  /** Returns the blocks whose stamps are at least this. */
+  public Exposures from(long lowest) {
+    return new Exposures(Arrays.copyOfRange(blocks, countBelow(lowest), blocks.length));
+  }
+
+  /** Has the blocks whose stamps are below this count as one, which was exposed from the start. */
+  public Exposures mergingBelow(long stamp) {
+    int below = countBelow(stamp);
+    if (below == 0) {
+      return this;
+    }
+    long[] merged = Arrays.copyOfRange(blocks, below - 2, blocks.length);
+    merged[0] = 0;
+    return new Exposures(merged);
+  }
+
+  /** Returns how many numbers belong to blocks whose stamps are below this. */
+  private int countBelow(long stamp) {
+    int count = 0;
+    while (count < blocks.length && blocks[count + 1] < stamp) {
+      count += 2;
+    }
+    return count;
+  }
+
   /** Returns the same blocks by another clock. */
   public Exposures withTimes(LongUnaryOperator converter) {
     if (blocks.length == 0) {

@@ -16,14 +16,14 @@ public final class SilentBlocks {
   /** Those that came with the grant, by its stripe's clock. */
   private Exposures granted = Exposures.NONE;
 
-  private boolean hasUnreturned;
+  private long firstUnreturnedEnd = Exposures.NEVER;
 
   /** When the first was exposed that has ended during the present recall. */
   private long inRecallAt = Exposures.NEVER;
 
   public void ended(long exposedAt, long now, boolean isRecalled) {
     own.add(exposedAt, now);
-    hasUnreturned = true;
+    firstUnreturnedEnd = Math.min(firstUnreturnedEnd, now);
     if (isRecalled) {
       inRecallAt = Math.min(inRecallAt, exposedAt);
     }
@@ -43,11 +43,11 @@ public final class SilentBlocks {
     return granted.stampAt(latest) > earliest;
   }
 
-  /** Returns this node's, unless the stripe has been told of them all. */
+  /** Returns those of this node's that the stripe has yet to be told of. */
   public Exposures takeUnreturned() {
-    boolean has = hasUnreturned;
-    hasUnreturned = false;
-    return has ? own.get() : Exposures.NONE;
+    long from = firstUnreturnedEnd;
+    firstUnreturnedEnd = Exposures.NEVER;
+    return from == Exposures.NEVER ? Exposures.NONE : own.get().from(from);
   }
 
   /** Returns when the first was exposed that has ended during this recall. */
