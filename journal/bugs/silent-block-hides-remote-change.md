@@ -12,6 +12,8 @@
   A renewal's stamp, which is 250 ms too coarse. A message at each block's end, which a web node would pay for every read-only request.
 - **Wrong guess:** I dated the rendering's start by the node's latest reading of the stripe's clock. With the drift that leases allow, a ninth, that was 110 ms off after a second, and `ExposedBlocksIT.laterBlocksOnANodeThatHadTheLockAllAlongAreNotShown` showed a later, though whole, state.
   The start now goes by the rendering's own round trip. The block's end stays in doubt for a ninth of its age, so that test now pauses after its first block, as it did before its later ones.
+- **Second wrong guess:** that few locks have such blocks. Every `booking` request that only reads is one, since it writes its page. Returns and grants repeated up to twelve blocks each, 30 bytes a request.
+  A return now has only the blocks since the last, and a grant sums up those that ended over 1 s ago: 8 bytes a request.
 - **Cost:** 3 MB on an active once a node has reported such a block, and up to about 80 bytes with a grant or return of such a lock.
 - **Left:** a lock inside another that has changed since the rendering began, unless the block ended during a recall. A new moment there would fail the page, though the block has most likely heard of nothing. Also a block whose node dies, or whose stripe changes its active, before the lock is returned: only the lock's own stripe is then covered.
 - **Tests:** `RenderingScenariosTest.soItDoesIfOnlyASocketCouldHaveToldIt` and `soDoesAnotherNodesBlockThatTheRenderingWaitsFor`. `andOneThatHasEndedBefore` and `andOneUnderALockOfAnotherStripe` need the second fix. `aSilentBlockPassesAChangeOnInsideALockThatHasChanged` is expected to fail.
