@@ -325,3 +325,34 @@ The third row shows that the new load catches both bugs. The run with set-off wo
 |---|---|---|
 | `LongChainGarbageTest` | Its carts had been made smaller so that it passed, and it only counted refusals | Both sizes. With the first, 2 of 6,000 writes are still refused, which it pins: two cycles make 7.2 MB of garbage, and the live carts leave 7.1 MB. Exactly the live objects must stay |
 | `StripeCommandsIT` | Any failed switchover was repeated, and the moved server could give up its role | Only a refusal that changed nothing is repeated, and the server must stay the active. So it needs cores of its own |
+
+## The decks for 0.3.0
+
+Each run had eight cores, which were 70 to 90% busy, the whole load, and JDK 17. No limit or check was changed. In none was a saved change lost or doubled, and no lock had two holders.
+
+| Commit | Stripes | Options | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|---|
+| 58b75395 | 1 | `TLS=1 PACE=300 HALF=1` | 992718492 | All 37 | 1,045,462 | `fair` 1 |
+| 868d0842 | 1 | `TLS=1 PACE=300 HALF=2` | 648608276 | All 37 | 903,806 | None |
+| 58b75395 | 4 | `PACE=700 HALF=1` | 464304969 | All 43 | 1,211,208 | None |
+| e578231c | 4 | `PACE=700 HALF=2` | 767543064 | 11 of 42, ended for want of time | 343,021 | None |
+| e578231c | 4 | `PACE=700`, and seven more faults of that half | 911980180 | 7 | 109,838 | None |
+
+So one stripe met all 74 faults, and four met 61 of 85, without `shrink-and-kill-active` and `rolling-restart`. Only the last two runs had the fixes between 868d0842 and e578231c, and none had "Take back what three fixes cost a booking".
+The first three shipped 443,796 sections and speculated 82,677. Of their 16,410 renderings, 423 passed as splits that one JVM could print, and 99 of those had part of a batch. Only the first run reached `never-stale-in-outage`.
+
+**`fair`.** In `freeze-node-and-active`, a semaphore's waiter was served before two that had asked 1.5 and 0.7 s earlier. The paused node had itself asked 75 ms before its pause, and a permit then lay free for 4 s.
+That fits [`fair-order-has-gaps`](../bugs/fair-order-has-gaps.md): the paused node keeps the others from listing their places, and the last of them finds the line empty. The cause comes from the code and the times, and **was not reproduced** for a semaphore.
+
+Two controls repeated that fault, on one stripe, with `PACE=300 WITHOUT='(?!fair|bystander-solo).*'` and seed 426748179. They ran at a low priority on the cores of the second run, and one also on those of the last.
+
+| Commit | Faults | Calls | Broken |
+|---|---|---|---|
+| 034860e4 | 34 | 17,362 | `fair` 13, in two of the faults, and all at the fair **lock** |
+| e578231c | 27 | 14,841 | None |
+
+So the released code has such a gap at a lock too: one node took it again and again, while two others waited for up to 3.3 s. Probably they waited in the `Lobby` for the paused node, and had not yet asked for the lock's grant, so the line looked quiet.
+That logic has not changed, so the second control does not show that the gap is closed. No test is expected to fail for it.
+
+**Not in the list,** and so only in their own tests: zones, a shipped section's log lines, a `compute` beside an undone `clear`, a Spring cache's outdated loads, freeing cancelled tasks early, a rendering after a remote read-only block,
+a log that nobody reads, `recover` with moved partitions, and a new field that a library may set. The load takes no monitor of a bean, a service or a value, and sends nothing over a WebSocket. It restores with `--highest-token=0`.
