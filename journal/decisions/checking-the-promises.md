@@ -339,7 +339,7 @@ Each run had eight cores, which were 70 to 90% busy, the whole load, and JDK 17.
 | e578231c | 4 | `PACE=700`, and seven more faults of that half | 911980180 | 7 | 109,838 | None |
 
 So one stripe met all 74 faults, and four met 61 of 85, without `shrink-and-kill-active` and `rolling-restart`. Only the last two runs had the fixes between 868d0842 and e578231c, and none had "Take back what three fixes cost a booking".
-The first three shipped 443,796 sections and speculated 82,677. Of their 16,410 renderings, 423 passed as splits that one JVM could print, and 99 of those had part of a batch. Only the first run reached `never-stale-in-outage`.
+The first three shipped 443,796 sections and speculated 82,667. Of their 16,410 renderings, 423 passed as splits that one JVM could print, and 99 of those had part of a batch. Only the first run reached `never-stale-in-outage`.
 
 **`fair`.** In `freeze-node-and-active`, a semaphore's waiter was served before two that had asked 1.5 and 0.7 s earlier. The paused node had itself asked 75 ms before its pause, and a permit then lay free for 4 s.
 That fits [`fair-order-has-gaps`](../bugs/fair-order-has-gaps.md): the paused node keeps the others from listing their places, and the last of them finds the line empty. The cause comes from the code and the times, and **was not reproduced** for a semaphore.
