@@ -34,6 +34,19 @@ The three changes were timed only together, with other work that had landed mean
 
 The longer pauses are not explained. A lead: each lock with a silent block now keeps the `Exposures` of its last grant, a new object in an old one.
 
+## With all the fixes
+
+Closed loops, on a noisier machine: its processors waited 24 / 14 / 3 s for their host in the old runs, and 215 / 11 / 0.4 s in the new. `booking` had 32 s of warm-up, and `hot` 16.
+
+| | 034860e4 | 25a1d9ff |
+|---|---|---|
+| `booking --threads 64`, thousands a second | 136 / 119 / 150 | 64 / 130 / 130 |
+| Its node CPU, µs | 69 / 82 / 63 | 102 / 82 / 67 |
+| Its median young pause, ms | 35 / 25 / 21 | 39 / 55 / 29 |
+| `hot --in-place 100`, a second | 3,775 / 3,351 / 4,314 | 2,700 / 2,995 / 3,827 |
+
+The moving lock was slower in all six pairs on this page, by 1 to 28%. Its cause was not looked for.
+
 ## Not mended
 
 A block with a volatile write took 166 and 267 µs of its thread's CPU, against 103 and 167, in two pairs on a busy machine. The likely cause is the walk of the stack that decides whether the write may wait.
