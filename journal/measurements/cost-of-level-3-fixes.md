@@ -54,5 +54,6 @@ A block with a volatile write took 166 and 267 µs of its thread's CPU, against 
 ## The simulator
 
 5,000 fresh seeds passed at a5179c1a: 1,200 from 771000000 and 500 from 1772000000000 on one stripe; 600 from 772000000 and 1,000 from 1771000000000 on 2 to 4; 500 from 2771000000000 and 1,200 from 3771000000000 on 1 to 3.
-A rolling upgrade from 034860e4 to that commit, under load and with a way back, lost nothing on one stripe or on three. On three, 196 requests finished in about 40 s around `--finish`, on shared cores and with no control.
+So did 5,000 more at 25a1d9ff: 1,000 from 881000000 and 2,000 from 1882000000000 on one stripe; 1,400 from 1881000000000 on 2 to 4; 600 from 3881000000000 on 1 to 3.
+A rolling upgrade from 034860e4 to a5179c1a, under load and with a way back, lost nothing on one stripe or on three. On three, 196 requests finished in about 40 s around `--finish`, on shared cores and with no control.
 Their hot section logs and takes other stripes' locks, and so no longer ships.
