@@ -31,6 +31,10 @@ and a courier's first two now count as cases, as one of 3 s did before. So a sho
 `LookingIT.aThreadWhoseCall…` also failed once in that search. It caught a waiter that was still sending, and `Inspector` began that stack in the socket's code.
 The commit "Start a waiter's stack in the program while it is still sending" fixes the product.
 
+`WholeBlocksIT.aLostLeaseIsTold…` failed once on three stripes, since a section threw nothing. The test thawed its node as soon as another had taken the first of seven locks.
+But each stripe ends its own lease, and in six runs the others came up to 25 ms later. A node that wakes in between rightly keeps those locks.
+Holding up one active for 350 ms around the expiry made it fail for both stripes that lacked the first lock. The other node now takes all seven locks before the thaw, and the same three trials pass.
+
 ## What still rests on time
 
 | Test | It fails if |

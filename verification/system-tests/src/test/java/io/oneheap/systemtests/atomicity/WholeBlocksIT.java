@@ -35,7 +35,6 @@ class WholeBlocksIT {
   private static TestNode one;
   private static TestNode other;
 
-  /** Each of these belongs to the node that uses it. */
   /** Counts the blocks that have yet to begin. A latch would count as setting off work. */
   private static final AtomicInteger OUTSIDE = new AtomicInteger(7);
 
@@ -268,10 +267,14 @@ class WholeBlocksIT {
     paused.run(
         heap -> assertThat(Await.within(Duration.ofMinutes(2), () -> OUTSIDE.get() == 0)).isTrue());
     paused.process().freeze();
-    other.run(heap -> idioms().get(0).accept(heap.root("idiom 0", Ledger::new), () -> {}));
+    takeEveryIdiomsLock(); // Each stripe ends its own lease, so one lock says nothing of the rest.
     paused.process().thaw();
     paused.run(heap -> RESUMED.countDown());
     sections.get();
+    takeEveryIdiomsLock();
+  }
+
+  private static void takeEveryIdiomsLock() {
     other.run(
         heap -> {
           for (int i = 0; i < idioms().size(); i++) {
