@@ -52,7 +52,8 @@ final class BenchCommand extends Subcommand {
       names = "--threads",
       paramLabel = "N",
       split = ",",
-      description = "Threads on each node; each number is a phase. Default: 32; hot: 25; spill: 1.")
+      description =
+          "Threads on each node; each number is a phase. Default: 32; hot, holds: 25; spill: 1.")
   List<Integer> threads = new ArrayList<>();
 
   @Option(

@@ -15,6 +15,7 @@ public enum WorkloadKind {
   DAY(8, 32),
   SHOP(8, 32),
   HOT(8, 25),
+  HOLDS(8, 25),
   FANOUT(8, 32),
   /** With one thread, whatever a node receives during a read is for that read. */
   SPILL(2, 1),
@@ -55,6 +56,8 @@ public enum WorkloadKind {
       return open(WebSite.load().start(heap, seatStep), scale);
     } else if (this == SHOP) {
       return shop(new Shop(heap), scale);
+    } else if (this == HOLDS) {
+      return new Holds(heap);
     }
     BookingService service = new BookingService(heap, seatStep);
     Desk desk = new HeapDesk(service);
