@@ -21,6 +21,7 @@ import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.calls.SignalHooks;
+import io.oneheap.runtime.sharing.SetOffWork;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -94,6 +95,7 @@ public final class SynchronizingWeaver {
       }
     }
     code.insert(Code.listOf(new LdcInsnNode(owner), hook("read")));
+    code.insert(Code.hook(SetOffWork.class, "local", Type.VOID_TYPE)); // It may never return.
   }
 
   /** An object stands for all its volatile fields, and a name for one that is never shared. */

@@ -237,12 +237,14 @@ public final class AdditionWeaver {
       return true;
     } else if (call.desc.equals("(J)V") && call.name.equals("sleep")) {
       return weaveIfSleep(method, call);
-    } else if (logsOrMeters(call)) {
+    }
+    String declarer = declarerOf(call);
+    WorkWeaver.weaveIfLocal(method, call, declarer);
+    if (logsOrMeters(call)) {
       ExposureWeaver.weaveCall(method, call);
       return true;
     }
     Check check = checks.of(call);
-    String declarer = declarerOf(call);
     boolean isConcurrent = declarer.startsWith(CONCURRENT) && !declarer.equals(TIME_UNIT);
     if (check instanceof Check.Clock || name.equals("java/lang/System.nanoTime")) {
       method.instructions.insertBefore(call, hook("saveIfDue"));

@@ -59,7 +59,24 @@ final class WorkWeaver {
               "java/util/(Vector|Stack|Hashtable|Properties)\\.(add|insert|push|put|set)\\w*",
               "java/net/\\w*(Socket\\.<init>|URL\\w*\\.get(Content|InputStream|Response|Header)\\w*)"));
 
+  /** The calls whose counter or lock is out of the agent's sight, inside a meter or the JDK. */
+  private static final Pattern LOCAL =
+      Pattern.compile(
+          String.join(
+              "|",
+              "io/micrometer/core/instrument/(Counter|Timer|DistributionSummary)[\\w$]*"
+                  + "\\.(increment|record|stop)\\w*",
+              "java/(util/(Vector|Stack|Hashtable|Properties)|lang/StringBuffer)\\.(?!get)\\w+",
+              "java/lang/System\\.(set|clear)Property"));
+
   private WorkWeaver() {}
+
+  /** Takes any call, and the class that declares its method. */
+  static void weaveIfLocal(MethodNode method, MethodInsnNode call, String declarer) {
+    if (LOCAL.matcher(declarer + "." + call.name).matches()) {
+      method.instructions.insertBefore(call, Code.hook(SetOffWork.class, "local", Type.VOID_TYPE));
+    }
+  }
 
   /**
    * Takes a call that is not quiet, and the class that declares its method. Returns false if that

@@ -156,7 +156,7 @@ public final class Publication {
   HeapException failed(Strand strand, HeapException failure) {
     if (failure instanceof HeapUnavailableException) {
       // After a breakdown, the core is not asked.
-      return listeners.failed(strand, Failures.in(strand.section, failure));
+      return listeners.failed(strand, Failures.in(strand, failure));
     } else if (runner.breakdown().hasHappened()) {
       strand.warnParents();
     }

@@ -97,6 +97,9 @@ public final class Signals {
   /** Precedes a write that others synchronize with. See {@link Signal#wakes}. */
   public void tell(int place, boolean wakes) {
     Strand strand = current.get();
+    if (!wakes) {
+      strand.noteLocalEffect();
+    }
     tell(strand, place, wakes, strand.hasDrafts());
   }
 
@@ -119,6 +122,7 @@ public final class Signals {
    */
   public void enter(int place, boolean isHeld) {
     Strand strand = current.get();
+    strand.noteLocalEffect();
     tell(strand, place, false, isHeld && strand.holdsWriteLock());
     if (!isHeld && strand.holdsWriteLock() && !strand.readView().servesCalls()) {
       ((Sent) writesOf(strand)).entering = place;
@@ -175,6 +179,7 @@ public final class Signals {
   public void tellEntry(int place, boolean wakes) {
     Strand strand = current.get();
     ReadView view = strand.readView();
+    strand.noteLocalEffect();
     tell(strand, place, wakes, strand.hasDrafts());
     if (strand.hasDrafts() && strand.drafts.signalled instanceof Sent own) {
       own.entries.add(entryOf(place));

@@ -47,6 +47,15 @@ public final class Section {
   /** Whether it may have woken a worker, here or elsewhere. Nothing marks the end of that work. */
   public volatile boolean hasSetOffWork;
 
+  /**
+   * Whether it or a task has changed an unshared counter or computed entry, or used an unshared
+   * lock. That wakes nobody, but a worker that polls may find it.
+   */
+  public volatile boolean hasLocalEffects;
+
+  /** Carries that across a wait, which ends the section but not the program's block. */
+  boolean hadLocalEffects;
+
   /** Set while the section has tasks. */
   public volatile @Nullable UnfinishedTasks tasks;
 
@@ -93,6 +102,12 @@ public final class Section {
   /** Returns whether repeating the section could do some of its work twice. */
   public boolean maySave() {
     return hasWorkUnderWay() || hasSaved; // In this order, as a task saves before it finishes.
+  }
+
+  void noteLocalEffect() {
+    if (!hasLocalEffects) { // So a block that counts often pays for one volatile write.
+      hasLocalEffects = true;
+    }
   }
 
   boolean hasWorkUnderWay() {

@@ -68,7 +68,7 @@ public final class StrandWork {
 
   /** Returns what to throw for a failure in the section. See {@link Failures#in}. */
   public HeapException explain(HeapException failure) {
-    return Failures.in(strand.section, failure);
+    return Failures.in(strand, failure);
   }
 
   /**
@@ -76,6 +76,7 @@ public final class StrandWork {
    */
   public boolean savesByWaiting() {
     Section section = strand.section;
+    section.hadLocalEffects = section.hasLocalEffects;
     // A wait parts a block from its tasks, so any of them may save unseen.
     return section.hasSaved || section.hasSetOffWork || strand.hasDrafts() || strand.isParent();
   }
@@ -83,11 +84,15 @@ public final class StrandWork {
   /** Follows a wait's release. The program's block goes on, and so does what it has saved. */
   public void beginWait(boolean hasSaved) {
     strand.section.hasSaved = hasSaved;
+    strand.section.hasLocalEffects = strand.section.hadLocalEffects;
   }
 
   /** Follows the wait, which may have failed to take the lock again. */
   public void endWait() {
-    strand.section.hasSaved &= strand.holds.count() > 0;
+    if (strand.holds.count() == 0) {
+      strand.section.hasSaved = false;
+      strand.section.hasLocalEffects = false;
+    }
   }
 
   /** Precedes cleanup code that runs for a refusal, which has cut the drafts short. */

@@ -52,6 +52,17 @@ public final class SetOffWork {
     }
   }
 
+  /** Precedes a change that wakes nobody, and that no hook of {@code SignalHooks} tells of. */
+  public static void local() {
+    if (isDue()) {
+      localOutOfLine();
+    }
+  }
+
+  private static void localOutOfLine() {
+    Shared.node().strand().noteLocalEffect();
+  }
+
   /** Is also true whenever the block has yet to be exposed. */
   static boolean isDue() {
     NotedReads noted = ThreadReads.ifAny();

@@ -79,6 +79,9 @@ public final class TaskOrder {
     if (strand.section.hasSetOffWork) {
       strand.section.hasSetOffWork = false;
     }
+    if (strand.section.hasLocalEffects) {
+      strand.section.hasLocalEffects = false;
+    }
     strand.drafts.endSignalled(null);
   }
 
