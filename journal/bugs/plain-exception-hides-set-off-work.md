@@ -27,10 +27,10 @@ Exempt are the JDK's calls that only compute, read or wait, and those whose sign
 
 **Cost.** A plain block stores one more flag as it takes a lock and as it ends. A block with a library call, even a harmless one, is told to look. A loop that repeats only on `LeaseExpiredException` now lets that through.
 
-**Left.** A worker that polls an unshared counter, a map's computed entry, or plain data under an unshared lock. Those make the same calls as a block that keeps statistics, which is then safe to repeat.
+**Left at the time.** A worker that polls an unshared counter, a map's computed entry, or plain data under an unshared lock. Those make the same calls as a block that keeps statistics, which is then safe to repeat.
 Counting them is one line each, and would tell most blocks to look. Calls that a library makes in a block of its own are not seen either.
 
-**Tests.** `RethrownRefusalsIT.soDoesASignalThatMayWakeAWorker` and `whatWakesNobodyDoesNot` have the new kinds. `workThatAWorkerFindsByPollingACounterCountsToo` is expected to fail.
+**Tests.** `RethrownRefusalsIT.soDoesASignalThatMayWakeAWorker` and `whatWakesNobodyDoesNot` have the new kinds.
 
 ## Ordinary blocks that were told to look
 
@@ -38,3 +38,26 @@ Of about 50 kinds of call that set nothing off, 20 counted. Among them were argu
 Those are now exempt, by name, as are the getters of a servlet request or session. Any other library still counts, and so do Jackson's `readValue`, which may be given a socket, and a local `Stack`. `whatWakesNobodyDoesNot` has the new kinds.
 
 A watch's call that had read one moment for too long was repeated 12 times if it had called a library, since `isTooOld` did not go by the cause. `MomentFailuresTest` covers that and `isFault`.
+
+## Counters, computed entries and unshared locks
+
+These were left out for fear of breaking retry loops, with no attempt. `LocalEffectsIT` now pauses a node under 18 blocks, each in a loop that repeats on `LeaseExpiredException`.
+Thirteen keep statistics, fill a cache or use an unshared lock. Five only log, look, hit a cache or follow a block that counted.
+
+| Option | Of the 13 loops | A block with a polling worker |
+|---|---|---|
+| As before | All repeat | Is told to repeat, and nothing more |
+| Count them as work, and change the class. Built in ATTEMPT, and removed | None repeats: each gets `PartlySavedException` | Is told to look |
+| Count them only once another thread has read them. Not built | Would vary from run to run, since a metrics reporter or a second request reads them too | Is missed if the worker polls after the exception is thrown |
+| **Keep the class, and have the exception say so** | All repeat, and all are told | Is told to look, by the message and by `hasLocalEffects()` |
+
+A metrics reporter and a worker make the same calls, and either may read long after the block. Only the program knows which it has. So the class goes on saying what is saved, which is true, and the exception adds what stays in the JVM.
+
+**How.** The hooks that pass signals on already see counters, entries and locks, so they set `Section.hasLocalEffects`. `WorkWeaver` adds a hook for meters, system properties and the JDK's synchronized classes.
+A task's effects count for its parents, and they outlast a `wait`. An unshared lock that is held around the block counts too. `Failures.in` marks the exception in place, so its class, cause and identity stay.
+
+**Cost.** A block without such calls reads one more flag as it ends. A block with them writes that flag twice. This was not timed.
+
+**What it does not do.** A loop that goes by the class alone still repeats, and its polling worker then acts twice, as after any exception that such a loop catches in one JVM. The program's own exception gets no note of local effects.
+
+**Tests.** `LocalEffectsIT`, and `RethrownRefusalsIT.workThatAWorkerFindsByPollingACounterIsToldOfWithinThePlainClass`. That replaces an expected failure which asked for `LaterBatchRefusedException`, as the removed attempt gave.

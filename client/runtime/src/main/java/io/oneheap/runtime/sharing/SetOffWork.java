@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Notes that a block, or one of its tasks, has run code that may set off work unseen, as a socket
  * or a library's queue does. The block's failure then says so, since a repeat would do that work
- * twice. Each hook here also does what {@link BlockExposure} does. Woven code calls this. Not for
- * programs.
+ * twice. Each hook here but {@link #local} also does what {@link BlockExposure} does. Woven code
+ * calls this. Not for programs.
  */
 public final class SetOffWork {
   /** Beyond {@link QuietCode}, the classes that set nothing off, or have hooks that tell of it. */

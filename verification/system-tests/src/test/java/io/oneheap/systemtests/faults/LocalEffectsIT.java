@@ -123,14 +123,10 @@ class LocalEffectsIT {
       return "not failed";
     } catch (LeaseExpiredException e) {
       sell(show, kind);
-      return isTold(e) ? "told and repeated" : "repeated";
+      return e.hasLocalEffects() ? "told and repeated" : "repeated";
     } catch (HeapException e) {
       return e.getClass().getSimpleName();
     }
-  }
-
-  private static boolean isTold(HeapException e) {
-    return e.getMessage().contains("polls");
   }
 
   private static void cueWhenAsleep(Thread seller, String kind) {
