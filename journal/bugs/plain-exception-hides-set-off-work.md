@@ -47,7 +47,7 @@ Thirteen keep statistics, fill a cache or use an unshared lock. Five only log, l
 | Option | Of the 13 loops | A block with a polling worker |
 |---|---|---|
 | As before | All repeat | Is told to repeat, and nothing more |
-| Count them as work, and change the class. Built in ATTEMPT, and removed | None repeats: each gets `PartlySavedException` | Is told to look |
+| Count them as work, and change the class. Built in 8374536d, and removed | None repeats: each gets `PartlySavedException` | Is told to look |
 | Count them only once another thread has read them. Not built | Would vary from run to run, since a metrics reporter or a second request reads them too | Is missed if the worker polls after the exception is thrown |
 | **Keep the class, and have the exception say so** | All repeat, and all are told | Is told to look, by the message and by `hasLocalEffects()` |
 
