@@ -1,4 +1,4 @@
-# A block that writes nothing does not pass a remote change on (partly fixed)
+# A block that writes nothing does not pass a remote change on
 
 - **Found** by a model-run reading of the limits in the manual and the journal.
 - **Showed:** an exposed block learns through a socket that another node has saved, and leaves its lock. A sealed rendering that began meanwhile then missed that change under the lock.
@@ -15,5 +15,6 @@
 - **Second wrong guess:** that few locks have such blocks. Every `booking` request that only reads is one, since it writes its page. Returns and grants repeated up to twelve blocks each, 30 bytes a request.
   A return now has only the blocks since the last, and a grant sums up those that ended over 1 s ago: 8 bytes a request.
 - **Cost:** 3 MB on an active once a node has reported such a block, and up to about 80 bytes with a grant or return of such a lock.
-- **Left:** a lock inside another that has changed since the rendering began, unless the block ended during a recall. A new moment there would fail the page, though the block has most likely heard of nothing. Also a block whose node dies, or whose stripe changes its active, before the lock is returned: only the lock's own stripe is then covered.
-- **Tests:** `RenderingScenariosTest.soItDoesIfOnlyASocketCouldHaveToldIt` and `soDoesAnotherNodesBlockThatTheRenderingWaitsFor`. `andOneThatHasEndedBefore` and `andOneUnderALockOfAnotherStripe` need the second fix. `aSilentBlockPassesAChangeOnInsideALockThatHasChanged` is expected to fail.
+- **Third fix:** the second left a lock inside another that had changed, and a block whose node died or whose stripe failed over. [Abandoning a rendering](../decisions/abandoning-a-rendering.md) ends both, and says what still throws.
+- **Tests:** `RenderingScenariosTest.soItDoesIfOnlyASocketCouldHaveToldIt` and `soDoesAnotherNodesBlockThatTheRenderingWaitsFor`. `andOneThatHasEndedBefore` and `andOneUnderALockOfAnotherStripe` need the second fix.
+  `aSilentBlockPassesAChangeOnInsideALockThatHasChanged`, the three after it, and `SilentInnerBlocksIT` need the third.

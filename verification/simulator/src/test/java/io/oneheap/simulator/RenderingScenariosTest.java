@@ -11,10 +11,10 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.workload.TillWorker;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rendering's getter takes a lock on stripe 1, which guards a counter on stripe 0. */
 class RenderingScenariosTest extends StripesStory {
@@ -102,10 +102,6 @@ class RenderingScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "silent-block-hides-remote-change: a new moment would change what the outer lock guards",
-      withExceptions = AssertionError.class)
   void aSilentBlockPassesAChangeOnInsideALockThatHasChanged() {
     Getter block = new Getter(join("c")).lock(EARLIER).finish();
     block.strand.expose();
@@ -115,7 +111,84 @@ class RenderingScenariosTest extends StripesStory {
     block.unlock(EARLIER).finish();
 
     getter.run(() -> getter.strand.readView().seal.bodyOnlyReads = true);
-    assertThat(getter.lock(LOCK).readUnder(EARLIER).unlock(LOCK).finish().seen).isOne();
+    getter.lock(LOCK).readUnder(EARLIER).unlock(LOCK).finish();
+    assertThat(getter.failures).first().asString().contains("one lock inside another");
+
+    // The runtime now starts it again. The same blocks run beside that run.
+    block.lock(EARLIER).finish().strand.expose();
+    getter.failures.clear();
+    getter.strand.readView().dropRendering();
+    getter.strand.readView().seal.beCarefulNext();
+    getter.render().readCounter().finish();
+    new Getter(b).increment().finish();
+    aWhile();
+    block.unlock(EARLIER).finish();
+
+    getter.run(() -> getter.strand.readView().seal.bodyOnlyReads = true);
+    assertThat(getter.lock(LOCK).readUnder(EARLIER).unlock(LOCK).finish().seen).isEqualTo(2);
+    assertThat(getter.failures).isEmpty();
+  }
+
+  @Test
+  void soDoesOneWhoseNodeHasDied() {
+    SimulatedNode c = join("c");
+    assertThat(counterSeenAfterASilentBlockAnd(c, () -> die(c))).isEqualTo(2);
+  }
+
+  @Test
+  void andOneWhoseStripeHasFailedOver() {
+    Runnable fault =
+        () -> {
+          new Getter(b).lock(EARLIER).unlock(EARLIER).finish();
+          failOver(1);
+        };
+    assertThat(counterSeenAfterASilentBlockAnd(join("c"), fault)).isEqualTo(2);
+  }
+
+  /**
+   * A fault gives a lock its stripe's latest stamp, which mostly does. Here the counter's stripe is
+   * far ahead by its date, and nobody tells the lock's stripe of that.
+   */
+  private int counterSeenAfterASilentBlockAnd(SimulatedNode blocksNode, Runnable fault) {
+    SimulatedNode writersNode = join("d");
+    Getter block = new Getter(blocksNode).lock(EARLIER).finish();
+    block.strand.expose();
+    cutStripesApart();
+    sim.faults.cutOff(writersNode, 1);
+    sim.faults.cutOff(blocksNode, 0);
+    sim.faults.cutOff(b, 0);
+    stripe(0).active().firstDate = Instant.parse("2030-01-01T00:00:00Z");
+    Getter writer = new Getter(writersNode).increment(BESIDE_COUNTER).finish();
+    Getter getter = new Getter(a);
+    getter.run(() -> getter.strand.readView().enterRendering());
+    assertThat(getter.readCounter().finish().seen).isOne();
+    Faults.Fault cut = sim.faults.cutOff(a, 1);
+    writer.increment(BESIDE_COUNTER).finish();
+    block.unlock(EARLIER).finish();
+    fault.run();
+    sim.world.runFor(10 * SECOND);
+    cut.heal();
+    sim.await("the lease", a::hasLease);
+
+    getter.readUnder(EARLIER).finish();
+    assertThat(getter.failures).isEmpty();
+    return getter.seen;
+  }
+
+  @Test
+  void andOneThatWasFirstExposedDuringItsRoundTrip() {
+    Faults.Fault slow = holdMessagesTo(a, 0);
+    Getter getter = new Getter(a).render().readCounter();
+    aWhile();
+    Getter block = new Getter(a).lock(EARLIER).finish();
+    block.strand.expose();
+    succeeds(a.thread().lock(two.lock()).write(two.detail()).unlock(two.lock()));
+    slow.heal();
+    assertThat(getter.readDetail().finish().seen).as("the reply to that block").isOne();
+    new Getter(b).increment().finish();
+    block.unlock(EARLIER).finish();
+
+    assertThat(getter.readUnder(EARLIER).finish().seen).isOne();
   }
 
   @Test

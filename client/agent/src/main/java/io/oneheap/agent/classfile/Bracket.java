@@ -89,15 +89,23 @@ public final class Bracket {
   }
 
   static InsnList clear(Temporary cell) {
+    return clearAndThen(cell, new InsnList());
+  }
+
+  /** The other code runs only if there is a cell. */
+  static InsnList clearAndThen(Temporary cell, InsnList more) {
     LabelNode done = new LabelNode();
-    return Code.listOf(
-        cell.load(),
-        new JumpInsnNode(IFNULL, done),
-        cell.load(),
-        new InsnNode(ICONST_0),
-        new InsnNode(ICONST_0),
-        new InsnNode(BASTORE),
-        done);
+    InsnList code =
+        Code.listOf(
+            cell.load(),
+            new JumpInsnNode(IFNULL, done),
+            cell.load(),
+            new InsnNode(ICONST_0),
+            new InsnNode(ICONST_0),
+            new InsnNode(BASTORE));
+    code.add(more);
+    code.add(done);
+    return code;
   }
 
   private static FrameNode throwing(Temporary cell) {

@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.BIPUSH;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.IRETURN;
 
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.calls.CallMoments;
@@ -61,7 +62,10 @@ public final class RenderingBracket {
                 cell.load(),
                 Code.hook(CallMoments.class, "leaveRendering", OBJECT, OBJECT, CALL, CELL),
                 castResult(method)),
-        call -> new InsnList());
+        call ->
+            Code.listOf(
+                call.load(),
+                Code.hook(CallMoments.class, "unwindRendering", OBJECT, THROWABLE, CALL)));
   }
 
   private static void weaveStreamed(String owner, MethodNode method, InsnList enter) {
@@ -78,14 +82,20 @@ public final class RenderingBracket {
                 Code.hook(CallMoments.class, "leaveStreamed", Type.VOID_TYPE, CALL, CELL)),
         call ->
             Code.listOf(
-                new InsnNode(DUP),
                 call.load(),
                 Code.hook(CallMoments.class, "unwindStreamed", Type.VOID_TYPE, THROWABLE, CALL)));
   }
 
-  /** Takes code that does {@link CallMoments#inOneMoment}, given the variable with the call. */
+  /**
+   * Takes code that does {@link CallMoments#inOneMoment} and {@link CallMoments#unwindRendering},
+   * given the variable with the call.
+   */
   public static void weaveInJdk(
-      String owner, MethodNode method, InsnList enter, Function<Temporary, InsnList> inOneMoment) {
+      String owner,
+      MethodNode method,
+      InsnList enter,
+      Function<Temporary, InsnList> inOneMoment,
+      Function<Temporary, InsnList> unwind) {
     weaveRepeatable(
         describeCall(owner, method),
         method,
@@ -98,7 +108,7 @@ public final class RenderingBracket {
           code.add(Bracket.clear(cell));
           return code;
         },
-        call -> new InsnList());
+        unwind);
   }
 
   private static void weaveRepeatable(
@@ -121,8 +131,10 @@ public final class RenderingBracket {
           code.add(exit.end);
           return code;
         };
-    Bracket.weave(method, CELL, entry, markedLeave, Bracket::clear);
-    // The cell is clear by then, in case this call overflows the stack.
+    // The cell is cleared first, in case the call overflows the stack.
+    Function<Temporary, InsnList> unwind =
+        cell -> Bracket.clearAndThen(cell, returning(method, afterThrow.apply(call)));
+    Bracket.weave(method, CELL, entry, markedLeave, unwind);
     AbstractInsnNode rethrow = method.instructions.getLast();
     LabelNode outermost = method.tryCatchBlocks.get(method.tryCatchBlocks.size() - 1).handler;
     for (AbstractInsnNode each = outermost; each != rethrow; each = each.getNext()) {
@@ -130,10 +142,18 @@ public final class RenderingBracket {
         frame.local.set(call.index(), Code.inFrame(CALL));
       }
     }
-    method.instructions.insertBefore(rethrow, afterThrow.apply(call));
     // What the second run throws has passed the method's own handlers already.
     exits.forEach(exit -> exit.handler = outermost);
     method.tryCatchBlocks.addAll(0, exits);
+  }
+
+  private static InsnList returning(MethodNode method, InsnList code) {
+    Type result = Type.getReturnType(method.desc);
+    if (!result.equals(Type.VOID_TYPE)) {
+      code.add(castResult(method));
+    }
+    code.add(new InsnNode(result.getOpcode(IRETURN)));
+    return code;
   }
 
   private static InsnList describeCall(String owner, MethodNode method) {

@@ -45,6 +45,7 @@ public enum Bridge {
   ARRAY_FILLED(Consumer.class),
   ENTER_RENDERING(Function.class),
   IN_ONE_MOMENT(BiFunction.class),
+  UNWIND_RENDERING(BiFunction.class),
   ENTER_STREAM(Function.class),
   ENTER_GATHERING(Function.class),
   IS_PARALLEL(IntUnaryOperator.class),

@@ -77,6 +77,15 @@ public final class JdkCallWeaver {
                 throw Unwinding.unchecked(e);
               }
             });
+    Bridge.UNWIND_RENDERING.set(
+        (BiFunction<Throwable, @Nullable Object[], @Nullable Object>)
+            (thrown, call) -> {
+              try {
+                return CallMoments.unwindRendering(thrown, call);
+              } catch (Throwable e) {
+                throw Unwinding.unchecked(e);
+              }
+            });
     Bridge.ENTER_RENDERING.set(
         (Function<@Nullable Object, @Nullable Object>) CallMoments::enterRendering);
   }
@@ -129,14 +138,19 @@ public final class JdkCallWeaver {
       if (method.desc.startsWith("()") || method.desc.startsWith("([Ljava/lang/Object;)")) {
         // A static method's array stands for the receiver.
         InsnList enter = enterOnReceiver(Bridge.ENTER_RENDERING);
-        RenderingBracket.weaveInJdk(printer.name, method, enter, JdkCallWeaver::inOneMoment);
+        RenderingBracket.weaveInJdk(
+            printer.name,
+            method,
+            enter,
+            call -> pass(Bridge.IN_ONE_MOMENT, call),
+            call -> pass(Bridge.UNWIND_RENDERING, call));
       }
     }
   }
 
-  private static InsnList inOneMoment(Code.Temporary call) {
-    return Code.listOf(
-        Bridge.IN_ONE_MOMENT.load(), new InsnNode(SWAP), call.load(), Bridge.IN_ONE_MOMENT.call());
+  /** Gives a hook what is on top of the stack, and the call. */
+  private static InsnList pass(Bridge hook, Code.Temporary call) {
+    return Code.listOf(hook.load(), new InsnNode(SWAP), call.load(), hook.call());
   }
 
   public static void weaveStreams(ClassNode pipeline) {

@@ -33,14 +33,14 @@ public final class SilentBlocks {
     granted = blocks;
   }
 
-  /** Returns whether one of this node's was exposed by a time, and ended after it. */
-  public boolean ownSpan(long time) {
-    return own.get().stampAt(time) > time;
+  /** Returns whether one of this node's was exposed at some time between two. */
+  public boolean ownOverlap(long from, long to) {
+    return own.get().stampAt(to) > from;
   }
 
-  /** Does the same for other nodes', and a time that is known only to lie between two. */
-  public boolean othersSpan(long earliest, long latest) {
-    return granted.stampAt(latest) > earliest;
+  /** Does the same for other nodes', by the stripe's clock. */
+  public boolean othersOverlap(long from, long to) {
+    return granted.stampAt(to) > from;
   }
 
   /** Returns those of this node's that the stripe has yet to be told of. */

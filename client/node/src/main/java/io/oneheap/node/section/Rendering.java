@@ -28,6 +28,15 @@ public interface Rendering {
   /** Returns whether the rendering had better start again, to show one moment. */
   boolean isSplitByFault();
 
+  /** Returns whether this run has thrown at an inner lock, and has stayed sealed since. */
+  boolean isAbandoned();
+
+  /** Does {@link #isAbandoned}, which is false from then on. */
+  boolean takeAbandoned();
+
+  /** Has the next rendering's first run take a new moment at each lock that has changed. */
+  void beCarefulNext();
+
   /** Returns how often this run has taken a new moment that another run might not need. */
   int avoidableSplits();
 

@@ -55,6 +55,12 @@ final class OutputMark {
       save(context, "_index");
       save(context, "_gotName");
     }
+    Field field =
+        FIELDS.get(generator.getClass()).get(isJackson2 ? "_cfgPrettyPrinter" : "_prettyPrinter");
+    Object printer = field == null ? null : JdkInternals.get(generator, field);
+    if (printer != null && FIELDS.get(printer.getClass()).containsKey("_nesting")) {
+      save(printer, "_nesting"); // A run that throws leaves it indented.
+    }
   }
 
   /** Marks where a provider is about to write. Returns null if that could not be taken back. */

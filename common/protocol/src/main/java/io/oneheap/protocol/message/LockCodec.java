@@ -157,7 +157,7 @@ public final class LockCodec {
     switch (tag) {
       case GRANT ->
           to.grant(Ids.read(in), Mode.read(in), in.readVar(), in.readVar(), Exposures.read(in));
-      case SILENT_BLOCKS -> to.silentBlocks(Ids.read(in), Exposures.read(in));
+      case SILENT_BLOCKS -> to.silentBlocks(in.readVar(), Exposures.read(in));
       case TIME -> to.time(in.readVar());
       case RECALL -> to.recall(Ids.read(in), Mode.read(in));
       case RECALL_IF_IDLE -> to.recallIfIdle(Ids.read(in));

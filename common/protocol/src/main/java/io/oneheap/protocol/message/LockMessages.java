@@ -74,6 +74,9 @@ public final class LockMessages {
 
   /** From a server to a node. */
   public interface ToNode {
+    /** Stands for the lock of each later grant on a connection. */
+    long EVERY_LOCK = 0;
+
     /**
      * The token rises with every grant, across views too.
      *
@@ -82,7 +85,11 @@ public final class LockMessages {
      */
     void grant(long lock, Mode mode, long token, long stamp, Exposures exposed);
 
-    /** Precedes a grant, and passes such blocks on. Their ends are now by the active's clock. */
+    /**
+     * Precedes a grant, and passes such blocks on. Their ends are now by the active's clock.
+     *
+     * @param lock or {@link #EVERY_LOCK} once a fault has lost the record of such blocks
+     */
     void silentBlocks(long lock, Exposures blocks);
 
     /**

@@ -19,11 +19,24 @@ public final class StripeTime {
   private long bestMicros = UNKNOWN;
   private long bestHeardAt;
 
+  /** Until this time of the active's, exposed blocks may have run that no grant tells of. */
+  private long lostUntil;
+
   /** Begins a connection, whose active may have another clock. */
   void forget() {
     connection++;
     micros = UNKNOWN;
     bestMicros = UNKNOWN;
+    lostUntil = 0;
+  }
+
+  public void lostBlocksUntil(long activesMicros) {
+    lostUntil = activesMicros;
+  }
+
+  /** Returns whether the active may lack a block that ended after this time of its own. */
+  public boolean mayHaveLostBlocksAfter(long activesMicros) {
+    return activesMicros <= lostUntil;
   }
 
   public void heard(long activesMicros, long now) {
