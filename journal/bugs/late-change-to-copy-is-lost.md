@@ -1,6 +1,6 @@
 # A change to a copy was lost once its request had ended (partly fixed)
 
-[Attributes are shared or refused](../decisions/rule-share-or-refuse.md) has the fix, and what is left. This page has the earlier attempts, and the tests of that time.
+[Attributes are shared or refused](../decisions/rule-share-or-refuse.md) has the main fix, and [the last section](#a-hook-after-the-write) has what is left. The others have the earlier attempts, and the tests of that time.
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
@@ -101,8 +101,8 @@ A request that ends amid its task's change in a block is now refused with that b
 **Tests.** `HandedCopiesIT.afterTheResponseAChangeOrAHandOverIsRefused_butUnderTheLock`, `anyThreadMayReadACopyOrALogin_andChangeWhatHasLeftTheSession`, and in `CopiesIT` `aLateChangeThatRacesWithAnotherNodesRequestIsRefused_orWaitsForTheLock` and `aWorkerMayChangeAKeptCopyOnlyUnderTheSessionsLock`.
 
 **Left.** The hook precedes the write. If the request ends between the two, as during a task's long call of a library, the change misses the last save. The node's next request saves it, unless another node changes the attribute first.
-A task that makes two writes around the request's end has the first saved, and the second refused. `HandedCopiesIT.aTasksCallThatOutlastsItsRequestIsSavedOrRefused` is expected to fail.
-A second hook after each write and call could report it, though no longer before the harm. It would double the hooks in every method of a web application, and was not built.
+A task that makes two writes around the request's end has the first saved, and the second refused. `HandedCopiesIT.aTasksCallThatOutlastsItsRequestIsSavedOrRefused` was expected to fail.
+A second hook after each write and call could report it, though no longer before the harm. It would double the hooks in every method of a web application, and was built only [later](#a-hook-after-the-write).
 
 ## A job that only read the cart was refused
 
@@ -121,3 +121,38 @@ The test is the row `describe` of `HandedCopiesIT.anyThreadMayReadACopyOrALogin_
 Take a task that has handed a text to the JDK, and is parked when its request ends. In `aTasksCallThatOutlastsItsRequestIsSavedOrRefused` it is inside that call. In `aRequestDoesNotWaitForATaskThatHasMadeItsChangeAndGoesOn` it has returned, and waits for the client.
 The hooks have seen the same in both. Waiting for the task hangs the second, and failing the request refuses it, though it is right. A wait with a limit slows every such request, and still loses the first.
 These were judged by reasoning. Only the second hook would tell the two apart, and even that leaves the first of two writes saved alone.
+
+## A hook after the write
+
+**The rule.** A task's write or call that returns has been saved, or will be by its request. If the request began to end meanwhile, the task itself saves the copy under the session's lock, or throws.
+The request says that it is ending and then looks, while the task writes and then asks, with a fence between. So one of them sees the other, and the request never waits for the task.
+
+Each hook before a change now returns a `TaskChange`, or null. The woven code keeps that in a variable, and runs it afterwards. The thread that holds the session gets null.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What a late write does | Throw, as a write that begins an instant later does | It is saved. A call such as `result.setResult(cart)` changes nothing, and often outlasts the request that it completes. So only a changed copy counts |
+| How the second hook finds the first | A thread-local list, or a second look-up of each operand | A variable. A list needs a look-up after every write in the program, and must pair nested calls |
+| The node's next request | Let it inherit the objects, as usual | It unpacks its own while a change is under way. Otherwise its changes would look like the task's, and its failed `atomically` could undo the task's unseen |
+| In a block that has written shared objects | | Its batch saves the copy, as before |
+| In a block that has written none | Save at once, or as the block ends | It throws. The first would save the copy ahead of the block's later writes. The second would take a lock inside another's release |
+
+The options that lost were judged by reasoning. Two more gaps were found by reading, and have no test of their own.
+A save may have packed a value that the task then puts back, so the task compares only while no save is under way. And a part that was added during a save had no watcher until the next one.
+
+**A wrong guess.** Variable arguments were thought to be seen as they are stored in their array. But a store to a new array has no hook, so they were never seen, and a stranger's change through one was lost.
+The call now hands over each of them. So a job that gives a kept copy's `Date` to `jdbc.update(sql, date)` now throws, as the manual always said. Loggers and formats still pass.
+
+**Cost.** Each hooked write or call grows by about 7 bytes, and each operand that is handed over by about 4, so a few more huge methods pass 64 KB and lose their hooks.
+A loop with two writes and three calls on objects of no copy took 14.5 to 18.0 ns a turn before, and 14.5 to 14.6 ns after, in three alternating runs on a busy machine.
+A task's change to a copy also costs a small object, two atomic additions and a fence. One that meets its request's end may wait up to 2 s for that save, and then makes a save of its own. Those and the start were not timed.
+
+**Tests.** In `HandedCopiesIT`: `aTasksCallThatOutlastsItsRequestIsSavedOrRefused`, `itIsRefusedIfALaterRequestHasChangedTheCopy_unlessItOnlyReads`, and the row `varargs` of `eachKindOfChange…`.
+Seven of their cases fail without the change. The others show that a reading call and a block with a batch still pass.
+A test in which a task counted in a field while its request ended, 20 times, passed both with and without it, and was dropped. No test can stop a thread between a hook and a plain write.
+
+**Left.** In each case the task gets an exception, but only a part of its work is saved. `twoWritesAroundTheRequestsEndShareOneFate` and `aLateCallThatThrowsKeepsWhatItHasChanged` are expected to fail.
+
+- Of two writes around the request's end, the first is saved and the second throws. At that end the task looks just like [one that has finished its change](#why-the-last-save-cannot-wait-for-a-change-under-way), so no hook can help.
+  The same holds for a call that the last save meets halfway, if the task's own save is then refused.
+- A call that outlasts the request, changes a part and then throws skips the second hook, and its change is lost. A handler around every call would close that. It was not built, since each needs a stack frame's description and about as much code again.

@@ -1,10 +1,12 @@
 package io.oneheap.agent.application;
 
+import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import io.oneheap.agent.classfile.Code;
@@ -15,8 +17,10 @@ import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.WatchedWrites;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.Loggers;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -31,7 +35,7 @@ import org.objectweb.asm.tree.MethodNode;
  * array, and of each call that changes an object of the JDK or a library. Such a call is known by
  * its name. Any other call of their code may change what it is given, so that is told too, unless
  * it is known only to read. So is its receiver, unless that is of a JDK's type whose changes are
- * all known by name.
+ * all known by name. One more hook follows each such write or call.
  */
 public final class ChangeWeaver {
   /** An application that lacks this class has no copies, and gets no hooks. */
@@ -80,51 +84,90 @@ public final class ChangeWeaver {
           Type.getInternalName(ArrayCalls.class) + ".setAll", 1,
           Type.getInternalName(ArrayCalls.class) + ".arraycopy", 3);
 
-  private ChangeWeaver() {}
+  private static final Type RUNNABLE = Type.getType(Runnable.class);
+
+  private final MethodNode method;
+
+  /** What the hooks before an instruction hand to the one after it. */
+  private final Temporary after;
+
+  /** Whether the current instruction has a hook yet, which has set {@link #after}. */
+  private boolean isHooked;
+
+  private ChangeWeaver(MethodNode method) {
+    this.method = method;
+    after = Temporary.in(method, RUNNABLE);
+  }
+
+  /** Finds the calls that are given an array which has just been filled. Comes before any pass. */
+  public static Set<AbstractInsnNode> variadicCallsIn(MethodNode method) {
+    Set<AbstractInsnNode> calls = new HashSet<>();
+    int last = NOP;
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (last == AASTORE && instruction instanceof MethodInsnNode) {
+        calls.add(instruction);
+      }
+      last = instruction.getOpcode() < 0 ? last : instruction.getOpcode();
+    }
+    return calls;
+  }
 
   /** Comes after the passes that replace writes. Returns whether it changed the method. */
-  public static boolean weave(MethodNode method, Hierarchy hierarchy) {
+  public static boolean weave(
+      MethodNode method, Set<AbstractInsnNode> variadic, Hierarchy hierarchy) {
     if (hierarchy.lineage(SESSIONS).isEmpty()) {
       return false;
     }
     int size = method.instructions.size();
+    new ChangeWeaver(method).weaveAll(variadic, hierarchy);
+    return method.instructions.size() != size;
+  }
+
+  /** Hooks a setter of {@code Field} or {@code Array}, in a library too. */
+  static void weaveReflectiveWrite(MethodNode method, MethodInsnNode setter) {
+    ChangeWeaver weaver = new ChangeWeaver(method);
+    weaver.hookBefore(setter, operandsAfter(setter, 1), "writing");
+    weaver.hookAfter(setter);
+  }
+
+  private void weaveAll(Set<AbstractInsnNode> variadic, Hierarchy hierarchy) {
     int locals = method.maxLocals;
     int mostLocals = locals;
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       method.maxLocals = locals; // The variables of one hook serve the next.
       if (instruction instanceof MethodInsnNode call) {
-        weaveCall(method, call, hierarchy);
+        weaveCall(call, hierarchy);
         if (!call.owner.startsWith("io/oneheap/")
             && leavesApplication(call, hierarchy)
             && !onlyReads(call)) {
           mostLocals = Math.max(mostLocals, method.maxLocals);
           method.maxLocals = locals;
-          hookOperands(method, call);
+          hookOperands(call, variadic.contains(call));
         }
       } else if (instruction instanceof FieldInsnNode write
           && write.getOpcode() == PUTFIELD
           && !method.name.equals("<init>")
           && mayBeCopied(write, hierarchy)) {
-        hookBefore(method, write, List.of(Type.getType(write.desc)), "writing");
+        hookBefore(write, List.of(Type.getType(write.desc)), "writing");
       }
+      hookAfter(instruction);
       mostLocals = Math.max(mostLocals, method.maxLocals);
     }
     method.maxLocals = mostLocals;
-    return method.instructions.size() != size;
   }
 
   /** The receiver is operand 0, whether or not there is one. */
-  private static void weaveCall(MethodNode method, MethodInsnNode call, Hierarchy hierarchy) {
+  private void weaveCall(MethodInsnNode call, Hierarchy hierarchy) {
     String name = call.owner + "." + call.name;
     if (call.getOpcode() != INVOKESTATIC) {
       if (CHANGES.matcher(call.name).matches() && mayRunUnwoven(call, hierarchy)) {
-        hookBefore(method, call, operandsAfter(call, 0), "changing");
+        hookBefore(call, operandsAfter(call, 0), "changing");
       }
     } else if (call.name.startsWith(Woven.SETTER_PREFIX) || ARRAY_HOOKS.containsKey(name)) {
       int operand = ARRAY_HOOKS.getOrDefault(name, 1);
-      hookBefore(method, call, operandsAfter(call, operand), "writing");
+      hookBefore(call, operandsAfter(call, operand), "writing");
     } else if (STATIC_CHANGES.matcher(name).matches()) {
-      hookBefore(method, call, operandsAfter(call, 1), "changing");
+      hookBefore(call, operandsAfter(call, 1), "changing");
     }
   }
 
@@ -134,8 +177,7 @@ public final class ChangeWeaver {
   }
 
   /** Gives a hook the operand below the {@code later} ones, and the last, which may be stored. */
-  private static void hookBefore(
-      MethodNode method, AbstractInsnNode change, List<Type> later, String hook) {
+  private void hookBefore(AbstractInsnNode change, List<Type> later, String hook) {
     List<Temporary> kept = later.stream().map(type -> Temporary.in(method, type)).toList();
     int last = later.size() - 1;
     InsnList before = new InsnList();
@@ -145,12 +187,22 @@ public final class ChangeWeaver {
         last >= 0 && Code.isReference(later.get(last))
             ? kept.get(last).load()
             : new InsnNode(ACONST_NULL));
-    before.add(Code.hook(WatchedWrites.class, hook, Type.VOID_TYPE, Code.OBJECT, Code.OBJECT));
+    before.add(Code.hook(WatchedWrites.class, hook, RUNNABLE, Code.OBJECT, Code.OBJECT));
+    before.add(after.store());
+    isHooked = true;
     kept.forEach(operand -> before.add(operand.take()));
     method.instructions.insertBefore(change, before);
   }
 
-  private static void hookOperands(MethodNode method, MethodInsnNode call) {
+  private void hookAfter(AbstractInsnNode change) {
+    if (isHooked) {
+      MethodInsnNode done = Code.hook(WatchedWrites.class, "done", Type.VOID_TYPE, RUNNABLE);
+      method.instructions.insert(change, Code.listOf(after.load(), done));
+      isHooked = false;
+    }
+  }
+
+  private void hookOperands(MethodInsnNode call, boolean isVariadic) {
     List<Type> types = operandsAfter(call, 0);
     boolean hasReceiver =
         call.getOpcode() != INVOKESTATIC
@@ -166,16 +218,26 @@ public final class ChangeWeaver {
     kept.forEach(operand -> before.insert(operand.store()));
     if (hasReceiver) {
       before.add(new InsnNode(DUP));
-      before.add(Code.hook(WatchedWrites.class, "handing", Type.VOID_TYPE, Code.OBJECT));
+      before.add(handOver("handing"));
     }
     for (int i = 0; i < types.size(); i++) {
       if (mayLeadToCopy(types.get(i))) {
         before.add(kept.get(i).load());
-        before.add(Code.hook(WatchedWrites.class, "handing", Type.VOID_TYPE, Code.OBJECT));
+        before.add(handOver(isVariadic && i == types.size() - 1 ? "handingEach" : "handing"));
       }
     }
     kept.forEach(operand -> before.add(operand.take()));
     method.instructions.insertBefore(call, before);
+  }
+
+  /** Gives a hook the operand that is on the stack. */
+  private InsnList handOver(String hook) {
+    AbstractInsnNode earlier = isHooked ? after.load() : new InsnNode(ACONST_NULL);
+    isHooked = true;
+    return Code.listOf(
+        earlier,
+        Code.hook(WatchedWrites.class, hook, RUNNABLE, Code.OBJECT, RUNNABLE),
+        after.store());
   }
 
   private static boolean onlyReads(MethodInsnNode call) {

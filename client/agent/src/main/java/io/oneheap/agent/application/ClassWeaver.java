@@ -111,6 +111,7 @@ public final class ClassWeaver {
       int access = method.access;
       boolean delegated = !hierarchy.keepsMembers() && DelegatedMarks.check(method);
       boolean readsOneMoment = CallWeaver.isNeeded(outline, method);
+      var variadic = ChangeWeaver.variadicCallsIn(method);
       BufferWeaver.weave(method);
       NumberWeaver.weave(method);
       SwapWeaver.weave(method);
@@ -127,7 +128,7 @@ public final class ClassWeaver {
       ClockWeaver.weave(method);
       OutsideWeaver.weave(method, outline.reach() == Reach.INSTANCES);
       if (!tooLargeToShip.contains(method.name + method.desc)) {
-        ChangeWeaver.weave(method, hierarchy);
+        ChangeWeaver.weave(method, variadic, hierarchy);
       }
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);

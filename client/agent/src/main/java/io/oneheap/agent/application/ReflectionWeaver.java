@@ -207,6 +207,7 @@ public final class ReflectionWeaver {
 
   /** Lets the JDK check and convert the value by setting it on a scratch object. */
   private static void weaveFieldSet(MethodNode method, MethodInsnNode call) {
+    ChangeWeaver.weaveReflectiveWrite(method, call);
     Temporary value = Temporary.in(method, Type.getArgumentTypes(call.desc)[1]);
     Temporary target = Temporary.in(method, OBJECT);
     Temporary scratch = Temporary.in(method, OBJECT);
@@ -241,6 +242,7 @@ public final class ReflectionWeaver {
               index.load()));
       return;
     }
+    ChangeWeaver.weaveReflectiveWrite(method, call);
     // The JDK checks and converts the value by setting it in a scratch array.
     Temporary value = Temporary.in(method, Type.getArgumentTypes(call.desc)[2]);
     Temporary array = Temporary.in(method, OBJECT);

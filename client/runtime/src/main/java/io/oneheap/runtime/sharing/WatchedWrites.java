@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the store of web sessions that a thread is about to change an unshared object of a copied
- * attribute. Thread-safe. Not for programs.
+ * attribute. Each hook before a change returns what {@link #done} must get after it. Thread-safe.
+ * Not for programs.
  */
 public final class WatchedWrites {
   private static final WeakIdentityMap<Watcher> WATCHERS = new WeakIdentityMap<>(gone -> {});
@@ -61,35 +62,62 @@ public final class WatchedWrites {
   }
 
   /** Precedes a write to a field or an element. */
-  public static void writing(@Nullable Object object, @Nullable Object stored) {
+  public static @Nullable Runnable writing(@Nullable Object object, @Nullable Object stored) {
     if (inUse && object != null && !HashHeaders.isUnhashed(object)) {
-      tell(object, stored);
-    } else if (inUse && object instanceof Object[]) {
-      handing(stored); // The array may be a call's variable arguments.
+      return tell(object, stored);
     }
+    // The array may be a call's variable arguments.
+    return inUse && object instanceof Object[] ? handing(stored, null) : null;
   }
 
   /** Precedes a call that changes an object, or the collection of which that is a view. */
-  public static void changing(@Nullable Object object, @Nullable Object stored) {
-    if (inUse && object != null) {
-      changingThrough(object, stored);
+  public static @Nullable Runnable changing(@Nullable Object object, @Nullable Object stored) {
+    return inUse && object != null ? changingThrough(object, stored) : null;
+  }
+
+  /**
+   * Precedes a call that gives an object, and so what that wraps, to a library or the JDK.
+   *
+   * @param earlier what the same call's last hook has returned
+   */
+  public static @Nullable Runnable handing(@Nullable Object object, @Nullable Runnable earlier) {
+    return inUse && object != null ? both(earlier, handingThrough(object)) : earlier;
+  }
+
+  /** The same, for a call's variable arguments. */
+  public static @Nullable Runnable handingEach(@Nullable Object array, @Nullable Runnable earlier) {
+    Runnable after = handing(array, earlier);
+    if (inUse && array instanceof Object[] arguments) {
+      for (Object argument : arguments) {
+        after = handing(argument, after);
+      }
+    }
+    return after;
+  }
+
+  /** Follows the write or the call. */
+  public static void done(@Nullable Runnable after) {
+    if (after != null) {
+      after.run();
     }
   }
 
-  /** Precedes a call that gives an object, and so what that wraps, to a library or the JDK. */
-  public static void handing(@Nullable Object object) {
-    if (inUse && object != null) {
-      handingThrough(object);
+  private static @Nullable Runnable both(@Nullable Runnable first, @Nullable Runnable second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
     }
+    return () -> {
+      first.run();
+      second.run();
+    };
   }
 
-  private static void handingThrough(Object object) {
+  private static @Nullable Runnable handingThrough(Object object) {
     Watcher watcher = HashHeaders.isUnhashed(object) ? null : watcherOf(object);
     if (watcher != null) {
-      watcher.handing(object);
-    } else if (mayWrap(object)) {
-      handing(ownerOf(object));
+      return watcher.handing(object);
     }
+    return mayWrap(object) ? handing(ownerOf(object), null) : null;
   }
 
   /** Spares most operands the look-up of their class. */
@@ -100,9 +128,8 @@ public final class WatchedWrites {
         || object instanceof AbstractMap;
   }
 
-  private static void changingThrough(Object object, @Nullable Object stored) {
-    writing(object, stored);
-    changing(ownerOf(object), stored);
+  private static @Nullable Runnable changingThrough(Object object, @Nullable Object stored) {
+    return both(writing(object, stored), changing(ownerOf(object), stored));
   }
 
   private static @Nullable Object ownerOf(Object view) {
@@ -110,11 +137,9 @@ public final class WatchedWrites {
     return owner == null ? null : JdkInternals.get(view, owner);
   }
 
-  private static void tell(Object object, @Nullable Object stored) {
+  private static @Nullable Runnable tell(Object object, @Nullable Object stored) {
     Watcher watcher = watcherOf(object);
-    if (watcher != null) {
-      watcher.writing(object, stored);
-    }
+    return watcher == null ? null : watcher.writing(object, stored);
   }
 
   private static Optional<Field> ownerIn(@Nullable Class<?> type, Set<String> names) {

@@ -9,12 +9,14 @@ import io.oneheap.spring.stored.StoredSession;
 import java.lang.ref.WeakReference;
 import java.util.ConcurrentModificationException;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a thread change the objects of one copy, or hand them to a library, only if a save is sure
  * to follow. So the thread must hold the session's lock, or work for a request that has the copy
- * and has yet to end. It keeps none of the objects alive. Thread-safe.
+ * and has yet to end. {@link TaskChange} covers an end in the midst of the change. It keeps none of
+ * the objects alive. Thread-safe.
  */
 final class CopyWatcher {
   final Store store;
@@ -104,23 +106,35 @@ final class CopyWatcher {
     return visit.admitsChanges() ? visit : null; // The claim may have waited.
   }
 
-  private void writing(Object object, @Nullable Object stored) {
+  private @Nullable Runnable writing(Object object, @Nullable Object stored) {
     Loan now = loan.get();
     Visit visit = now == null ? null : admit(now, true);
     if (now == null || visit == null) {
       refuse("changed", object);
+      return null;
     } else if (stored != null) {
       new NewParts(now.graph, visit).watchFrom(stored);
     }
+    return begin(visit, now);
   }
 
-  private void handing(Object object, Kind kind) {
+  private @Nullable Runnable handing(Object object, Kind kind) {
+    if (kind == Kind.LOGIN) {
+      return null;
+    }
     Loan now = loan.get();
-    if (kind != Kind.LOGIN
-        && (now == null || admit(now, false) == null)
-        && (kind == Kind.UNPACKED || isOfEndedRequest(now))) {
+    Visit visit = now == null ? null : admit(now, false);
+    if (now != null && visit != null) {
+      return begin(visit, now);
+    } else if (kind == Kind.UNPACKED || isOfEndedRequest(now)) {
       refuse("handed to a library or the JDK, which may change it", object);
     }
+    return null;
+  }
+
+  /** Returns what must follow a change. The thread that keeps the session needs nothing. */
+  private @Nullable Runnable begin(Visit visit, Loan now) {
+    return visit.keeps(session) || Copier.isAtWork() ? null : new TaskChange(this, visit, now);
   }
 
   private boolean isOfEndedRequest(@Nullable Loan now) {
@@ -155,7 +169,7 @@ final class CopyWatcher {
   }
 
   /** The listeners that hear of a session's end may tidy its objects up. */
-  private boolean isInSession() {
+  boolean isInSession() {
     return !Thread.currentThread().equals(store.locks().local(session).ending.get())
         && store
             .hooks()
@@ -179,17 +193,13 @@ final class CopyWatcher {
     }
 
     @Override
-    public void writing(Object object, @Nullable Object stored) {
-      if (isInForce() && !store.hooks().isShared(object)) {
-        CopyWatcher.this.writing(object, stored);
-      }
+    public @Nullable Runnable writing(Object object, @Nullable Object stored) {
+      return store.hooks().isShared(object) ? null : CopyWatcher.this.writing(object, stored);
     }
 
     @Override
-    public void handing(Object object) {
-      if (isInForce() && !store.hooks().isShared(object)) {
-        CopyWatcher.this.handing(object, kind);
-      }
+    public @Nullable Runnable handing(Object object) {
+      return store.hooks().isShared(object) ? null : CopyWatcher.this.handing(object, kind);
     }
   }
 
@@ -223,6 +233,33 @@ final class CopyWatcher {
         store.hooks().watchWrites(part, this);
       }
       return false;
+    }
+
+    @Override
+    public @Nullable Runnable writing(Object object, @Nullable Object stored) {
+      return isInForce()
+          ? super.writing(object, stored)
+          : afterSave(object, next -> next.writing(object, stored));
+    }
+
+    @Override
+    public @Nullable Runnable handing(Object object) {
+      return isInForce() ? super.handing(object) : afterSave(object, next -> next.handing(object));
+    }
+
+    /** The object may be in the copy all the same, and a save may be about to watch it anew. */
+    private @Nullable Runnable afterSave(
+        Object object, Function<Watcher, @Nullable Runnable> tell) {
+      Loan now = loan.get();
+      Visit visit = request.get();
+      boolean isOpen = visit != null && visit.isOpen();
+      Watcher next = store.hooks().watcherOf(object);
+      if (next != null && !equals(next)) {
+        return tell.apply(next);
+      }
+      return now != null && visit != null && isOpen && visit.equals(store.visits().workedFor())
+          ? begin(visit, now)
+          : null;
     }
 
     @Override
