@@ -4,6 +4,9 @@
  * A view's active writes two entries at most: the marker that opens the view, and a record. Each
  * entry is one bit, ordered by view, and a log is the set of its entries. So the more advanced of
  * two logs is the greater number, and what they share is their intersection.
+ *
+ * With -DHOLDING, a mirror also reports entries that it has only in memory, and the active applies
+ * those at once. handoffs.pml builds on what that keeps.
  */
 
 #ifndef LAST_VIEW
@@ -18,6 +21,7 @@
 #define ALL_MARKERS 21845 /* 0x5555 */
 #define HOLDS(log, entries) (((log) & (entries)) == (entries))
 #define OWNER(v) ((v) % 3)
+#define FORCED(who) (who.log & ~who.unforced)
 
 /* A server numbers its two peers 0 and 1, and is peer 1 - p to its peer p. */
 #define me servers[self]
@@ -33,7 +37,8 @@ typedef Server {
   bool badDisk;          /* lost or rolled back, and not yet mended; no server can see this */
 
   mtype role = FOLLOWER;
-  short unforced;        /* an active's own entries that a crash may yet take */
+  short unforced;        /* entries that a crash may yet take */
+  short applied;         /* held entries that this process has applied as an active */
   bool awaited[2];       /* a candidate's canvass can still reach that peer */
   bool voted[2];         /* a candidate has the vote of that peer's present process */
 
@@ -48,6 +53,9 @@ short streams[LAST_VIEW + 1]; /* each view's log, as far as its active has sent 
 short records;                /* every record written */
 byte recordCount;
 short saved = MARKER(0);
+short held;                   /* entries that an active and a good mirror have had in memory */
+short fullVotes;              /* the markers of views that all three elected */
+byte crashes;                 /* counted up to two */
 
 /* Each flag puts one unsafe reading in place of the rule after its #else. */
 
@@ -66,7 +74,7 @@ short saved = MARKER(0);
 #ifdef EARLY_STANDING
 #define CAUGHT_UP true
 #else
-#define CAUGHT_UP HOLDS(me.log, MARKER(me.view) | (RECORD(me.view) & me.olderRecords))
+#define CAUGHT_UP HOLDS(FORCED(me), MARKER(me.view) | (RECORD(me.view) & me.olderRecords))
 #endif
 
 #ifdef ANY_TWO_VOTES
@@ -77,6 +85,8 @@ short saved = MARKER(0);
 
 #ifdef RANK_BY_VIEW_ALONE
 #define NOT_BEHIND(p) ((me.log & ALL_MARKERS) >= (peer(p).log & ALL_MARKERS))
+#elif defined(RANK_BY_DISK)
+#define NOT_BEHIND(p) (me.log >= FORCED(peer(p)))
 #else
 #define NOT_BEHIND(p) (me.log >= peer(p).log)
 #endif
@@ -99,13 +109,21 @@ short saved = MARKER(0);
 #define MAY_LOSE_DISK (!peer(0).badDisk && !peer(1).badDisk)
 #endif
 
+#ifdef HOLD_WHILE_RECOVERING
+#define MAY_REPORT true
+#else
+#define MAY_REPORT me.good
+#endif
+
 inline checkNothingIsLost() {
   assert(HOLDS(me.log, saved) || HOLDS(peer(0).log, saved) || HOLDS(peer(1).log, saved))
 }
 
 inline resign(who) {
   who.role = FOLLOWER;
+#ifndef HOLDING
   who.unforced = 0;
+#endif
   who.awaited[0] = false;
   who.awaited[1] = false;
   who.voted[0] = false;
@@ -163,6 +181,13 @@ inline standWithVoteOf(p, v) {
   me.awaited[1 - p] = true
 }
 
+#define LOST (held & (MARKER(me.view) - 1) & ~me.log)
+
+/* A held entry is lost only in two crashes, and then a view that all three elected says so. */
+inline checkHeldEntries() {
+  assert(LOST == 0 || (crashes == 2 && (me.log & fullVotes) > LOST))
+}
+
 inline win() {
   assert(streams[me.view] == 0);                            /* a view has one active */
   assert(saved >= MARKER(me.view) || HOLDS(me.log, saved)); /* it has what earlier views saved */
@@ -171,7 +196,8 @@ inline win() {
   me.role = ACTIVE;
   me.unforced = MARKER(me.view);
   me.log = me.log | MARKER(me.view);
-  streams[me.view] = me.log
+  streams[me.view] = me.log;
+  checkHeldEntries()
 }
 
 inline winWithLastVoteOf(p) {
@@ -181,6 +207,9 @@ inline winWithLastVoteOf(p) {
   :: me.voted[1 - p] -> vouchFor(peer(1 - p))
   :: else
   fi;
+#ifdef HOLDING
+  fullVotes = fullVotes | MARKER(me.view);
+#endif
   win()
 }
 
@@ -196,12 +225,17 @@ inline append() {
 
 #define MAY_FOLLOW(v) (me.vouchedFor && streams[v] != 0 && OWNER(v) != self && (v) >= me.view)
 #define MISSING(v) (streams[v] & ~me.log)
+#define NEXT(v) (MISSING(v) & -MISSING(v))
 
 /* Drops what the view's log contradicts, or else takes its next entry. */
 inline follow(v) {
   promise(me, v);
-  me.log = (HOLDS(streams[v], me.log) -> me.log | (MISSING(v) & -MISSING(v)) : me.log & streams[v]);
+#ifdef HOLDING
+  me.unforced = (HOLDS(streams[v], me.log) -> me.unforced | NEXT(v) : me.unforced & streams[v]);
+#endif
+  me.log = (HOLDS(streams[v], me.log) -> me.log | NEXT(v) : me.log & streams[v]);
   checkNothingIsLost();
+  assert(HOLDS(me.log, me.applied)); /* no process has to undo what it has applied */
   if
   :: me.good || CAUGHT_UP -> becomeGood()
   :: else
@@ -210,12 +244,23 @@ inline follow(v) {
 
 #define MAY_CONFIRM \
   (me.good && me.role == FOLLOWER && leader.role == ACTIVE && leader.view == me.view && \
-   HOLDS(leader.log, me.log) && MAY_SAVE)
+   me.unforced == 0 && HOLDS(leader.log, me.log) && MAY_SAVE)
 
 inline confirm() {
   assert(HOLDS(me.log, saved) || HOLDS(saved, me.log)); /* one saved entry at each position */
   saved = saved | me.log;
   leader.unforced = leader.unforced & ~me.log
+}
+
+/* The report may come after the mirror has voted, since the vote counted what it reports. */
+#define MAY_HOLD(p) \
+  (MAY_REPORT && peer(p).role == ACTIVE && HOLDS(peer(p).log, me.log) && \
+   HOLDS(me.log, MARKER(peer(p).view)))
+
+inline hold(p) {
+  assert(HOLDS(me.log, saved) || HOLDS(saved, me.log));
+  held = held | me.log;
+  peer(p).applied = me.log | peer(p).applied
 }
 
 /* Faults */
@@ -230,6 +275,11 @@ inline restartWith(diskLog) {
   me.log = diskLog;
   checkNothingIsLost();
   resign(me);
+  me.unforced = 0;
+  me.applied = 0;
+#ifdef HOLDING
+  crashes = (crashes == 0 -> 1 : 2);
+#endif
   breakLink(0);
   breakLink(1);
   me.good = STARTS_GOOD;
@@ -256,6 +306,9 @@ inline stepsInView(v) {
   fi
 }
 
+/* A crash can take the log's last entry alone, if that is an unforced record. */
+#define LAST_UNFORCED (me.log < MARKER(me.view) -> 0 : me.unforced & RECORD(me.view))
+
 proctype server(byte self) {
   do
   :: d_step { MAY_HEAR(0) -> hear(0) }
@@ -265,8 +318,13 @@ proctype server(byte self) {
   :: d_step { me.role == ACTIVE && recordCount < RECORDS && me.log < RECORD(me.view) -> append() }
   :: d_step { MAY_CONFIRM -> confirm() }
   :: d_step { restartWith(me.log) }
-  :: d_step { me.unforced != 0 -> restartWith(me.log & ~(me.unforced & records)) }
+  :: d_step { me.unforced != 0 -> restartWith(me.log & ~LAST_UNFORCED) }
   :: d_step { me.unforced != 0 -> restartWith(me.log & ~me.unforced) }
+#ifdef HOLDING
+  :: d_step { MAY_HOLD(0) -> hold(0) }
+  :: d_step { MAY_HOLD(1) -> hold(1) }
+  :: d_step { me.role != ACTIVE && me.unforced != 0 -> me.unforced = me.unforced & (me.unforced - 1) }
+#endif
   :: stepsInView(0)
   :: stepsInView(1)
   :: stepsInView(2)
