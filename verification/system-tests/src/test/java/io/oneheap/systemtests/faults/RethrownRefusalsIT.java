@@ -43,6 +43,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task's refusal that leaves the block around it tells whether that block has saved anything. */
 class RethrownRefusalsIT {
@@ -255,6 +256,17 @@ class RethrownRefusalsIT {
                 .isExactlyInstanceOf(BatchRefusedException.class)
                 .hasMessageContaining("If a worker polls such data for jobs, look before repeating")
                 .matches(refusal -> ((BatchRefusedException) refusal).hasLocalEffects()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "plain-exception-hides-set-off-work: a counter looks like a meter",
+      withExceptions = AssertionError.class)
+  void workThatAWorkerFindsByPollingACounterCountsToo() {
+    node.run(
+        heap ->
+            assertThat(failAheadOfATask(heap.root("polled again", Order::new), "polled"))
+                .isInstanceOf(LaterBatchRefusedException.class));
   }
 
   private static Throwable failAheadOfATask(Order order, String kind) {
