@@ -1,7 +1,9 @@
 package io.oneheap.stripe.copies;
 
+import io.oneheap.protocol.Want;
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ public final class NodeCopies {
 
   /** The followed objects whose invalidation will wake a thread. */
   final LongOpenHashSet awaited = new LongOpenHashSet(0);
+
+  /** Some of the {@link LinkedObjects} that grants did not bring, each with what leads to it. */
+  final Long2ObjectOpenHashMap<Want> withheld = new Long2ObjectOpenHashMap<>(0);
 
   /** How many copies are followed for this connection. */
   long followed;

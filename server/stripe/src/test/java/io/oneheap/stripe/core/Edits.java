@@ -73,6 +73,14 @@ public final class Edits {
     return this;
   }
 
+  Edits setSlot(long id, int slot, Object value) {
+    Changes.begin(out, id);
+    Changes.set(out, slot);
+    Values.write(out, value);
+    Changes.end(out);
+    return this;
+  }
+
   /** Adds slots at an object's front, which shows if it is done twice. */
   Edits prepend(int serial, int slots) {
     Changes.begin(out, id(serial));
