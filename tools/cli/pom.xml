@@ -28,6 +28,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-runtime</artifactId>
+      <version>${project.version}</version>
+      <!-- Only the package mend uses it, and finds it in the agent. -->
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

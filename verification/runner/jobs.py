@@ -62,7 +62,7 @@ def variants(test: Path) -> Iterator[Job]:
     package, source = test.parent.name, test.read_text()
     chosen = select(SYSTEM_TESTS, test)
     whole = [*chosen, "--exclude-tag=alone"]
-    if package in ON_THREE_STRIPES or test.stem == "FollowingBackupIT":
+    if package in ON_THREE_STRIPES or test.stem in {"FollowingBackupIT", "MendingIT", "BacklogsIT"}:
         yield junit(SYSTEM_TESTS, f"{test.stem}@3-stripes", ["-Dstripes=3"], whole)
     for version in (21, 25):
         name = f"{test.stem}@java-{version}"

@@ -19,6 +19,9 @@ public final class TypeTableFormat {
   /** Ends the type's name for arrays of data format 4, whose identity hash follows the elements. */
   public static final String WITH_HASH = "+hash";
 
+  /** The type of an enum's "fields". They are its constants, which only operators look up. */
+  public static final String ENUM_CONSTANT = "enum constant";
+
   /** Ends the stored type of a field that is {@linkplain Field#isAlwaysFilled always filled}. */
   private static final String FILLED = "+filled";
 

@@ -1,22 +1,20 @@
 package io.oneheap.cli;
 
-import static java.util.stream.Collectors.joining;
-
 import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.Browser.Contents;
 import io.oneheap.admin.inspect.Browser.Entry;
+import io.oneheap.admin.inspect.Cell;
+import io.oneheap.admin.inspect.Texts;
+import io.oneheap.protocol.Ref;
 import java.io.IOException;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Shows what is saved in the heap. */
 abstract class BrowseCommand extends LookCommand {
-  private static final int MAX_VALUE_CHARS = 200;
-
   @Option(
       names = "--limit",
       paramLabel = "N",
@@ -48,16 +46,22 @@ abstract class BrowseCommand extends LookCommand {
       description = "Shows an object's class, and its fields or elements as they are saved.")
   @SuppressWarnings("NullAway.Init") // picocli sets the parameter
   static final class One extends BrowseCommand {
-    @Parameters(paramLabel = "OBJECT", description = "A root's name, or an id such as @536872961.")
-    String object;
+    @Mixin Target target;
 
     @Override
     boolean look(Actives actives) throws IOException {
       Browser browser = new Browser(actives);
-      Contents contents =
-          browser
-              .object(resolve(browser, object), limit)
-              .orElseThrow(() -> failure("The heap has no object %s.", object));
+      long id = resolve(browser, target.object);
+      if (target.hasKey()) {
+        Cell cell = target.entryIn(browser, id);
+        if (!cell.isMember() && cell.value() instanceof Ref value) {
+          id = value.id();
+        } else {
+          showEntry(browser, cell);
+          return true;
+        }
+      }
+      Contents contents = browser.object(id, limit).orElseThrow(target::missing);
       if (json) {
         showJson(contents);
       } else {
@@ -65,6 +69,16 @@ abstract class BrowseCommand extends LookCommand {
         describe(contents, "  ");
       }
       return true;
+    }
+
+    private void showEntry(Browser browser, Cell cell) throws IOException {
+      Object key = browser.showKey(cell);
+      Object value = cell.isMember() ? key : browser.showValue(cell);
+      if (json) {
+        showJson(new Entry(key, value));
+      } else {
+        show("%s", Texts.of(value));
+      }
     }
   }
 
@@ -77,12 +91,7 @@ abstract class BrowseCommand extends LookCommand {
 
   final void describe(Contents contents, String indent) {
     for (Entry entry : contents.entries()) {
-      // A field's name needs no quotes, and neither does a key that looks like one.
-      String key =
-          entry.key() instanceof String name && name.matches("[A-Za-z_$][\\w$.]*")
-              ? name
-              : text(entry.key());
-      show("%s%s = %s", indent, cut(key), cut(text(entry.value())));
+      show("%s%s = %s", indent, cut(Texts.ofKey(entry.key())), cut(Texts.of(entry.value())));
     }
     long more = contents.size() - contents.entries().size();
     if (more > 0) {
@@ -90,24 +99,7 @@ abstract class BrowseCommand extends LookCommand {
     }
   }
 
-  private static String text(@Nullable Object value) {
-    if (value instanceof String string) {
-      return '"' + string.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
-    } else if (value instanceof Character character) {
-      return "'" + character + "'";
-    } else if (value instanceof Browser.Reference reference) {
-      return reference.type() + " " + reference.id();
-    } else if (value instanceof Browser.Value composite) {
-      return composite.parts().stream()
-          .map(BrowseCommand::text)
-          .collect(joining(", ", composite.type() + "(", ")"));
-    }
-    return String.valueOf(value);
-  }
-
   private static String cut(String text) {
-    return text.length() <= MAX_VALUE_CHARS
-        ? text
-        : text.substring(0, MAX_VALUE_CHARS) + "... (--json has it all)";
+    return Texts.cut(text, "... (--json has it all)");
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.cli;
 import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.HotLock;
+import io.oneheap.admin.inspect.LockLabels;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.Vitals;
 import java.io.IOException;
@@ -25,7 +26,10 @@ final class HotLocksCommand extends LookCommand {
     for (int stripe : actives.serving()) {
       vitals.add(actives.ask(stripe, Request.vitals()));
     }
-    List<HotLock> locks = HotLock.of(vitals, new Browser(actives), askNodes(actives, false).all());
+    Browser browser = new Browser(actives);
+    List<HotLock> locks =
+        HotLock.of(
+            vitals, browser, askNodes(actives, false).all(), new LockLabels(actives, browser));
     if (json) {
       showJson(Map.of("locks", locks));
     } else if (locks.isEmpty()) {
@@ -34,8 +38,8 @@ final class HotLocksCommand extends LookCommand {
       show("%11s %12s  %s", "HAND-OFFS/S", "MEAN WAIT", "LOCK");
       for (HotLock lock : locks) {
         show(
-            "%,11.1f %,9.1f ms  %s %s",
-            lock.handOffsPerSecond(), lock.meanWaitMillis(), lock.id(), lock.owner());
+            "%,11.1f %,9.1f ms  %s %s %s",
+            lock.handOffsPerSecond(), lock.meanWaitMillis(), lock.id(), lock.owner(), lock.about());
       }
       advise(locks);
     }

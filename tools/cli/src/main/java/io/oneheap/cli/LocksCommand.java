@@ -56,6 +56,11 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
       description = "The most locks to show. Default: ${DEFAULT-VALUE}.")
   int limit = 20;
 
+  // Off, since on a healthy heap these locks are always the oldest. Turn it on to see which node
+  // ends sessions. See journal/decisions/mending.md.
+  @Option(names = "--all", description = "Also shows the locks that OneHeap itself keeps for good.")
+  boolean all;
+
   private boolean deadlocked;
 
   @Override
@@ -91,7 +96,9 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
   private List<Long> choose(Browser browser, LockSurvey survey) throws IOException {
     List<Long> inUse = survey.inUse();
     if (object == null) {
-      return inUse.stream().filter(id -> name == null || name.equals(survey.nameOf(id))).toList();
+      return inUse.stream()
+          .filter(id -> name == null ? all || !survey.isOffice(id) : name.equals(survey.nameOf(id)))
+          .toList();
     }
     List<Long> own = browser.locksOf(resolve(browser, object));
     return own.stream().filter(id -> id.equals(own.get(0)) || inUse.contains(id)).toList();
@@ -144,7 +151,9 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
   }
 
   private static String text(Lock lock) {
-    return lock.id() + " " + (lock.name() == null ? lock.owner() : "named \"" + lock.name() + '"');
+    return lock.name() == null
+        ? (lock.id() + " " + lock.owner() + " " + lock.about()).strip()
+        : lock.id() + " named \"" + lock.name() + '"';
   }
 
   private static String text(User user) {

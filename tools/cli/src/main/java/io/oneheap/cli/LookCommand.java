@@ -5,6 +5,7 @@ import com.google.gson.GsonBuilder;
 import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.Nodes;
+import io.oneheap.cli.mend.Refusal;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.server.ClusterOptions;
 import java.io.IOException;
@@ -15,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** A command that asks the actives about the heap, and changes nothing. */
+/** A command that asks the actives about the heap. */
 abstract class LookCommand extends Subcommand {
-  private static final Duration SERVER_LIMIT = Duration.ofSeconds(20);
+  static final Duration SERVER_LIMIT = Duration.ofSeconds(20);
   private static final Duration NODE_LIMIT = Duration.ofSeconds(2);
   private static final Gson JSON =
       new GsonBuilder().disableHtmlEscaping().serializeNulls().create();
@@ -54,6 +55,8 @@ abstract class LookCommand extends Subcommand {
       return succeeded;
     } catch (IOException e) {
       throw new ClusterException(String.valueOf(e.getMessage()));
+    } catch (Refusal e) {
+      throw failure("%s", String.valueOf(e.getMessage()));
     }
   }
 
@@ -87,8 +90,9 @@ abstract class LookCommand extends Subcommand {
     throw failure("The root \"%s\" is a value, which `oneheap roots` shows.", object);
   }
 
-  static ClusterException failure(String format, String text) {
-    return new ClusterException(escape(format.formatted(text), UNPRINTABLE));
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
+  static ClusterException failure(String format, Object... texts) {
+    return new ClusterException(escape(format.formatted(texts), UNPRINTABLE));
   }
 
   /** Prints a line in which no user's text can be anything but text. */

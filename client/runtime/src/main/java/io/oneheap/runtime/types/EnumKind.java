@@ -2,6 +2,8 @@ package io.oneheap.runtime.types;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.BatchRefusedException;
+import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.jvm.Renames;
@@ -28,6 +30,21 @@ public record EnumKind(Class<?> type, Map<String, String> heapNames) implements 
   @Override
   public String name() {
     return type.getName();
+  }
+
+  /** Lists the constants in the heap, so that {@code oneheap set} can refuse a misspelt one. */
+  @SuppressWarnings("EmptyCatch")
+  void listIn(TypeTable types, String heapName) {
+    try {
+      types.register(
+          heapName,
+          heapNames.values().stream()
+              .sorted()
+              .map(constant -> new TypeTableFormat.Field(constant, TypeTableFormat.ENUM_CONSTANT))
+              .toList());
+    } catch (BatchRefusedException full) {
+      // The program needs no list, and a full store must still be usable.
+    }
   }
 
   public String heapNameOf(Enum<?> constant) {

@@ -85,12 +85,15 @@ final class Console {
     return JSON.toJson(new State(atMillis, rows, actives, bounds, hotLocks)).getBytes(UTF_8);
   }
 
-  /** The nodes are not asked for their advice, since an open page should cost them nothing. */
+  /**
+   * An open page should cost the nodes nothing, and may show no stored value. So it has no advice
+   * or labels.
+   */
   private static List<HotLock> hotLocks(List<Vitals> serving, Actives actives) {
     try (actives) {
       return serving.stream().allMatch(active -> active.hotLocks().isEmpty())
           ? List.of()
-          : HotLock.of(serving, new Browser(actives), List.of());
+          : HotLock.of(serving, new Browser(actives), List.of(), null);
     } catch (IOException e) {
       return List.of(); // The next state will show the server as down.
     }

@@ -15,9 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +26,8 @@ public final class Browser {
   /** The most entries that may be asked for at once. */
   public static final int MAX_ENTRIES = 10_000;
 
-  /** An object, by its id as users write it, and its class. */
-  public record Reference(String id, String type) {}
+  /** An object, by its id as users write it, with its class and, unless it is far, its fields. */
+  public record Reference(String id, String type, List<Entry> fields) {}
 
   /** An immutable value with no identity, such as an enum constant or a date. */
   public record Value(String type, List<@Nullable Object> parts) {}
@@ -40,27 +38,19 @@ public final class Browser {
   /** An object's first entries, of {@code size} in all. */
   public record Contents(String id, String type, long size, List<Entry> entries) {}
 
-  /** Where a collection's entries start, how many slots each takes, and whether it has keys. */
-  private record Shape(int headerSlots, int entrySlots, boolean keyed) {}
+  /** The same as stored. */
+  public record Cells(String type, Shape shape, long size, List<Cell> first) {}
 
-  private static final Shape SEQUENCE = new Shape(0, 1, false);
+  /** Decides what to make of each cell, and may read on to do so. */
+  public interface Filter {
+    boolean keeps(Cell cell) throws IOException;
+  }
+
+  private static final String ROOTS = "roots";
   private static final int MAX_ENTRY_SLOTS = 5;
-  private static final Map<String, Shape> SHAPES =
-      Map.ofEntries(
-          Map.entry("java.util.HashMap", new Shape(1, 3, true)),
-          Map.entry("java.util.HashSet", new Shape(1, 3, false)),
-          Map.entry("java.util.LinkedHashMap", new Shape(5, 5, true)),
-          Map.entry("java.util.LinkedHashSet", new Shape(5, 5, false)),
-          Map.entry("java.util.TreeMap", new Shape(1, 2, true)),
-          Map.entry("java.util.TreeSet", new Shape(1, 2, false)),
-          Map.entry("java.util.concurrent.ConcurrentSkipListMap", new Shape(1, 2, true)),
-          Map.entry("java.util.concurrent.ConcurrentSkipListSet", new Shape(1, 2, false)),
-          Map.entry("java.util.EnumMap", new Shape(1, 2, true)),
-          Map.entry("java.util.EnumSet", new Shape(1, 2, false)),
-          Map.entry("java.util.PriorityQueue", new Shape(1, 1, false)));
 
-  private static final String CONCURRENT_MAP = "java.util.concurrent.ConcurrentHashMap";
-  private static final String CONCURRENT_SET = "io.oneheap.runtime.collections.ConcurrentKeySet";
+  /** So that a record in a record shows whole. */
+  private static final int KEY_DEPTH = 2;
 
   private static final List<String> LOCK_PARTS = List.of("io.oneheap.Lock", "io.oneheap.Guard");
 
@@ -79,65 +69,73 @@ public final class Browser {
 
   /** Returns up to {@code limit} roots, by name. */
   public Contents roots(int limit) throws IOException {
-    List<Entry> roots = inBuckets(Ids.ROOTS, limit, root -> true);
+    List<Cell> roots = inBuckets(Ids.ROOTS, ROOTS, limit, root -> true);
     roots.sort(Comparator.comparing(root -> String.valueOf(root.key())));
-    return new Contents(text(Ids.ROOTS), "roots", size(Ids.ROOTS), show(roots));
+    return new Contents(text(Ids.ROOTS), ROOTS, size(Ids.ROOTS), show(roots));
   }
 
   public Optional<Entry> root(String name) throws IOException {
-    return show(inBuckets(Ids.ROOTS, 1, root -> name.equals(root.key()))).stream().findFirst();
+    return show(inBuckets(Ids.ROOTS, ROOTS, 1, root -> name.equals(root.key()))).stream()
+        .findFirst();
   }
 
   String nameOfRootIn(long bucket) throws IOException {
-    List<Entry> roots = entriesIn(bucket, Ids.ROOTS);
+    List<Cell> roots = inBucket(bucket, Ids.ROOTS, ROOTS);
     return roots.isEmpty() ? "(a root that has been removed)" : String.valueOf(roots.get(0).key());
   }
 
+  /** Returns the constants that nodes have listed for an enum, or none for any other class. */
+  public List<String> constantsOf(String type) {
+    return types.constantsOf(type);
+  }
+
   String nameOf(int type) {
-    return types.name(type);
+    return type == 0 ? "an object of no saved class" : types.name(type);
   }
 
   /** Returns an object with up to {@code limit} entries, or nothing if there is no such object. */
   public Optional<Contents> object(long id, int limit) throws IOException {
-    Stored stored = read(id, MAX_ENTRY_SLOTS * (limit + 1));
+    Cells cells = cells(id, limit).orElse(null);
+    return cells == null
+        ? Optional.empty()
+        : Optional.of(new Contents(text(id), cells.type(), cells.size(), show(cells.first())));
+  }
+
+  /** Does {@link #object}, but leaves the entries as they are stored. */
+  public Optional<Cells> cells(long id, int limit) throws IOException {
+    Stored stored = read(id, (int) Math.min(MAX_ENTRY_SLOTS * (limit + 1L), Integer.MAX_VALUE));
     if (stored.type() == 0 && stored.length() == 0) {
       return Optional.empty();
     }
     String type = Ids.isBucket(id) ? "a bucket" : types.name(stored.type());
     List<Field> fields = types.fields(stored.type());
-    List<Entry> entries = new ArrayList<>();
+    Shape shape = fields.isEmpty() ? Shape.of(type) : Shape.FIELDS;
+    List<Cell> cells = new ArrayList<>();
     long size;
-    if (type.equals(CONCURRENT_MAP) || type.equals(CONCURRENT_SET)) {
+    if (shape == Shape.BUCKET) {
       size = size(id);
-      for (Entry entry : inBuckets(id, limit, any -> true)) {
-        entries.add(type.equals(CONCURRENT_MAP) ? entry : new Entry(entries.size(), entry.key()));
-      }
-    } else if (!fields.isEmpty()) {
+      cells = inBuckets(id, type, limit, any -> true);
+    } else if (shape == Shape.FIELDS) {
       List<Field> shown = fields.stream().filter(not(IDENTITY_HASH::equals)).toList();
       size = shown.size();
       for (Field field : shown.subList(0, Math.min(shown.size(), limit))) {
         int slot = fields.indexOf(field);
-        Object value = stored.slot(slot); // A field that nobody has written has its default.
-        entries.add(
-            new Entry(field.name(), value != null ? value : Stored.primitive(field.type(), 0)));
+        cells.add(new Cell(type, id, shape, slot, field.name(), stored.slot(slot), field));
       }
     } else {
-      Shape shape = SHAPES.getOrDefault(type, SEQUENCE);
-      size = Math.max(0, types.slotsInUse(stored) - shape.headerSlots()) / shape.entrySlots();
+      size = Math.max(0, types.slotsInUse(stored) - shape.headerSlots) / shape.entrySlots;
       for (int place = 0; place < Math.min(size, limit); place++) {
-        entries.add(entry(stored, type, shape, place));
+        cells.add(cell(stored, id, type, shape, place));
       }
     }
-    return Optional.of(new Contents(text(id), type, size, show(entries)));
+    return Optional.of(new Cells(type, shape, size, cells));
   }
 
-  private static Entry entry(Stored stored, String type, Shape shape, int place) {
-    int slot = shape.headerSlots() + place * shape.entrySlots();
-    Object first = stored.slot(slot);
-    if (stored.packed() && type.endsWith("[]") && first instanceof Long bits) {
-      return new Entry(place, Stored.primitive(type.replace("[]", ""), bits));
-    }
-    return shape.keyed() ? new Entry(first, stored.slot(slot + 1)) : new Entry(place, first);
+  private static Cell cell(Stored stored, long holder, String type, Shape shape, int place) {
+    int entry = shape.headerSlots + place * shape.entrySlots;
+    Object key = shape.hasKeys() ? stored.slot(entry + shape.keyOffset()) : Integer.valueOf(place);
+    return new Cell(
+        type, holder, shape, entry, key, stored.slot(entry + shape.valueOffset()), null);
   }
 
   /**
@@ -162,18 +160,21 @@ public final class Browser {
     } else if (!Ids.isBucket(lock)) {
       return typeOf(lock);
     }
-    return read(lock, 1).slot(BucketLayout.OWNER) instanceof Ref map && Ids.isMortal(map.id())
-        ? "an entry of " + typeOf(map.id()) + " " + text(map.id())
-        : "a bucket";
+    long map = mapOf(lock);
+    return Ids.isMortal(map) ? "an entry of " + typeOf(map) + " " + text(map) : "a bucket";
+  }
+
+  /** Returns the map of a bucket's first entry, or 0 if it is empty. */
+  long mapOf(long bucket) throws IOException {
+    return read(bucket, 1).slot(BucketLayout.OWNER) instanceof Ref map ? map.id() : 0;
   }
 
   private String typeOf(long id) throws IOException {
-    int type = actives.askOwner(id, Request.type(id)).intValue();
-    return type == 0 ? "an object of no saved class" : types.name(type);
+    return reference(id, 0).type();
   }
 
   /** A map's buckets lie on every stripe. */
-  private long size(long map) throws IOException {
+  long size(long map) throws IOException {
     long size = 0;
     for (int stripe = 0; stripe < actives.stripes(); stripe++) {
       size += actives.ask(stripe, Request.buckets(map, 0, 0)).size();
@@ -181,65 +182,97 @@ public final class Browser {
     return size;
   }
 
-  private List<Entry> inBuckets(long map, int limit, Predicate<Entry> wanted) throws IOException {
-    List<Entry> entries = new ArrayList<>();
-    for (int stripe = 0; stripe < actives.stripes() && entries.size() < limit; stripe++) {
+  /** Reads a concurrent map's buckets, one at a time, until it has {@code limit} entries. */
+  public List<Cell> inBuckets(long map, String type, int limit, Filter filter) throws IOException {
+    List<Cell> cells = new ArrayList<>();
+    for (int stripe = 0; stripe < actives.stripes() && cells.size() < limit; stripe++) {
       for (long[] page = page(stripe, map, 0);
-          page.length > 0 && entries.size() < limit;
+          page.length > 0 && cells.size() < limit;
           page = page(stripe, map, page[page.length - 1])) {
-        for (int i = 0; i < page.length && entries.size() < limit; i++) {
-          entriesIn(page[i], map).stream()
-              .filter(wanted)
-              .limit(limit - entries.size())
-              .forEach(entries::add);
+        for (int i = 0; i < page.length && cells.size() < limit; i++) {
+          for (Cell cell : inBucket(page[i], map, type)) {
+            if (cells.size() < limit && filter.keeps(cell)) {
+              cells.add(cell);
+            }
+          }
         }
       }
     }
-    return entries;
+    return cells;
   }
 
-  private long[] page(int stripe, long map, long afterBucket) throws IOException {
+  long[] page(int stripe, long map, long afterBucket) throws IOException {
     return actives.ask(stripe, Request.buckets(map, afterBucket, Limits.IDS_PER_MESSAGE)).ids();
   }
 
-  private List<Entry> entriesIn(long bucketId, long map) throws IOException {
-    List<Entry> entries = new ArrayList<>();
+  /** Returns a map's entries in one bucket. */
+  public List<Cell> inBucket(long bucketId, long map, String type) throws IOException {
+    List<Cell> cells = new ArrayList<>();
     Stored bucket = read(bucketId, Integer.MAX_VALUE);
-    for (int slot = 0; slot < bucket.length(); slot += BucketLayout.ENTRY_SLOTS) {
-      if (bucket.slot(slot + BucketLayout.OWNER) instanceof Ref owner && owner.id() == map) {
-        entries.add(
-            new Entry(
-                bucket.slot(slot + BucketLayout.KEY), bucket.slot(slot + BucketLayout.VALUE)));
+    for (int place = 0; place < bucket.length() / BucketLayout.ENTRY_SLOTS; place++) {
+      Cell cell = cell(bucket, bucketId, type, Shape.BUCKET, place);
+      if (bucket.slot(cell.entry() + BucketLayout.OWNER) instanceof Ref owner
+          && owner.id() == map) {
+        cells.add(cell);
       }
     }
-    return entries;
+    return cells;
   }
 
+  /** Each read has its own time, since a search may take any number of them. */
   private Stored read(long id, int maxSlots) throws IOException {
-    return actives.askOwner(id, Request.object(id).map(saved -> Stored.read(saved, maxSlots)));
+    return actives.askInOwnTime(
+        actives.ownerOf(id), Request.object(id).map(saved -> Stored.read(saved, maxSlots)));
   }
 
-  private List<Entry> show(List<Entry> stored) throws IOException {
+  /** A set's members are shown by their place. */
+  private List<Entry> show(List<Cell> cells) throws IOException {
     List<Entry> shown = new ArrayList<>();
-    for (Entry entry : stored) {
-      shown.add(new Entry(showValue(entry.key()), showValue(entry.value())));
+    for (Cell cell : cells) {
+      shown.add(
+          cell.isMember()
+              ? new Entry(shown.size(), showKey(cell))
+              : new Entry(showKey(cell), showValue(cell)));
     }
     return shown;
   }
 
-  private @Nullable Object showValue(@Nullable Object stored) throws IOException {
+  public @Nullable Object showKey(Cell cell) throws IOException {
+    return show(cell.key(), KEY_DEPTH);
+  }
+
+  public @Nullable Object showValue(Cell cell) throws IOException {
+    return show(cell.boxed(), 1);
+  }
+
+  /** Returns an object with the fields of all that is fewer than {@code depth} references away. */
+  Reference reference(long id, int depth) throws IOException {
+    int type = actives.askOwner(id, Request.type(id)).intValue();
+    List<Entry> fields = new ArrayList<>();
+    if (depth > 0 && !types.fields(type).isEmpty()) {
+      for (Cell cell : cells(id, MAX_ENTRIES).map(Cells::first).orElse(List.of())) {
+        fields.add(new Entry(cell.key(), show(cell.boxed(), depth - 1)));
+      }
+    }
+    return new Reference(text(id), nameOf(type), fields);
+  }
+
+  @Nullable Object show(@Nullable Object stored, int depth) throws IOException {
     if (stored instanceof Ref ref) {
-      return new Reference(text(ref.id()), typeOf(ref.id()));
+      return reference(ref.id(), depth);
     } else if (stored instanceof Composite composite) {
       List<@Nullable Object> parts = new ArrayList<>();
       for (Object part : composite.parts()) {
-        parts.add(showValue(part));
+        parts.add(show(part, depth));
       }
       String type = types.name(composite.type());
       if (type.equals("stored null")) {
         return null;
       }
-      // A value with an identity begins with its number and its own type.
+      // A value with an identity begins with its number, and then its own type or all of it.
+      if (type.equals("instance") && parts.size() == 2) {
+        return parts.get(1);
+      }
       return type.equals("instance") && parts.get(1) instanceof Integer own
           ? new Value(types.name(own), parts.subList(2, parts.size()))
           : new Value(type, parts);

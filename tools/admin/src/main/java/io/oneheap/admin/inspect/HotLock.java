@@ -7,15 +7,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A lock that keeps moving between nodes.
  *
+ * @param about {@linkplain LockLabels which object} it is, or nothing if the asker may not know
  * @param delegateAt the places where nodes take locks of this class, and would gain from delegation
  */
 public record HotLock(
     String id,
     String owner,
+    String about,
     double handOffsPerSecond,
     double meanWaitMillis,
     List<String> delegateAt) {
@@ -23,7 +26,8 @@ public record HotLock(
   private static final int SHOWN = 20;
 
   /** Returns the actives' hottest locks, hottest first, with whatever advice the nodes gave. */
-  public static List<HotLock> of(List<Vitals> actives, Browser browser, List<Nodes.Node> nodes)
+  public static List<HotLock> of(
+      List<Vitals> actives, Browser browser, List<Nodes.Node> nodes, @Nullable LockLabels labels)
       throws IOException {
     List<Advice> advice =
         nodes.stream()
@@ -44,6 +48,7 @@ public record HotLock(
           new HotLock(
               Browser.text(queued.lock()),
               owner,
+              labels == null ? "" : labels.of(queued.lock()),
               queued.handOffs() * 1e9 / queued.periodNanos(),
               queued.waitNanos() / 1e6 / queued.handOffs(),
               advice.stream().filter(one -> one.type().equals(owner)).map(Advice::site).toList()));

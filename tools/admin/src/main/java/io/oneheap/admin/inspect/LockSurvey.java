@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Who holds and awaits each lock that is in use, and which of those threads are deadlocked. */
@@ -24,8 +25,12 @@ public final class LockSurvey {
   /** A node, as {@link Nodes} names it. */
   public record NodeName(String id, String name) {}
 
-  /** A lock's id, what it belongs to, and its name if it is a named lock. */
-  public record Lock(String id, String owner, @Nullable String name) {}
+  /**
+   * A lock's id, what it belongs to, and its name if it is a named lock.
+   *
+   * @param about {@linkplain LockLabels which object} that is
+   */
+  public record Lock(String id, String owner, @Nullable String name, String about) {}
 
   /** A node that the stripe has lent a lock to, whether or not a thread is using it. */
   public record Grant(NodeName node, String mode) {}
@@ -46,8 +51,13 @@ public final class LockSurvey {
   /** A step of a deadlock. The next step's thread is in this one's way. */
   public record Wait(User waiter, Lock lock) {}
 
+  /** The starter's nodes take turns at sessions' clock and expiry. Quartz's show they are alive. */
+  private static final Pattern OFFICES =
+      Pattern.compile("web sessions/.*/(clock|expiry)|quartz/node [0-9a-f-]{36}");
+
   private final Actives actives;
   private final Browser browser;
+  private final LockLabels labels;
   private final Nodes nodes;
   private final List<Claim> claims = new ArrayList<>();
   private final Map<Long, List<Claim>> byLock = new LinkedHashMap<>();
@@ -56,6 +66,7 @@ public final class LockSurvey {
   public LockSurvey(Actives actives, Browser browser, Nodes nodes) {
     this.actives = actives;
     this.browser = browser;
+    this.labels = new LockLabels(actives, browser);
     this.nodes = nodes;
     for (Nodes.Node node : nodes.all()) {
       NodeReport report = node.report();
@@ -77,6 +88,12 @@ public final class LockSurvey {
   /** Returns the name of a named lock that is in use, or null. */
   public @Nullable String nameOf(long lock) {
     return byLock.containsKey(lock) ? claimsOn(lock).get(0).use().name() : null;
+  }
+
+  /** Tells whether a lock is one that some node always holds, and the others await, by design. */
+  public boolean isOffice(long lock) {
+    String name = nameOf(lock);
+    return name != null && OFFICES.matcher(name).matches();
   }
 
   public State state(long lock) throws IOException {
@@ -110,7 +127,7 @@ public final class LockSurvey {
   }
 
   private Lock describe(long lock) throws IOException {
-    return new Lock(Browser.text(lock), browser.owner(lock), nameOf(lock));
+    return new Lock(Browser.text(lock), browser.owner(lock), nameOf(lock), labels.of(lock));
   }
 
   private List<User> users(long lock, boolean held) {

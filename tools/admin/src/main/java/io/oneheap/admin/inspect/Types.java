@@ -42,6 +42,18 @@ final class Types {
     return TypeTableFormat.decode(slot(TypeTableFormat.fieldsSlot(type)));
   }
 
+  List<String> constantsOf(String name) {
+    for (int type = 1; TypeTableFormat.nameSlot(type) < slots.size(); type++) {
+      if (name.equals(slot(TypeTableFormat.nameSlot(type)))) {
+        return fields(type).stream()
+            .filter(field -> field.type().equals(TypeTableFormat.ENUM_CONSTANT))
+            .map(Field::name)
+            .toList();
+      }
+    }
+    return List.of();
+  }
+
   private @Nullable Object slot(int slot) {
     return slot < slots.size() ? slots.get(slot) : null;
   }

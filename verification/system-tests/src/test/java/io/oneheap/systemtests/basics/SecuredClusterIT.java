@@ -97,6 +97,17 @@ class SecuredClusterIT {
   }
 
   @ParameterizedTest
+  @CsvSource({"application,operator", "operator,application"})
+  void aChangeNeedsBothTheOperatorsAndTheApplicationsCredentials(String has, String lacks)
+      throws IOException {
+    Path own = Files.createDirectory(home.resolve("only-" + has));
+    Files.copy(credentials.resolve(has + ".pem"), own.resolve(has + ".pem"));
+    Outcome refused = oneheap("remove", "any", "--key=k", "--yes", CONFIG, "--credentials=" + own);
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.err()).contains(lacks + ".pem");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "APPLICATION,SERVER",
     "APPLICATION,OPERATOR",

@@ -80,6 +80,16 @@ public final class Program implements AutoCloseable {
     return process.toHandle();
   }
 
+  /** Types a line, and ends the program's input. */
+  public Program answer(String line) {
+    try (var in = process.outputWriter()) {
+      in.write(line + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return this;
+  }
+
   /** Waits until the program has printed this. */
   public void awaitOutput(String text) {
     Await.within(LIMIT, () -> read(out).contains(text) || !process.isAlive());

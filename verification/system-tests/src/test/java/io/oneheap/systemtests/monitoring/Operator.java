@@ -20,10 +20,14 @@ record Operator(LocalCluster servers) {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
   Outcome run(String... command) {
+    return start(command).finish();
+  }
+
+  Program start(String... command) {
     String[] arguments =
         Stream.concat(Stream.of(command), Stream.of("--servers", servers.addresses()))
             .toArray(String[]::new);
-    return Program.oneheap(servers.directory(), arguments).finish();
+    return Program.oneheap(servers.directory(), arguments);
   }
 
   JsonObject json(String... command) {
