@@ -16,7 +16,22 @@ public final class Answers {
   /** The most calls that one node has without an answer. */
   public static final int OPEN_CALLS = Limits.IDS_PER_MESSAGE;
 
+  /** The stamp of a decline whose call has only waited. Its caller makes it again. */
+  public static final long ONLY_WAITED = 0;
+
+  /** The lowest stamp of any other decline. */
+  public static final long NOT_ONLY_WAITED = 1;
+
+  private static final int CAUSE_CHARS = 1000;
+
   private Answers() {}
+
+  /** Returns the answer that has an offer's caller run its section in place. */
+  public static Input sentBack(String cause) {
+    Output parcel = new Output();
+    Values.write(parcel, cause.substring(0, Math.min(cause.length(), CAUSE_CHARS)));
+    return parcel.toInput();
+  }
 
   /** Hears one answer. A call is named by its caller's incarnation and its number. */
   public interface Visitor {

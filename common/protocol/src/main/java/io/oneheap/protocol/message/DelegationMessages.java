@@ -30,7 +30,7 @@ public final class DelegationMessages {
      * Answers a call that has had no effect, and that this node will not run again. Nothing is
      * saved: if the reply is lost, the call is declined.
      *
-     * @param stamp the floor of its body
+     * @param stamp the floor of its body, or {@code Answers.ONLY_WAITED} with an empty parcel
      */
     void reply(long caller, long number, long stamp, Input parcel);
 
@@ -77,7 +77,8 @@ public final class DelegationMessages {
      * unless they are {@link #claimed}.
      *
      * @param stamp at or above all that the body has seen or saved. This stripe may not have saved
-     *     it. If a run has saved the answer, it is exactly that run's.
+     *     it. If a run has saved the answer, it is exactly that run's. A decline has {@code
+     *     Answers.ONLY_WAITED} if its call was not at fault.
      */
     void answered(long number, long stamp, Input parcel);
 

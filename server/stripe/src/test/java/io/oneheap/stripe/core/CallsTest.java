@@ -241,7 +241,34 @@ class CallsTest {
     holder.giveBack(LOCK, NONE);
     holder.say(s -> s.acquire(id(LOCK), WRITE, List.of()));
     offer(15, 0);
-    holder.hears("ship #1 " + CALLER + "/15");
+    caller.giveBack(LOCK, NONE);
+    holder.hears("grant #1 WRITE", "ship #1 " + CALLER + "/15");
+  }
+
+  @Test
+  void aHolderHasAWindowOfTheCalls_andEachAnswerWidensIt() {
+    warmTheLock();
+    LongStream.range(2, 202).forEach(call -> offer(call, 0));
+    assertThat(holder.heard()).hasSize(128);
+
+    holder.say(s -> s.reply(CALLER, 2, 0, parcel("read")));
+
+    holder.hears("ship #1 " + CALLER + "/130", "ship #1 " + CALLER + "/131");
+  }
+
+  @Test
+  void whileAWriterWaitsCallsGoToNobody_andThenToEachHolderAheadOfItsRecall() {
+    warmTheLock();
+    TestNode next = stripe.node();
+    next.say(s -> s.acquire(id(LOCK), WRITE, List.of()));
+    stripe.node().say(s -> s.acquire(id(LOCK), WRITE, List.of()));
+    offer(2, 0);
+    holder.hears("recall #1 NONE");
+    next.hearsNothing();
+
+    holder.giveBack(LOCK, NONE);
+
+    next.hears("grant #1 WRITE", "ship #1 " + CALLER + "/2", "recall #1 NONE");
   }
 
   @Test

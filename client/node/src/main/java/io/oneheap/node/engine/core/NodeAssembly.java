@@ -296,7 +296,6 @@ final class NodeAssembly {
       revalidation.tick();
       calls.tick();
       keptLines.tick();
-      offers.tick();
       executors.tick();
       grants.tick(occupants);
       occupants.tick();

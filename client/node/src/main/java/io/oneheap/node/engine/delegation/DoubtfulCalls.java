@@ -78,11 +78,11 @@ public final class DoubtfulCalls {
     }
   }
 
-  void declineStale(long nowNanos) {
+  void handBackStale(long nowNanos) {
     for (int left = open.size(); left > 0; left--) {
       Question question = open.remove();
       if (nowNanos - question.call.arrivedNanos > CallQueue.STALE_NANOS) {
-        Replies.decline(question.call);
+        Replies.handBack(question.call);
       } else {
         open.add(question);
       }

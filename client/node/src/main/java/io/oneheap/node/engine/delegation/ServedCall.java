@@ -41,9 +41,7 @@ final class ServedCall {
   /** Its number in its executor's queue. */
   long place;
 
-  // Whether later calls have begun to pass it, and when.
-  boolean isPassed;
-  long passedNanos;
+  boolean wasReady;
 
   int timesLackedLock;
   int timesLackedCopy;

@@ -30,12 +30,13 @@ public final class SetAsideCalls {
 
   /** With no mode, what is missing is a copy. */
   record Lack(ServedCall call, Handle missing, Mode mode, String cause) {
-    /** A copy may only be late, so its section is offered again before it moves the lock. */
-    void giveUp() {
-      if (mode == Mode.NONE) {
-        Replies.decline(call);
-      } else {
+    void giveUp(boolean isLate) {
+      if (mode != Mode.NONE) {
         Replies.sendBack(call, cause);
+      } else if (isLate) {
+        Replies.handBack(call);
+      } else {
+        Replies.decline(call);
       }
     }
   }
@@ -106,7 +107,7 @@ public final class SetAsideCalls {
           entry.resume.run();
         }
       } catch (HeapException e) {
-        giveUp(entry);
+        giveUp(entry, false);
       }
     }
   }
@@ -123,7 +124,7 @@ public final class SetAsideCalls {
   void tick() {
     for (Entry entry : entries.isEmpty() ? List.<Entry>of() : List.copyOf(entries)) {
       if (++entry.ticks >= PATIENCE_TICKS) {
-        giveUp(entry);
+        giveUp(entry, true);
       }
     }
   }
@@ -136,9 +137,9 @@ public final class SetAsideCalls {
         .forEach(this::remove);
   }
 
-  private void giveUp(Entry entry) {
+  private void giveUp(Entry entry, boolean isLate) {
     if (entry.isWaiting) {
-      entry.lack.giveUp();
+      entry.lack.giveUp(isLate);
     }
     remove(entry);
   }
