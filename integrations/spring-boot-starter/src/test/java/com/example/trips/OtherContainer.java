@@ -16,9 +16,14 @@ final class OtherContainer implements RemoteEndpoint.Async {
     this.gate = gate;
   }
 
+  /** The container's own way to send, which no standard names. */
+  void push(String text) {
+    note(text + gate);
+  }
+
   @Override
   public Future<Void> sendText(String text) {
-    note(text + gate);
+    push(text);
     return CompletableFuture.completedFuture(null);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kept cache has had an outdated miss of one key, whose load has not ended. */
 class OpenMissesTest {
@@ -57,5 +58,13 @@ class OpenMissesTest {
 
     assertThat(misses.take(KEY, null)).isNull();
     assertThat(misses.take(0, null)).isEqualTo("recent");
+  }
+
+  @Test
+  @ExpectedToFail(value = "outdated-miss-still-stored", withExceptions = AssertionError.class)
+  void anOldLoadIsDoubtedThoughItsThreadHasLookedAgain() {
+    misses.note(KEY, null, false, LATE);
+
+    assertThat(misses.take(KEY, LATE)).isEqualTo("outdated");
   }
 }

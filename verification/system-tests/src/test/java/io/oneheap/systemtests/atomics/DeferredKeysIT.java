@@ -1,6 +1,7 @@
 package io.oneheap.systemtests.atomics;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
@@ -14,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change to a key that waits for its block does what it would have done at its call. */
 class DeferredKeysIT {
@@ -183,5 +186,28 @@ class DeferredKeysIT {
           }
           assertThat(bank.keys).containsExactlyInAnyOrder("bob", "cy");
         });
+  }
+
+  @Test
+  @ExpectedToFail(value = "waiting-put-throws-late", withExceptions = AssertionError.class)
+  void aKeyOfTheWrongClassIsRefusedAtItsCall() {
+    boolean hasGoneOn =
+        one.call(
+            heap -> {
+              Game game = heap.root("wrong class", Game::new);
+              Map<Object, String> byKey = heap.root("by key", ConcurrentSkipListMap::new);
+              byKey.put("ann", "first");
+              boolean[] isPast = {false};
+              catchThrowable(
+                  () -> {
+                    synchronized (game) {
+                      game.seat.number++;
+                      byKey.put(7, "second");
+                      isPast[0] = true;
+                    }
+                  });
+              return isPast[0];
+            });
+    assertThat(hasGoneOn).isFalse();
   }
 }

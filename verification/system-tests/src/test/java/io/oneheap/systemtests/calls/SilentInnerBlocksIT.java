@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A getter takes one lock inside another. After the rendering has begun, a sale runs under the
@@ -105,6 +106,15 @@ class SilentInnerBlocksIT {
             assertThat(rendered(heap, Way.ONCE_UNSHARED_COUNTER.renderer))
                 .startsWith("time 1: ")
                 .contains("one lock inside another"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "rendering-throws-in-nested-locks", withExceptions = AssertionError.class)
+  void itShowsTheSaleInstead() {
+    node.run(
+        heap ->
+            assertThat(rendered(heap, Way.ONCE_UNSHARED_COUNTER.renderer))
+                .contains(AFTER_THE_SALE));
   }
 
   private static String rendered(Heap heap, RenderingsInFaultsIT.Renderer renderer)

@@ -2,6 +2,7 @@ package io.oneheap.systemtests.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -434,5 +436,29 @@ class ChangedSourcesIT extends TwoNodes {
     } catch (UnshareableException e) {
       assertThat(e).hasMessageContaining("Order#signed");
     }
+  }
+
+  static class Quiz {
+    final Item prize = new Item();
+    final List<Integer> questions = new ArrayList<>(IntStream.range(0, 30).boxed().toList());
+    transient String paper;
+
+    String paper() {
+      if (paper == null) {
+        List<Integer> shuffled = new ArrayList<>(questions);
+        Collections.shuffle(shuffled);
+        paper = shuffled + " for " + (prize.cents > 0 ? "a prize" : "fun");
+      }
+      return paper;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "unordered-cache-throws", withExceptions = AssertionError.class)
+  void oneWhoseOrderEachNodeChoosesOutlastsAChangeThatItDoesNotShow() {
+    Root<Quiz> root = share(Quiz::new);
+    root.on(alice, Quiz::paper);
+    root.locked(alice, quiz -> quiz.prize.cents++);
+    root.locked(bob, quiz -> assertThatCode(quiz::paper).doesNotThrowAnyException());
   }
 }

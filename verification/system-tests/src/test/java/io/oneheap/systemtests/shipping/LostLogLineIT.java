@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes fail just before they print a block's line, if they have left that block by then. */
 class LostLogLineIT {
@@ -44,7 +45,8 @@ class LostLogLineIT {
   enum Fault {
     NONE,
     WAITS,
-    DIES
+    DIES,
+    DIES_AFTERWARDS
   }
 
   static final class Clerk {
@@ -68,6 +70,19 @@ class LostLogLineIT {
     TestNode doomed = nodeThatPrintsTo(log, Fault.DIES);
 
     pauseBeforeItsLine(paused);
+    assertEachLineOnceAfterTheDeathOf(doomed, log);
+  }
+
+  @Test
+  @ExpectedToFail(value = "saved-section-loses-log-line", withExceptions = AssertionError.class)
+  void soItHasIfACallerDiesJustAfterPrinting(@TempDir Path directory) {
+    String log = directory.resolve("sales").toString();
+    holder = nodeThatPrintsTo(log, Fault.NONE);
+    holder.run(heap -> printClerksLines());
+    assertEachLineOnceAfterTheDeathOf(nodeThatPrintsTo(log, Fault.DIES_AFTERWARDS), log);
+  }
+
+  private void assertEachLineOnceAfterTheDeathOf(TestNode doomed, String log) {
     require(
         () -> {
           fetchLock();
@@ -166,6 +181,9 @@ class LostLogLineIT {
               LATE_LINES.acquireUninterruptibly();
             }
             out.write(bytes, offset, length);
+            if (fault == Fault.DIES_AFTERWARDS && !Thread.holdsLock(till)) {
+              Runtime.getRuntime().halt(1);
+            }
           }
         };
     System.setOut(new PrintStream(new BufferedOutputStream(faulty), true, UTF_8));
