@@ -4,17 +4,26 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.binder.BaseUnits;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import io.oneheap.BacklogHooks;
+import io.oneheap.BacklogHooks.Backlog;
+import io.oneheap.BacklogHooks.Due;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
-/** Shows {@link Heap#statistics} as meters. They cost nothing until a registry reads them. */
-public final class OneHeapMetrics implements MeterBinder {
+/**
+ * Shows {@link Heap#statistics}, and executors' backlogs, as meters. They cost nothing until a
+ * registry reads them.
+ */
+public final class OneHeapMetrics implements MeterBinder, AutoCloseable {
   private static final String PREFIX = "oneheap.node.";
 
   private record Count(String name, String description, ToLongFunction<NodeStatistics> value) {}
@@ -49,6 +58,7 @@ public final class OneHeapMetrics implements MeterBinder {
           new Count("received", "Received from servers", NodeStatistics::bytesReceived));
 
   private final Heap heap;
+  private final List<Runnable> atClose = new CopyOnWriteArrayList<>();
 
   public OneHeapMetrics(Heap heap) {
     this.heap = heap;
@@ -64,6 +74,36 @@ public final class OneHeapMetrics implements MeterBinder {
     Gauge.builder(PREFIX + "cache.size", heap, node -> node.statistics().cachedBytes())
         .description("The estimated size of the cached copies")
         .baseUnit(BaseUnits.BYTES)
+        .register(registry);
+    if (heap instanceof BacklogHooks hooks) {
+      atClose.add(hooks.listenToExecutors(backlog -> bind(backlog, registry)));
+    }
+  }
+
+  /** Stops adding meters for new executors. */
+  @Override
+  public void close() {
+    atClose.forEach(Runnable::run);
+  }
+
+  private static void bind(Backlog backlog, MeterRegistry registry) {
+    Tags executor = Tags.of("executor", backlog.executor());
+    FunctionCounter.builder("oneheap.tasks.failed", backlog, Backlog::failed)
+        .description("Tasks that ended with an exception on this node")
+        .tags(executor)
+        .register(registry);
+    bind(new HeapReading<>(backlog::claimed), executor.and("claimed", "true"), registry);
+    bind(new HeapReading<>(backlog::unclaimed), executor.and("claimed", "false"), registry);
+  }
+
+  private static void bind(HeapReading<Due> due, Tags tags, MeterRegistry registry) {
+    Gauge.builder("oneheap.tasks.due", () -> due.get(Due::count))
+        .description("Due tasks that this node has claimed, or that no node has")
+        .tags(tags)
+        .register(registry);
+    TimeGauge.builder("oneheap.tasks.oldest", () -> due.get(Due::oldestNanos), TimeUnit.NANOSECONDS)
+        .description("How long the oldest of those has been due")
+        .tags(tags)
         .register(registry);
   }
 

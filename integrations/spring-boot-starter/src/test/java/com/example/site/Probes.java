@@ -61,9 +61,9 @@ class Probes {
       OneHeapSessionRepository sessions,
       HealthIndicator oneheapHealthIndicator,
       ApplicationAvailability availability,
-      MeterBinder metrics) {
+      List<MeterBinder> metrics) {
     this.availability = availability;
-    metrics.bindTo(meters); // As the Actuator does with every such bean.
+    metrics.forEach(each -> each.bindTo(meters)); // As the Actuator does with every such bean.
     this.heap = heap;
     this.sessions = sessions;
     this.health = oneheapHealthIndicator;

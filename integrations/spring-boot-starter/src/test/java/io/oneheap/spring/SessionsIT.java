@@ -514,6 +514,13 @@ class SessionsIT {
   }
 
   @Test
+  void micrometerCountsTheSessionsOfAllNodes() {
+    user.get(a, "/increment");
+    await(() -> Long.parseLong(b.get("/meter?named=oneheap.sessions.stored")) > 0);
+    assertThat(Long.parseLong(b.get("/meter?named=oneheap.sessions.expiry.lag"))).isNotNegative();
+  }
+
+  @Test
   void aMissingAgentIsExplained() throws Exception {
     Process site = SiteNode.withoutAgent(SiteNode.JVM, "--server.port=0").start();
     assertThat(new String(site.getInputStream().readAllBytes(), ISO_8859_1))

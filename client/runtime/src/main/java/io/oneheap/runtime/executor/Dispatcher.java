@@ -3,6 +3,7 @@ package io.oneheap.runtime.executor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.oneheap.BacklogHooks.Due;
 import io.oneheap.CollectedException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.NodeThread;
@@ -48,12 +49,12 @@ final class Dispatcher {
   private static final int MOST_RUNS = 4000;
 
   final Thread thread;
+  final Agenda agenda;
   final Filing filing;
   final Workers workers;
 
   private final Node node = Shared.node();
   private final String claimant = UUID.randomUUID().toString();
-  private final Agenda agenda;
   private final Failures failures;
   private final Tidying tidying;
   private final Runnable afterStep;
@@ -95,6 +96,11 @@ final class Dispatcher {
     }
     sheet.isListed = true;
     return sheet;
+  }
+
+  /** Returns the runs in this node's claim that are due. Any thread may ask. */
+  Due dueBy(long nowNanos) {
+    return sheets.values().stream().map(sheet -> sheet.dueBy(nowNanos)).reduce(Due.NONE, Due::plus);
   }
 
   private Hold lockAgenda() {

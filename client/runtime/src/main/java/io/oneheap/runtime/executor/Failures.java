@@ -22,12 +22,14 @@ final class Failures {
   private static final long QUIET_NANOS = 60_000_000_000L;
 
   private final String executor;
+  private final ExecutorBacklog backlog;
   private final Leftovers leftovers = new Leftovers(System::nanoTime);
   private final WeakIdentityMap<Boolean> scheduledHere = new WeakIdentityMap<>(gone -> {});
   private long warnedNanos = System.nanoTime() - QUIET_NANOS;
 
-  Failures(String name) {
-    executor = "executor \"" + name + "\"";
+  Failures(ExecutorBacklog backlog) {
+    this.backlog = backlog;
+    executor = "executor \"" + backlog.executor() + "\"";
   }
 
   void scheduledHere(Job<?> job) {
@@ -83,6 +85,7 @@ final class Failures {
 
   /** Logs it, since the node that had the future may be long gone. */
   void ofTask(@Nullable Object task, Throwable failure) {
+    backlog.noteFailure(task, failure);
     LOG.log(WARNING, describe(task) + " threw, and will not run again.", failure);
   }
 

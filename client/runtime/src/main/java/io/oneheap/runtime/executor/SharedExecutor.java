@@ -37,15 +37,17 @@ final class SharedExecutor implements ScheduledExecutorService {
   private final List<Dispatcher> dispatchers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isGrowing = new AtomicBoolean();
 
-  private SharedExecutor(String name, Supplier<List<Agenda>> agendas) {
-    this.name = name;
+  private SharedExecutor(ExecutorBacklog backlog, Supplier<List<Agenda>> agendas) {
+    this.name = backlog.executor();
     this.agendas = agendas;
-    failures = new Failures(name);
+    failures = new Failures(backlog);
+    backlog.follow(dispatchers);
   }
 
   /** {@code later} gives the agendas again, once the heap has gained a stripe. */
-  static SharedExecutor start(String name, List<Agenda> first, Supplier<List<Agenda>> later) {
-    SharedExecutor executor = new SharedExecutor(name, later);
+  static SharedExecutor start(
+      ExecutorBacklog backlog, List<Agenda> first, Supplier<List<Agenda>> later) {
+    SharedExecutor executor = new SharedExecutor(backlog, later);
     executor.serve(first);
     return executor;
   }

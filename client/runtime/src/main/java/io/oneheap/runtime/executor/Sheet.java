@@ -2,6 +2,7 @@ package io.oneheap.runtime.executor;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.oneheap.BacklogHooks.Due;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.stored.Job;
 import io.oneheap.runtime.stored.Page;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +115,13 @@ final class Sheet {
   synchronized void leave(Run run) {
     runs.remove(run);
     leftNanos = Math.min(leftNanos, run.dueNanos);
+  }
+
+  synchronized Due dueBy(long nowNanos) {
+    return ExecutorBacklog.among(
+        LongStream.concat(
+            runs.stream().mapToLong(run -> run.dueNanos), lines.stream().mapToLong(Line::dueNanos)),
+        nowNanos);
   }
 
   synchronized int runCount() {

@@ -67,6 +67,13 @@ public final class Agenda {
     return start == null ? List.of() : List.copyOf(requireNonNull(waiting.get(start)));
   }
 
+  /** Returns the waiting tickets of the groups that have begun by this time, earliest first. */
+  public List<Ticket> waitingBy(long nanos) {
+    List<Ticket> tickets = new ArrayList<>();
+    waiting.headMap(nanos, true).values().forEach(tickets::addAll);
+    return tickets;
+  }
+
   /** Drops the ticket of a closed page whose runs are all over, if it still waits. */
   public void drop(Ticket ticket) {
     long start = roundDown(ticket.atNanos());

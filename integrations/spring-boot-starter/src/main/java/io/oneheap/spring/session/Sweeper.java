@@ -34,6 +34,9 @@ final class Sweeper implements SmartLifecycle {
 
   private volatile boolean failing;
 
+  /** The earliest time whose sessions this node has yet to settle, while that is its job. */
+  private volatile long unsettledMillis = Long.MAX_VALUE;
+
   Sweeper(Store store) {
     this(store, MOST_STUCK);
   }
@@ -69,11 +72,18 @@ final class Sweeper implements SmartLifecycle {
     return running != null;
   }
 
+  /** Returns how late the expiry is, or 0 if another node is seeing to it. */
+  long lagMillis() {
+    return Math.max(0, store.clock().millis() - unsettledMillis);
+  }
+
   /** A node whose listeners keep too many threads leaves the work to another. */
   private void sweepInOffice(Chores chores, ExpiryWorkers workers) throws InterruptedException {
-    if (workers.areTooManyStuck()) {
+    if (workers.areTooManyStuck()) { // All nodes may be, and then one must still tell of the lag.
+      unsettledMillis = timetable.due().stream().findFirst().orElse(Long.MAX_VALUE);
       return;
     }
+    unsettledMillis = Long.MAX_VALUE;
     office.lockInterruptibly();
     try {
       while (!chores.isClosed() && !workers.areTooManyStuck()) {
@@ -91,13 +101,19 @@ final class Sweeper implements SmartLifecycle {
    * thread does until it has left its last lock.
    */
   private void sweep(Chores chores, ExpiryWorkers workers) throws InterruptedException {
+    long startMillis = store.clock().millis();
+    unsettledMillis = Math.min(unsettledMillis, startMillis);
+    long firstLeftMillis = startMillis;
     for (long time : timetable.due()) {
+      unsettledMillis = Math.min(firstLeftMillis, time);
       try {
         chores.threads().submit(() -> timetable.drain(time, workers::settleAll)).get();
       } catch (ExecutionException e) {
         failure.set(e.getCause());
       }
+      firstLeftMillis = failure.get() == null ? firstLeftMillis : unsettledMillis;
     }
+    unsettledMillis = firstLeftMillis;
     Throwable cause = failure.getAndSet(null);
     if (cause != null && !failing && !chores.isClosed()) {
       LOG.warn("The expiry of some web sessions failed, and will be tried again", cause);

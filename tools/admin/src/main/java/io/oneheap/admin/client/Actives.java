@@ -9,10 +9,12 @@ import io.oneheap.transport.Security;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +24,8 @@ import java.util.stream.IntStream;
 public final class Actives implements Closeable {
   /** A server hangs up on a caller that has been silent for twice as long. */
   private static final long MAX_IDLE_NANOS = 5_000_000_000L;
+
+  private static final int OPEN_QUESTIONS = 32;
 
   private record UsedLink(OperatorLink link, long usedNanos) {}
 
@@ -56,6 +60,35 @@ public final class Actives implements Closeable {
   /** Asks the stripe that owns an object or a lock. */
   public <T> T askOwner(long id, Request<T> request) throws IOException {
     return ask(ownerOf(id), request);
+  }
+
+  /** Does {@link #askOwner} for many ids, with a few dozen questions in each round trip. */
+  public <T> Map<Long, T> askOwners(List<Long> ids, LongFunction<Request<T>> request)
+      throws IOException {
+    Map<Long, T> results = new HashMap<>();
+    for (int from = 0; from < ids.size(); from += OPEN_QUESTIONS) {
+      Map<Integer, List<Long>> byStripe = new HashMap<>();
+      for (long id : ids.subList(from, Math.min(ids.size(), from + OPEN_QUESTIONS))) {
+        byStripe.computeIfAbsent(ownerOf(id), stripe -> new ArrayList<>()).add(id);
+      }
+      for (var own : byStripe.entrySet()) {
+        results.putAll(onLink(own.getKey(), link -> askAll(link, own.getValue(), request)));
+      }
+    }
+    return results;
+  }
+
+  private <T> Map<Long, T> askAll(
+      OperatorLink link, List<Long> ids, LongFunction<Request<T>> request) throws IOException {
+    List<OperatorLink.Pending<T>> pending = new ArrayList<>();
+    for (long id : ids) {
+      pending.add(link.begin(request.apply(id), limit));
+    }
+    Map<Long, T> results = new HashMap<>();
+    for (int i = 0; i < ids.size(); i++) {
+      results.put(ids.get(i), pending.get(i).await());
+    }
+    return results;
   }
 
   /** Returns the stripe that owns an id, or else one that may but has no active. */

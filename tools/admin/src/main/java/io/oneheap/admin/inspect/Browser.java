@@ -1,6 +1,7 @@
 package io.oneheap.admin.inspect;
 
 import static io.oneheap.protocol.TypeTableFormat.IDENTITY_HASH;
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import io.oneheap.admin.client.Actives;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public final class Browser {
     boolean keeps(Cell cell) throws IOException;
   }
 
+  private static final Cells GONE = new Cells("", Shape.SEQUENCE, 0, List.of());
   private static final String ROOTS = "roots";
   private static final int MAX_ENTRY_SLOTS = 5;
 
@@ -79,6 +82,13 @@ public final class Browser {
         .findFirst();
   }
 
+  List<String> rootNames() throws IOException {
+    return inBuckets(Ids.ROOTS, ROOTS, Integer.MAX_VALUE, root -> true).stream()
+        .map(root -> String.valueOf(root.key()))
+        .sorted()
+        .toList();
+  }
+
   String nameOfRootIn(long bucket) throws IOException {
     List<Cell> roots = inBucket(bucket, Ids.ROOTS, ROOTS);
     return roots.isEmpty() ? "(a root that has been removed)" : String.valueOf(roots.get(0).key());
@@ -103,7 +113,23 @@ public final class Browser {
 
   /** Does {@link #object}, but leaves the entries as they are stored. */
   public Optional<Cells> cells(long id, int limit) throws IOException {
-    Stored stored = read(id, (int) Math.min(MAX_ENTRY_SLOTS * (limit + 1L), Integer.MAX_VALUE));
+    return cells(
+        id, read(id, (int) Math.min(MAX_ENTRY_SLOTS * (limit + 1L), Integer.MAX_VALUE)), limit);
+  }
+
+  /** Reads many objects whole, in few round trips. One that has gone has no cells. */
+  List<Cells> cells(List<Long> ids) throws IOException {
+    Map<Long, Stored> stored =
+        actives.askOwners(
+            ids, id -> Request.object(id).map(saved -> Stored.read(saved, Integer.MAX_VALUE)));
+    List<Cells> all = new ArrayList<>();
+    for (long id : ids) {
+      all.add(cells(id, requireNonNull(stored.get(id)), Integer.MAX_VALUE).orElse(GONE));
+    }
+    return all;
+  }
+
+  private Optional<Cells> cells(long id, Stored stored, int limit) throws IOException {
     if (stored.type() == 0 && stored.length() == 0) {
       return Optional.empty();
     }
@@ -171,6 +197,10 @@ public final class Browser {
 
   private String typeOf(long id) throws IOException {
     return reference(id, 0).type();
+  }
+
+  Map<Long, String> typesOf(List<Long> ids) throws IOException {
+    return actives.askOwners(ids, id -> Request.type(id).map(type -> nameOf(type.intValue())));
   }
 
   /** A map's buckets lie on every stripe. */
