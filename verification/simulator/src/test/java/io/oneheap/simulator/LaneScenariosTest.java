@@ -153,6 +153,69 @@ class LaneScenariosTest extends Story {
     assertThat(failures).singleElement().isInstanceOf(BatchRefusedException.class);
   }
 
+  @Test
+  void theSectionsOfATurnNeedTheEngineOnlyToLockAndToPublish() {
+    Handle numbers = new Local(a).savedNumbers(1);
+    Runnable save = holdSaves();
+    Local last = behindTwoUnsavedBatches(numbers);
+
+    assertThat(a.core.lanes.readSlot(last.strand, numbers, 0)).isEqualTo(102L);
+    assertThat(a.core.lanes.set(last.strand, numbers, 0, 103L)).isTrue();
+    assertThat(a.core.lanes.readSlot(last.strand, numbers, 0)).isEqualTo(103L);
+    save.run();
+    last.run(() -> a.calls.release(last.strand, numbers));
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void noLaneShowsUnsavedBatchesToAThreadThatDependsOnOthers() {
+    Local stranger = new Local(a);
+    Handle numbers = stranger.savedNumbers(1);
+    Handle others = stranger.savedNumbers(2);
+    Runnable save = holdSaves();
+    Local heir = behindTwoUnsavedBatches(numbers);
+    Local otherHeir = behindTwoUnsavedBatches(others);
+
+    assertThat(a.core.lanes.read(heir.strand, numbers)).isNotNull();
+    assertThat(a.core.lanes.read(otherHeir.strand, numbers)).isNull();
+    assertThat(a.core.lanes.read(stranger.strand, numbers)).isNull();
+    save.run();
+    heir.run(() -> a.calls.release(heir.strand, numbers));
+    otherHeir.run(() -> a.calls.release(otherHeir.strand, others));
+  }
+
+  @Test
+  void anotherNodesChangeEndsTheLaneOverUnsavedBatches() {
+    Local racer = new Local(b);
+    Handle otherLock = racer.savedNumbers(2);
+    Handle numbers = new Local(a).savedNumbers(1);
+    Faults.Fault held = holdMessagesFrom(a);
+    Local heir = behindTwoUnsavedBatches(numbers);
+    assertThat(a.core.lanes.read(heir.strand, numbers)).isNotNull();
+
+    racer.run(() -> b.calls.acquire(racer.strand, otherLock, Mode.WRITE));
+    racer.run(() -> b.calls.set(racer.strand, b.handle(numbers.id()), 1, -2L));
+    racer.run(() -> b.calls.release(racer.strand, otherLock));
+    aWhile();
+
+    assertThat(a.core.lanes.read(heir.strand, numbers)).isNull();
+    held.heal();
+    heir.run(() -> a.calls.release(heir.strand, numbers));
+  }
+
+  /** Returns a thread that has taken the lock behind two that have set slot 0 to 101 and 102. */
+  private Local behindTwoUnsavedBatches(Handle numbers) {
+    for (long value : new long[] {101, 102}) {
+      Local writer = new Local(a);
+      writer.run(() -> a.calls.acquire(writer.strand, numbers, Mode.WRITE));
+      writer.run(() -> a.calls.set(writer.strand, numbers, 0, value));
+      writer.steps.add(() -> a.calls.release(writer.strand, numbers));
+    }
+    Local last = new Local(a);
+    last.run(() -> a.calls.acquire(last.strand, numbers, Mode.WRITE));
+    return last;
+  }
+
   private SimulatedThread inTheLane() {
     SimulatedThread thread = ran(a.thread().increment(one.field()).increment(one.field()));
     long before = sim.trace.count("lane enters");

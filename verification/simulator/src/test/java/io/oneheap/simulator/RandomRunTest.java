@@ -33,6 +33,7 @@ class RandomRunTest {
           "lane splices",
           "lane reads a draft",
           "lane reads in a run",
+          "lane reads unsaved batches",
           "lane encodes",
           "lane leaves",
           "thread saves in place",

@@ -77,8 +77,13 @@ public final class Dependencies {
     }
   }
 
+  /** Most questions are about one of the latest. */
   public boolean contains(Batch batch) {
-    return isAt(skipTo(batch, 0), batch);
+    int index = batches.length - 1;
+    while (index > 0 && batches[index].order > batch.order) {
+      index--;
+    }
+    return index >= 0 && batches[index] == batch;
   }
 
   /** Returns the first index, from {@code from} on, that is not older than {@code batch}. */

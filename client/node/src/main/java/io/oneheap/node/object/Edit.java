@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -369,18 +368,12 @@ public final class Edit {
     return steps.size();
   }
 
-  /**
-   * Returns the slots that the first {@code count} steps set, and {@link #SHAPE} if they resize.
-   */
-  public IntStream slotsOfFirst(int count) {
-    return steps.stream()
-        .limit(count)
-        .mapToInt(
-            step ->
-                step instanceof Write write
-                        && (scope == Scope.FIELDS || write.slot < write.base.length())
-                    ? write.slot
-                    : SHAPE);
+  /** Returns the slot that a step sets, or {@link #SHAPE} if it resizes. */
+  public int slotOrShapeOfStep(int index) {
+    return steps.get(index) instanceof Write write
+            && (scope == Scope.FIELDS || write.slot < write.base.length())
+        ? write.slot
+        : SHAPE;
   }
 
   private Write add(Write write) {

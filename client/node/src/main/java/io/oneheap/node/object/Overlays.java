@@ -117,6 +117,20 @@ public final class Overlays {
     return version;
   }
 
+  /** Lays them all over a copy, if each depends on the one before and suits what that has made. */
+  public @Nullable UnsavedVersion allOver(Slots copy) {
+    Slots version = copy;
+    for (Edit edit = oldest; edit != null; edit = edit.newer) {
+      if (batchOf(edit).stripe == Batch.SEVERAL
+          || edit.mayNotSuit(version)
+          || (edit.newer != null && !batchOf(edit.newer).dependencies.contains(batchOf(edit)))) {
+        return null;
+      }
+      version = edit.over(version);
+    }
+    return new UnsavedVersion(newest(), version);
+  }
+
   private static Batch batchOf(Edit overlay) {
     return requireNonNull(overlay.batch);
   }

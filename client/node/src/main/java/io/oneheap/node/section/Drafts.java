@@ -9,9 +9,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,12 @@ public final class Drafts {
   private final Map<Handle, Edit> undoable = new LinkedHashMap<>(4);
 
   private boolean isUndoable;
+
+  /**
+   * The objects of the failed batches that the strand depends on, or null. Each counts as drafted.
+   * The engine adds these at any time, so they are apart from the edits.
+   */
+  private volatile @Nullable Set<Handle> spoiled;
 
   // The latest of the edits. Only the strand's own calls change these.
   private @Nullable Handle lastHandle;
@@ -164,6 +172,29 @@ public final class Drafts {
     }
     size = 0;
     forgetLast();
+  }
+
+  /** Notes an object that the strand must read no more. Returns whether it is new. */
+  public boolean spoil(Handle handle) {
+    Set<Handle> all = spoiled == null ? new LinkedHashSet<>() : spoiled;
+    spoiled = all;
+    return all.add(handle);
+  }
+
+  public boolean hasSpoiled() {
+    return spoiled != null;
+  }
+
+  boolean isSpoiled(Handle handle) {
+    Set<Handle> all = spoiled;
+    return all != null && all.contains(handle);
+  }
+
+  /** Forgets those objects too. There must be some. */
+  public Set<Handle> takeSpoiled() {
+    Set<Handle> all = Objects.requireNonNull(spoiled);
+    spoiled = null;
+    return all;
   }
 
   private void endWaits() {

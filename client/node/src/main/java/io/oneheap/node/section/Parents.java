@@ -213,12 +213,14 @@ public final class Parents {
 
   /**
    * Returns why a batch has failed that a parent had seen, and that may have changed this object.
-   * The parent then has a draft of each such object.
    */
   public @Nullable Supplier<HeapException> failureOver(Handle handle) {
     for (Strand parent : strands()) {
       Supplier<HeapException> failure = parent.dependencies.failure();
-      if (failure != null && (handle.hasOverlays || parent.drafts.get(handle) != null)) {
+      if (failure != null
+          && (handle.hasOverlays
+              || parent.drafts.isSpoiled(handle)
+              || parent.drafts.get(handle) != null)) {
         return failure;
       }
     }

@@ -134,6 +134,11 @@ public final class Reads {
     add(id, time, null);
   }
 
+  /** Notes a read that shows these unsaved batches. */
+  void add(long id, Dependencies unsaved) {
+    add(id, time, unsaved);
+  }
+
   private void add(long id, long shown, @Nullable Dependencies unsaved) {
     ChangeClock clock = changes;
     if (clock == null) {

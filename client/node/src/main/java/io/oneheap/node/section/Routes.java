@@ -13,7 +13,7 @@ final class Routes {
   /** Taking a lock with no check of the strand. */
   static final int LOCK = 1;
 
-  /** Locking, writing and unlocking with no mutex. */
+  /** Locking, encoding and unlocking with no mutex. */
   static final int LANE = 1 << 1;
 
   /** Reading with no mutex, inside a call that it serves for another thread. */
@@ -28,36 +28,59 @@ final class Routes {
   /** Running a section without its lock. The strand must be able to offer that too. */
   static final int SPECULATE = 1 << 5;
 
+  /** Writing, and reading drafts and unsaved batches, with no mutex. */
+  static final int DRAFT = 1 << 6;
+
+  private static final int LANES = LANE | DRAFT;
+
   private Routes() {}
 
-  /** Each row names the routes that a feature closes, and then says when it is in play. */
+  /**
+   * Each row names the routes that a feature closes, and then says when it is in play. The JIT
+   * drops the rows that do not concern a caller, but only from methods as short as these.
+   */
   static boolean isOpen(Strand strand, int routes) {
+    return !(isClosedBySection(strand, routes)
+        || isClosedByMoment(strand.readView(), routes)
+        || isClosedByOtherThreads(strand, routes)
+        || isClosedByMessages(strand, routes));
+  }
+
+  private static boolean isClosedBySection(Strand strand, int routes) {
     Section section = strand.section;
-    ReadView view = strand.readView();
-    EarlyReads early = strand.reads.early;
-    return !((any(routes, LOCK | LANE | SERVE | REDRAFT) && section.failure != null)
-        || (any(routes, LOCK | LANE) && section.owed != null)
+    return (any(routes, LOCK | LANES | SERVE | REDRAFT) && section.failure != null)
+        || (any(routes, LOCK | LANES) && section.owed != null)
         || (any(routes, SPECULATE) && section.correction != null)
         || (any(routes, LANE) && strand.dependencies != Dependencies.NONE)
-        || (any(routes, LANE | SERVE) && (strand.stall.waiting || strand.waiter.awaitsLock()))
-        // Moments
-        || (any(routes, LOCK | LANE | SERVE | REDRAFT | ELSEWHERE) && view.inSnapshot)
-        || (any(routes, LANE | SERVE | REDRAFT | ELSEWHERE) && view.forks.isOfSnapshot)
-        || (any(routes, LANE | SERVE | ELSEWHERE) && view.keepsItsMoment())
-        || (any(routes, LANE | SERVE) && view.shownBatches != null)
-        // Other threads' calls
-        || (any(routes, LOCK | LANE | ELSEWHERE) && isInsideCall(strand))
-        || (any(routes, LANE) && view.servesCalls())
-        // Signals, tasks and unshared locks
-        || (any(routes, LANE | SERVE | REDRAFT | SPECULATE) && strand.drafts.signalled != null)
-        || (any(routes, LANE | SERVE | SPECULATE) && view.hasSignals)
-        || (any(routes, LANE | SERVE | ELSEWHERE) && (strand.asParent != null || strand.isTask()))
-        || (any(routes, LANE | SERVE | REDRAFT | SPECULATE) && early.locks.any())
-        || (any(routes, SERVE | SPECULATE) && early.isOn())
-        // What a message could not carry
-        || (any(routes, ELSEWHERE) && (strand.isAtomic() || strand.writes().refusal() != null))
+        || (any(routes, LANES) && strand.drafts.hasSpoiled())
+        || (any(routes, LANES | SERVE) && (strand.stall.waiting || strand.waiter.awaitsLock()));
+  }
+
+  private static boolean isClosedByMoment(ReadView view, int routes) {
+    return (any(routes, LOCK | LANES | SERVE | REDRAFT | ELSEWHERE) && view.inSnapshot)
+        || (any(routes, LANES | SERVE | REDRAFT | ELSEWHERE) && view.forks.isOfSnapshot)
+        || (any(routes, LANES | SERVE | ELSEWHERE) && view.keepsItsMoment())
+        || (any(routes, LANES | SERVE) && view.shownBatches != null);
+  }
+
+  /** Their calls, signals, tasks and unshared locks. */
+  private static boolean isClosedByOtherThreads(Strand strand, int routes) {
+    ReadView view = strand.readView();
+    EarlyReads early = strand.reads.early;
+    return (any(routes, LOCK | LANES | ELSEWHERE) && isInsideCall(strand))
+        || (any(routes, LANES) && view.servesCalls())
+        || (any(routes, LANES | SERVE | REDRAFT | SPECULATE) && strand.drafts.signalled != null)
+        || (any(routes, LANES | SERVE | SPECULATE) && view.hasSignals)
+        || (any(routes, LANES | SERVE | ELSEWHERE) && (strand.asParent != null || strand.isTask()))
+        || (any(routes, LANES | SERVE | REDRAFT | SPECULATE) && early.locks.any())
+        || (any(routes, SERVE | SPECULATE) && early.isOn());
+  }
+
+  /** What a message could not carry. */
+  private static boolean isClosedByMessages(Strand strand, int routes) {
+    return (any(routes, ELSEWHERE) && (strand.isAtomic() || strand.writes().refusal() != null))
         || (any(routes, ELSEWHERE) && hasTooManyReadsToList(strand))
-        || (any(routes, SPECULATE) && !fitsSpeculation(strand)));
+        || (any(routes, SPECULATE) && !fitsSpeculation(strand));
   }
 
   private static boolean any(int routes, int closed) {

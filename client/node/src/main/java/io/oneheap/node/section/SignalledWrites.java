@@ -64,7 +64,8 @@ public class SignalledWrites {
     Edit draft = strand == null ? null : strand.drafts.get(handle);
     return draft != null
         && draft.changes(slot)
-        && slotsOf(handle, draft)
+        && IntStream.range(0, signalledSteps(handle, draft))
+            .map(draft::slotOrShapeOfStep)
             .anyMatch(each -> slot == Edit.ANY_SLOT || each == slot || each == Edit.SHAPE);
   }
 
@@ -75,15 +76,20 @@ public class SignalledWrites {
         && (slot == Edit.ANY_SLOT || slots.contains(slot) || slots.contains(Edit.SHAPE));
   }
 
-  private IntStream slotsOf(Handle handle, Edit draft) {
+  private int signalledSteps(Handle handle, Edit draft) {
     int all = draft.stepCount();
-    return draft.slotsOfFirst(isAllSignalled ? all : stepsAtSignal.getOrDefault(handle.id(), all));
+    return isAllSignalled ? all : Math.min(all, stepsAtSignal.getOrDefault(handle.id(), all));
   }
 
+  /** It runs under the block's locks, so it uses no stream. */
   void release(Handle handle, Edit draft) {
-    slotsOf(handle, draft)
-        .forEach(
-            slot -> released.computeIfAbsent(handle.id(), id -> new IntOpenHashSet(2)).add(slot));
+    int steps = signalledSteps(handle, draft);
+    if (steps > 0) {
+      IntSet slots = released.computeIfAbsent(handle.id(), id -> new IntOpenHashSet(2));
+      for (int step = 0; step < steps; step++) {
+        slots.add(draft.slotOrShapeOfStep(step));
+      }
+    }
   }
 
   /** Reports the ids of the written objects that may not be saved yet. */

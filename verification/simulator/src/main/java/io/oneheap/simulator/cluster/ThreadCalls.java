@@ -43,11 +43,9 @@ public final class ThreadCalls {
       handle.fields = Caller.ALL_PRIMITIVE;
       handle.isLasting = true;
     }
-    boolean inPlace = handle.isMutable();
-    return (triesLane(strand)
-            && count(
-                inPlace ? "lane drafts with no version" : "lane drafts",
-                lanes.set(strand, handle, slot, value)))
+    String overCopy = handle.isMutable() ? "lane drafts with no version" : "lane drafts";
+    String what = handle.hasOverlays ? "lane drafts over unsaved batches" : overCopy;
+    return (triesLane(strand) && count(what, lanes.set(strand, handle, slot, value)))
         || core.set(strand, handle, slot, value);
   }
 
@@ -80,9 +78,8 @@ public final class ThreadCalls {
         && lanes.readSlot(strand, handle, slot) != Lanes.DECLINED) {
       version = Slots.values(slot + 1, each -> lanes.readSlot(strand, handle, each));
     }
-    count(
-        strand.readView().servesCalls() ? "lane reads in a run" : "lane reads a draft",
-        version != null);
+    String what = handle.hasOverlays ? "lane reads unsaved batches" : "lane reads a draft";
+    count(strand.readView().servesCalls() ? "lane reads in a run" : what, version != null);
     return version;
   }
 

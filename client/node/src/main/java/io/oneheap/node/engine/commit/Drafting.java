@@ -23,7 +23,7 @@ public final class Drafting {
     return draft;
   }
 
-  Edit open(Strand strand, Handle handle, Slots base) {
+  private Edit open(Strand strand, Handle handle, Slots base) {
     Edit draft = strand.drafts.get(handle);
     if (draft == null) {
       draft = new Edit(base, handle.scope);
@@ -40,7 +40,17 @@ public final class Drafting {
     handle.countDrafts(1);
   }
 
+  /** Keeps an object off the lock-free paths until the strand's drafts are dropped. */
+  void spoil(Strand strand, Handle handle) {
+    if (strand.drafts.spoil(handle)) {
+      handle.countDrafts(1);
+    }
+  }
+
   public void dropDrafts(Strand strand) {
+    if (strand.drafts.hasSpoiled()) {
+      strand.drafts.takeSpoiled().forEach(this::undraft);
+    }
     if (!strand.drafts.isEmpty()) {
       for (int i = 0; i < strand.drafts.size(); i++) {
         undraft(strand.drafts.handle(i));
@@ -56,8 +66,7 @@ public final class Drafting {
 
   /** Drops the last mark in the strand's drafts and, unless {@code keep}, every write since. */
   public void unmark(Strand strand, boolean keep) {
-    // A doomed strand publishes nothing, and its drafts hide what it must not read.
-    if (keep || strand.dependencies.failure() != null) {
+    if (keep) {
       strand.drafts.dropMark();
     } else {
       strand.drafts.resetToMark(this::undraft);

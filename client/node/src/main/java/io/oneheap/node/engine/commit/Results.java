@@ -12,7 +12,6 @@ import io.oneheap.node.object.Batch;
 import io.oneheap.node.object.Change;
 import io.oneheap.node.object.Edit;
 import io.oneheap.node.object.Handle;
-import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Dependents;
 import io.oneheap.node.section.Failures;
 import io.oneheap.node.section.Strand;
@@ -122,15 +121,15 @@ public final class Results {
 
   /**
    * A thread that may have seen part of a failed batch must not go on to read the rest as it was
-   * before, nor a later batch that is laid over the gap. Its next such read throws instead. An
-   * empty draft keeps each object off the lock-free path until the thread's section ends.
+   * before, nor a later batch that is laid over the gap. Its next such read throws instead. Each
+   * object stays off the lock-free paths until the thread's section ends.
    */
   void fail(Batch batch, List<Share> shares, Supplier<HeapException> failure) {
     List<Strand> heirs = dependents.heirsOf(batch);
     date(batch);
     for (Share share : shares) {
       for (Handle handle : share.edited) {
-        heirs.forEach(heir -> drafting.open(heir, handle, Slots.of()));
+        heirs.forEach(heir -> drafting.spoil(heir, handle));
         copies.removeOverlay(handle, batch);
         unpin(handle);
       }

@@ -12,7 +12,9 @@ import io.oneheap.node.object.HeldLock;
 import io.oneheap.node.object.Lists;
 import io.oneheap.node.object.SlotSource;
 import io.oneheap.node.object.Slots;
+import io.oneheap.node.object.UnsavedVersion;
 import io.oneheap.node.section.Failures;
+import io.oneheap.node.section.ReadList;
 import io.oneheap.node.section.ServedWrites;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
@@ -114,7 +116,9 @@ public final class Conflicts {
 
   private @Nullable Supplier<HeapException> check(
       Strand strand, Handle handle, Edit draft, Collection<Unseen> unseen) {
-    if (isUntouched(strand, handle, draft)) {
+    if (handle.hasOverlays
+        ? hasSeenAll(strand, handle, draft)
+        : isUntouched(strand, handle, draft)) {
       return null;
     }
     Conflict conflict = find(strand, handle, draft, unseen);
@@ -133,10 +137,22 @@ public final class Conflicts {
   private boolean isUntouched(Strand strand, Handle handle, Edit draft) {
     SlotSource copy = handle.source();
     return copy != null
-        && !handle.hasOverlays
         && ObjectCheck.readsAlone(strand, handle)
         && !recent.hasAnyAfter(handle, strand.reads.start())
         && draft.restsOn(copy);
+  }
+
+  /** Returns whether such a section's first read showed every change, the unsaved ones too. */
+  private boolean hasSeenAll(Strand strand, Handle handle, Edit draft) {
+    UnsavedVersion latest = handle.unsaved;
+    if (latest == null || !ObjectCheck.readsAlone(strand, handle)) {
+      return false;
+    }
+    ReadList.Read first = strand.reads.own.first(handle.id());
+    return first != null
+        && latest.isFor(first.seen().batches())
+        && !recent.hasAnyAfter(handle, first.seen().time())
+        && draft.restsOn(latest.slots());
   }
 
   private @Nullable Conflict find(
