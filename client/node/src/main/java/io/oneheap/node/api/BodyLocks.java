@@ -72,14 +72,14 @@ final class BodyLocks {
     Runnable cancel = () -> runner.core().cancel(strand, lock);
     BooleanSupplier givesWay = strand.stall.givesWay;
     if (givesWay == null) {
-      return runner.blockUntil(attempt, limitNanos, cancel);
+      return runner.blockUntil(attempt, strand, limitNanos, cancel);
     }
     long start = System.nanoTime();
     long left = limitNanos;
     try {
       do {
         // It keeps its place in the queue between glances.
-        if (runner.blockUntil(attempt, Math.min(left, GLANCE_NANOS), () -> {})) {
+        if (runner.blockUntil(attempt, strand, Math.min(left, GLANCE_NANOS), () -> {})) {
           return true;
         }
         left = limitNanos - (System.nanoTime() - start);

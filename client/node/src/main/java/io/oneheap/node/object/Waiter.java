@@ -72,9 +72,10 @@ public final class Waiter {
     return lock != null && lock.granted().covers(queuedFor);
   }
 
-  public boolean isQueuedBehindAnother() {
+  /** Returns whether it is queued, and another thread is ahead of it or may go just as well. */
+  public boolean hasRivalInQueue() {
     Lock lock = queuedFor == Mode.NONE || awaited == null ? null : awaited.lock;
-    return lock != null && lock.next() != this;
+    return lock != null && (lock.next() != this || lock.hasSeveralInTurn());
   }
 
   public void endProbe() {

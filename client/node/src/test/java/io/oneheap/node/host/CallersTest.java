@@ -67,14 +67,14 @@ class CallersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
+  @ValueSource(strings = {"alone", "second", "first of a turn"})
   @Timeout(60)
-  void onlyTheFirstInALocksQueueIsServed(boolean isFirst) throws Exception {
+  void onlyTheFirstInALocksQueueIsServedUnlessItSharesATurn(String place) throws Exception {
     CoreRunner runner = newRunner();
     Handle handle = new Handle(1, Creation.SAVED);
     Lock lock = new Lock(handle, 0, new LockTables());
     handle.lock = lock;
-    if (!isFirst) {
+    if (place.equals("second")) {
       lock.enqueue(new Waiter(() -> {}), Mode.WRITE);
     }
     CompletableFuture<Strand> queued = new CompletableFuture<>();
@@ -93,8 +93,17 @@ class CallersTest {
     Thread sleeper = new Thread(attempter);
     try {
       sleeper.start();
-      runner.run(queued.get()::wake);
-      assertThat(attempter.get()).isSameAs(isFirst ? Thread.currentThread() : sleeper);
+      Strand strand = queued.get();
+      runner.run(
+          () -> {
+            if (place.equals("first of a turn")) {
+              lock.enqueue(new Waiter(() -> {}), Mode.WRITE);
+              lock.grant(Mode.WRITE, 1, 0);
+            }
+            strand.wake();
+          });
+      assertThat(attempter.get())
+          .isSameAs(place.equals("alone") ? Thread.currentThread() : sleeper);
     } finally {
       runner.close();
     }
