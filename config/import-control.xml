@@ -161,13 +161,13 @@
       <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|fields|collections|coordination|quartz)" regex="true"/>
     </subpackage>
     <subpackage name="stored">
-      <allow pkg="io\.oneheap\.runtime\.(sharing|monitors|coordination|stored)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|sharing|monitors|coordination|stored)" regex="true"/>
     </subpackage>
     <subpackage name="cache">
       <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|calls|shipping|collections|coordination|stored|cache)" regex="true"/>
     </subpackage>
     <subpackage name="executor">
-      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|monitors|collections|coordination|stored|executor)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|monitors|shipping|collections|coordination|stored|executor)" regex="true"/>
     </subpackage>
     <subpackage name="watch">
       <allow pkg="io\.oneheap\.runtime\.(spi|types|sharing|fields|shipping|coordination|watch)" regex="true"/>

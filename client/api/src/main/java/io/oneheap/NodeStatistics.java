@@ -26,8 +26,8 @@ import java.util.Map;
  * @param lockWaits waits for a lock, or for its holder to run and save a section or a call
  * @param fetchWaits waits to read an object, or a page of a map
  * @param saveWaits waits for a batch to be saved
- * @param hotLocks the plain locks that would gain from {@link Delegated}, by class and call site.
- *     Each counts the times that it was found moving between nodes, at most four a second
+ * @param hotLocks the sections that have moved a hot lock in the last minute, by class and call
+ *     site. Each counts the times that it was found moving between nodes, at most four a second
  */
 public record NodeStatistics(
     long acquisitions,

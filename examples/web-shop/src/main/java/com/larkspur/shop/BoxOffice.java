@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
+import org.springframework.aop.scope.ScopedObject;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.stereotype.Service;
 
@@ -33,13 +34,19 @@ class BoxOffice {
     this.later = heap.executor("shop/holds");
   }
 
-  /** The seat, the cart and the task are saved as one batch, so no crash leaves a seat held. */
+  /**
+   * The seat, the cart and the task are saved as one batch, so no crash leaves a seat held. The
+   * body makes its own ticket and uses no proxy, so in a rush it runs on the node that has the
+   * train.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The task leaves a sold seat alone.
-  boolean hold(Train train, int seat, Cart cart) {
-    Ticket ticket = new Ticket(train, seat, fares.of(train), Instant.now().plus(holdTime));
+  boolean hold(Train train, int seat, Cart proxy) {
+    Cart cart = (Cart) ((ScopedObject) proxy).getTargetObject();
+    int fare = fares.of(train);
     return heap.atomically(
         List.of(train),
         () -> {
+          Ticket ticket = new Ticket(train, seat, fare, Instant.now().plus(holdTime));
           if (!train.take(ticket)) {
             return cart.held().contains(train.ticketFor(seat)); // True after a double click.
           }

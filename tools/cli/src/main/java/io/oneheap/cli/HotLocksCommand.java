@@ -54,8 +54,11 @@ final class HotLocksCommand extends LookCommand {
             .toList();
     if (!places.isEmpty()) {
       show("");
-      show("These sections move their lock. Remove the cause, or mark a method @Delegated:");
+      show("These sections move their lock:");
       places.forEach(place -> show("  %s", place));
+      show(
+          "A section runs on its lock's node if it uses only shared objects, values and final fields.");
+      show("Create other objects inside it, and do a node's own work before or after it.");
     }
   }
 }

@@ -87,6 +87,7 @@ public final class ClassWeaver {
     List.copyOf(node.methods).forEach(method -> weaveOrRefuse(reader, node, method));
     if (shipping != null && !hierarchy.keepsMembers()) {
       QueueWeaver.weave(node);
+      shipping.addBodyMakers();
     }
     if (outline.shareable()) {
       new Accessors(hierarchy, outline).addTo(node);

@@ -1,15 +1,11 @@
 package io.oneheap.agent.application;
 
-import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
-import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
-import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.V17;
 
+import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.types.LambdaKind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +13,10 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LabelNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -66,16 +60,10 @@ final class OrderWeaver {
         }
       }
     }
-    boolean inInterface = (node.access & ACC_INTERFACE) != 0;
     for (Site site : sites) {
-      MethodNode maker = maker(MAKER + node.methods.size(), site.lambda);
-      maker
+      Code.moveToMaker(node, site.method, site.lambda, MAKER)
           .visitAnnotation(Type.getDescriptor(LambdaKind.Maker.class), true)
           .visit("value", site.fingerprint);
-      node.methods.add(maker);
-      site.method.instructions.set(
-          site.lambda,
-          new MethodInsnNode(INVOKESTATIC, node.name, maker.name, maker.desc, inInterface));
     }
   }
 
@@ -85,18 +73,6 @@ final class OrderWeaver {
 
   static boolean isLambda(InvokeDynamicInsnNode site) {
     return site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory");
-  }
-
-  private static MethodNode maker(String name, InvokeDynamicInsnNode lambda) {
-    int access = ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC;
-    MethodNode maker = new MethodNode(access, name, lambda.desc, null, null);
-    maker.maxLocals =
-        Arrays.stream(Type.getArgumentTypes(lambda.desc)).mapToInt(Type::getSize).sum();
-    GeneratorAdapter code = new GeneratorAdapter(maker, access, name, lambda.desc);
-    code.loadArgs();
-    lambda.accept(code);
-    code.returnValue();
-    return maker;
   }
 
   /** Fingerprints are stored in the heap, so how they are made may never change. */

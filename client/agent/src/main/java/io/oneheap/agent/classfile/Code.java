@@ -5,15 +5,19 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.ISTORE;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -149,5 +153,25 @@ public final class Code {
     public VarInsnNode store() {
       return new VarInsnNode(type.getOpcode(ISTORE), index);
     }
+  }
+
+  /** Moves the creation of a lambda into a new method of its class, and returns that. */
+  public static MethodNode moveToMaker(
+      ClassNode node, MethodNode method, InvokeDynamicInsnNode lambda, String prefix) {
+    int access = Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC;
+    MethodNode maker =
+        new MethodNode(access, prefix + node.methods.size(), lambda.desc, null, null);
+    maker.maxLocals =
+        Arrays.stream(Type.getArgumentTypes(lambda.desc)).mapToInt(Type::getSize).sum();
+    GeneratorAdapter code = new GeneratorAdapter(maker, access, maker.name, lambda.desc);
+    code.loadArgs();
+    lambda.accept(code);
+    code.returnValue();
+    node.methods.add(maker);
+    boolean inInterface = (node.access & Opcodes.ACC_INTERFACE) != 0;
+    method.instructions.set(
+        lambda,
+        new MethodInsnNode(Opcodes.INVOKESTATIC, node.name, maker.name, maker.desc, inInterface));
+    return maker;
   }
 }

@@ -62,6 +62,19 @@ final class AllowList {
           java/util/concurrent/locks/Condition. signal signalAll
           """);
 
+  /** These are allowed on the heap's executors and their futures, and on the system's clocks. */
+  private static final Set<String> ON_SERVICES =
+      expand(
+          """
+          java/util/concurrent/ScheduledExecutorService. schedule scheduleAtFixedRate
+          java/util/concurrent/ScheduledExecutorService. scheduleWithFixedDelay
+          java/util/concurrent/ExecutorService. submit
+          java/util/concurrent/Executor. execute
+          java/util/concurrent/Future. cancel
+          java/time/Clock. instant millis getZone
+          java/time/InstantSource. instant millis
+          """);
+
   private static final Set<String> DENIED =
       expand(
           """
@@ -89,6 +102,10 @@ final class AllowList {
             || (declarer.endsWith("/ConcurrentHashMap") && descriptor.startsWith("(J"));
     return METHODS.contains(method)
         || (allowsClass(declarer) && !DENIED.contains(method) && !mayFork);
+  }
+
+  static boolean allowsOnService(String declarer, String name) {
+    return ON_SERVICES.contains(declarer + "." + name);
   }
 
   /** Does {@link #allowsCall} for a method of one of the JDK's exceptions. */

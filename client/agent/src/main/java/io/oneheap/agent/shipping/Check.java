@@ -12,8 +12,13 @@ sealed interface Check {
    * The instruction never does.
    *
    * @param cause completes "The section stays in place, because it ..."
+   * @param unless the operands that {@link Traps#usingService} may yet let pass, if there are any
    */
-  record Trap(String cause) implements Check {}
+  record Trap(String cause, List<Type> unless) implements Check {
+    Trap(String cause) {
+      this(cause, List.of());
+    }
+  }
 
   /** It reads a final field, which each node has set for itself. */
   record Constant(String declarer, String field) implements Check {}

@@ -85,7 +85,7 @@ final class GuardWeaver {
       // A delegated call passes a trap, and notes the constants that it reads.
       if (check != null && (!trapped || check instanceof Check.Constant)) {
         insertBefore(instruction, guardFor(check));
-        trapped |= check instanceof Check.Trap;
+        trapped |= check instanceof Check.Trap trap && trap.unless().isEmpty();
       }
       weaveClassUse(instruction, checks);
     }
@@ -105,7 +105,9 @@ final class GuardWeaver {
 
   private InsnList guardFor(Check check) {
     if (check instanceof Check.Trap trap) {
-      return trap(trap.cause());
+      return trap.unless().isEmpty()
+          ? trap(trap.cause())
+          : showOperands(new Check.Operands("usingService", trap.unless()));
     } else if (check instanceof Check.Constant constant) {
       String name = constant.declarer().replace('/', '.') + "." + constant.field();
       return Code.listOf(new LdcInsnNode(name), hook("reading", STRING));

@@ -31,6 +31,7 @@ public final class ShippingWeaver {
   private final Checks checks;
   private final SealWeaver seals;
   private final AdditionWeaver additions;
+  private final BodyMakers bodies;
   private final Map<MethodNode, OutletUses> outlets = new HashMap<>();
   private final Set<String> tooLarge;
   private final Set<MethodNode> mayLoopForEver = new HashSet<>();
@@ -42,6 +43,7 @@ public final class ShippingWeaver {
     this.checks = new Checks(node.name, hierarchy);
     this.seals = new SealWeaver(node, checks, hierarchy);
     this.additions = new AdditionWeaver(node, hierarchy);
+    this.bodies = new BodyMakers(node, hierarchy);
     this.tooLarge = tooLarge;
     Initialisers.note(
         node.name, node.methods.stream().anyMatch(method -> method.name.equals(INITIALISER)));
@@ -137,6 +139,11 @@ public final class ShippingWeaver {
       node.methods.add(MethodOutliner.weave(node.name, method, form));
       seals.weaveEntry(method);
     }
+  }
+
+  /** Comes once every method is finished. */
+  public void addBodyMakers() {
+    bodies.addTo(node, checks);
   }
 
   /** Tells whether a method gets its offers, guards and hooks. */

@@ -2,6 +2,7 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.node.api.Blocks;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
@@ -36,7 +37,9 @@ public final class LockOperations {
   }
 
   /** Either half of a read-write lock stands for its write lock. */
-  public static <T extends @Nullable Object> T atomically(Collection<?> locks, Supplier<T> body) {
+  public static <T extends @Nullable Object> T atomically(
+      Collection<?> locks, Supplier<T> body, Blocks.Elsewhere<T> elsewhere) {
+    boolean hasPass = false;
     List<Handle> first = new ArrayList<>();
     Map<Handle, Handle> gates = new HashMap<>(); // By the lock behind each.
     for (Object each : locks) {
@@ -49,6 +52,7 @@ public final class LockOperations {
                 + " is not reachable from a root.");
       } else if (core != null && core.plainHolds(Mode.WRITE) > 0) {
         first.add(core.handover().takePass());
+        hasPass = true;
       } else if (core != null && core.holds(Mode.READ) > 0 && core.holds(Mode.WRITE) == 0) {
         throw HeapLock.cannotUpgrade();
       } else {
@@ -60,13 +64,18 @@ public final class LockOperations {
       }
     }
     BodyPermits permits = new BodyPermits();
+    Blocks.Elsewhere<T> offers = gates.isEmpty() && !hasPass ? elsewhere : (lock, later) -> null;
     return Sequels.<T>around(
         body,
-        undoable -> permits.around(() -> underLocks(first, gates, () -> permits.inBody(undoable))));
+        undoable ->
+            permits.around(() -> underLocks(first, gates, () -> permits.inBody(undoable), offers)));
   }
 
   private static <T extends @Nullable Object> T underLocks(
-      List<Handle> first, Map<Handle, Handle> gates, Supplier<T> undoable) {
+      List<Handle> first,
+      Map<Handle, Handle> gates,
+      Supplier<T> undoable,
+      Blocks.Elsewhere<T> offers) {
     Node node = Shared.node();
     Strand strand = node.strand();
     Supplier<T> behindGates =
@@ -79,7 +88,8 @@ public final class LockOperations {
         first,
         gates.isEmpty() || strand.isInSnapshot() // Which takes no locks.
             ? undoable
-            : () -> node.blocks.atomically(strand, List.copyOf(gates.keySet()), behindGates));
+            : () -> node.blocks.atomically(strand, List.copyOf(gates.keySet()), behindGates),
+        offers);
   }
 
   public static long fencingToken(Object held) {

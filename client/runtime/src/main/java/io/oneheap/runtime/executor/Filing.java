@@ -109,7 +109,8 @@ final class Filing {
   private synchronized OpenPage takeBest(List<OpenPage> pages, Strand strand) {
     int best = 0;
     for (int i = 0; i < pages.size(); i++) {
-      if (strand.isAtomic() && strand.holds(pages.get(i).lock)) {
+      if ((strand.isAtomic() || strand.shippedBody() != null)
+          && strand.locks().include(pages.get(i).lock)) {
         return pages.remove(i);
       } else if (pages.get(i).lastTurn < pages.get(best).lastTurn) {
         best = i;
@@ -161,8 +162,15 @@ final class Filing {
     return new OpenPage(fromNanos, page, null);
   }
 
+  /** A shipped section is set aside for any lock that it cannot have at once. */
+  private boolean takeUnlessUsed(Strand strand, Handle page) {
+    return strand.shippedBody() != null && page.isIdleHere()
+        ? node.tryAcquire(strand, page, Mode.WRITE)
+        : node.acquireUnlessUsed(strand, page, Mode.WRITE);
+  }
+
   private boolean tryToAdd(Strand strand, OpenPage target, Job<?> job, long due) {
-    if (!node.acquireUnlessUsed(strand, target.lock, Mode.WRITE)) {
+    if (!takeUnlessUsed(strand, target.lock)) {
       return false;
     }
     List<Handle> locks = new ArrayList<>(List.of(target.lock));

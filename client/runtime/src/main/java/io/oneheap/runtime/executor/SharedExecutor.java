@@ -9,6 +9,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Counterparts;
 import io.oneheap.runtime.stored.Agenda;
 import io.oneheap.runtime.stored.Job;
 import java.util.Collection;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's end of a shared executor. Thread-safe. */
-final class SharedExecutor implements ScheduledExecutorService {
+final class SharedExecutor implements ScheduledExecutorService, Counterparts.NamedExecutor {
   private final Node node = Shared.node();
   private final String name;
   private final Supplier<List<Agenda>> agendas;
@@ -222,6 +223,11 @@ final class SharedExecutor implements ScheduledExecutorService {
       NANOSECONDS.timedJoin(each.thread, limitNanos - (System.nanoTime() - start));
     }
     return isTerminated();
+  }
+
+  @Override
+  public String name() {
+    return name;
   }
 
   @Override

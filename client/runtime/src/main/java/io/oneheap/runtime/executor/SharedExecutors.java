@@ -8,6 +8,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Apart;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Counterparts;
 import io.oneheap.runtime.stored.Agenda;
 import io.oneheap.runtime.stored.FailedTasks;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ public final class SharedExecutors {
 
   public SharedExecutors(Heap heap) {
     this.heap = heap;
+    Counterparts.findExecutorsWith(byName::get);
   }
 
   public ScheduledExecutorService named(String name) {

@@ -9,6 +9,7 @@ import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import java.lang.StackWalker.StackFrame;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,16 @@ import org.jspecify.annotations.Nullable;
 public final class HotLockAdvice {
   private static final System.Logger LOG = System.getLogger(Delegated.class.getName());
   private static final String NOWHERE = "an unknown place";
+  private static final String USE_NOTHING_LOCAL =
+      "It would stay put if that section used only shared objects, values and final fields. Create other objects inside it, and do this node's own work before or after it.";
+  private static final String OR_DELEGATE =
+      " A synchronized method that takes no other lock can be marked @io.oneheap.Delegated instead.";
+  private static final String LIST_THE_LOCK =
+      "List this lock in the outermost call of atomically, whose body can then be shipped.";
+
+  /** How many frames may lie between a body's own method and {@code atomically}. */
+  private static final int HELPERS = 8;
+
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -31,22 +42,29 @@ public final class HotLockAdvice {
    * lock may make no offer, as when the lock is here at the time.
    *
    * @param cause follows the word "it"
+   * @param body the class of the body of {@code atomically}, if the section is one
    */
-  public static void sentBack(String cause) {
-    caller().ifPresent(frame -> CAUSES.put(describe(frame), cause));
+  public static void sentBack(String cause, @Nullable Class<?> body) {
+    caller(body).ifPresent(frame -> CAUSES.put(describe(frame), cause));
   }
 
   /** The current thread is about to take such a lock. */
   public static void give(Node node, Object locked) {
-    Optional<StackFrame> caller = caller();
+    Optional<StackFrame> caller = caller(null);
     String site = caller.map(HotLockAdvice::describe).orElse(NOWHERE);
-    String cause = CAUSES.get(site);
-    report(
-        node,
-        locked,
-        site,
-        cause != null ? cause : whyNotOffered(node.strand(), caller.orElse(null)),
-        "It would stay put if that section used only shared objects and values, or were a synchronized method of the locked object, marked @io.oneheap.Delegated.");
+    String cause = CAUSES.getOrDefault(site, whyNotOffered(node.strand()));
+    if (cause == null && caller.isPresent() && !mayHaveTwin(caller.get())) {
+      cause = "is outside the named packages, or has a shape that is not shipped";
+    }
+    String remedy = node.strand().isAtomic() ? LIST_THE_LOCK : USE_NOTHING_LOCAL + OR_DELEGATE;
+    report(node, locked, site, cause, remedy);
+  }
+
+  /** Does {@link #give} for a lock that a call of {@code atomically} lists. */
+  public static void giveForBody(Node node, Object locked, Class<?> body) {
+    String site = caller(body).map(HotLockAdvice::describe).orElse(NOWHERE);
+    String cause = CAUSES.getOrDefault(site, whyNotOffered(node.strand()));
+    report(node, locked, site, cause, node.strand().isAtomic() ? LIST_THE_LOCK : USE_NOTHING_LOCAL);
   }
 
   /** Does {@link #give} for the monitor of a service or a value. */
@@ -54,7 +72,7 @@ public final class HotLockAdvice {
     report(
         node,
         locked,
-        caller().map(HotLockAdvice::describe).orElse(NOWHERE),
+        caller(null).map(HotLockAdvice::describe).orElse(NOWHERE),
         "locks a service or a value",
         "Lock the shared data instead, or read it before the block. A bean that need not keep out other nodes can be listed in oneheap.beans.local-monitors.");
   }
@@ -70,17 +88,15 @@ public final class HotLockAdvice {
     }
   }
 
-  private static @Nullable String whyNotOffered(Strand strand, @Nullable StackFrame caller) {
+  private static @Nullable String whyNotOffered(Strand strand) {
     if (strand.isAtomic()) {
-      return "runs inside atomically";
+      return "runs inside a call of atomically, or an executor's task, that has other locks";
     } else if (HeldMonitors.current().any()) {
       return "runs inside a synchronized block on an unshared object";
     } else if (strand.isTask() || strand.isParent()) {
       return "runs in a task, or in a section that has handed one over";
     }
-    return caller == null || mayHaveTwin(caller)
-        ? null
-        : "is outside the named packages, or has a shape that is not shipped";
+    return null;
   }
 
   /** An atomic's calls come from the JDK's code, and need no twin. */
@@ -98,8 +114,18 @@ public final class HotLockAdvice {
     }
   }
 
-  private static Optional<StackFrame> caller() {
-    return STACK.walk(frames -> frames.dropWhile(HotLockAdvice::isOwn).findFirst());
+  /**
+   * A body may reach {@code atomically} through a helper, so it goes by the class that wrote it.
+   */
+  private static Optional<StackFrame> caller(@Nullable Class<?> body) {
+    List<StackFrame> nearest =
+        STACK.walk(
+            frames ->
+                frames.dropWhile(HotLockAdvice::isOwn).limit(body == null ? 1 : HELPERS).toList());
+    return nearest.stream()
+        .filter(frame -> body != null && frame.getDeclaringClass().isNestmateOf(body))
+        .findFirst()
+        .or(() -> nearest.stream().findFirst());
   }
 
   private static boolean isOwn(StackFrame frame) {

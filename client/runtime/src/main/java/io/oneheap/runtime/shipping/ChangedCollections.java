@@ -60,6 +60,10 @@ final class ChangedCollections {
     }
   }
 
+  void clear() {
+    resizedById.clear();
+  }
+
   boolean has(Handle collection) {
     return resizedById.containsKey(collection.id());
   }

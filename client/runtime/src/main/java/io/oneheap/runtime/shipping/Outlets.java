@@ -7,6 +7,7 @@ import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.types.Kinds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ final class Outlets {
       };
 
   /** The inputs that have outlets, or on the holder their copies, in one order. */
-  private final List<Object> owners = new ArrayList<>(0);
+  final List<Object> owners = new ArrayList<>(0);
 
   private final List<Described> described = new ArrayList<>(0);
 
@@ -44,11 +45,18 @@ final class Outlets {
   /** Returns what the copy of an input is to hold. A section traps if it reads a missing outlet. */
   static @Nullable Object[] leaveOut(Object input, Layout layout) {
     @Nullable Object[] values = layout.realValues(input);
+    forEachIn(layout, number -> values[number] = null);
+    return values;
+  }
+
+  /** Reports the number of each field that is of an outlet's type. */
+  static void forEachIn(Layout layout, IntConsumer action) {
     List<Class<?>> types = layout.fieldTypes();
     for (int number = 0; number < types.size(); number++) {
-      values[number] = OutletType.of(types.get(number)) == null ? values[number] : null;
+      if (OutletType.of(types.get(number)) != null) {
+        action.accept(number);
+      }
     }
-    return values;
   }
 
   void addOwner(Object owner) {

@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Answers;
@@ -73,7 +74,11 @@ final class Parcel {
     }
   }
 
+  /** How far packing has come. */
+  record Mark(int copies, int owners, int partial, long bytesLeft) {}
+
   final Outlets outlets = new Outlets();
+  private final InputParts partial;
 
   private final boolean onlyRecords;
   private final List<Object> copies = new ArrayList<>(4);
@@ -84,10 +89,12 @@ final class Parcel {
 
   private List<FinalField> suggested = List.of();
   private @Nullable List<Object> sharedObjects;
+  private boolean isUndone;
 
   Parcel(Site site) {
     // With no guards, the copy of any other object could pass for a second one.
     onlyRecords = site.form == Site.Form.DELEGATED;
+    partial = new InputParts(this, site);
   }
 
   /** Lists what a value would take along: its copies, and the shared objects that they refer to. */
@@ -106,7 +113,9 @@ final class Parcel {
   List<Object> copiedObjects() {
     List<Object> objects = new ArrayList<>(0);
     for (Object copy : copies) {
-      if (copy instanceof Shareable shareable && shareable.oneheapHandle() == null) {
+      if (copy instanceof Shareable shareable
+          && shareable.oneheapHandle() == null
+          && !partial.includes(copy)) {
         objects.add(copy);
       }
     }
@@ -119,6 +128,11 @@ final class Parcel {
    */
   void beginAnswer(List<FinalField> constants) {
     constantsRead = constants;
+  }
+
+  /** Says that the answer's call will be undone, and with it any object that it has shared. */
+  void undoing() {
+    isUndone = true;
   }
 
   /**
@@ -146,6 +160,56 @@ final class Parcel {
     }
   }
 
+  /** Packs an input whole if that can be done, and otherwise as {@link InputParts}. */
+  @Nullable Object packInput(@Nullable Object value, int depth) throws CannotSend {
+    if (value == null || Shared.isSlotValue(value) || Shared.handleOf(value) != null) {
+      return pack(value, depth);
+    } else if (partial.includes(value)) {
+      plain(null);
+      return requireNonNull(packEarlier(value));
+    }
+    CannotSend obstacle = null;
+    if (depth > MAX_DEPTH || !partial.isNeverWhole(value) || packEarlier(value) != null) {
+      Mark before = mark();
+      try {
+        return pack(value, depth);
+      } catch (CannotSend e) {
+        reset(before);
+        obstacle = e;
+      }
+    }
+    List<@Nullable Object> parts = depth > MAX_DEPTH ? null : partial.pack(value, depth);
+    if (parts == null) {
+      throw obstacle != null ? obstacle : unshared(value);
+    }
+    return new Composite(MARKED, parts.toArray());
+  }
+
+  Mark mark() {
+    return new Mark(copies.size(), outlets.owners.size(), partial.originals.size(), bytesLeft);
+  }
+
+  /** Forgets what has been packed since a mark. */
+  void reset(Mark mark) {
+    copies.subList(mark.copies, copies.size()).clear();
+    outlets.owners.subList(mark.owners, outlets.owners.size()).clear();
+    partial.originals.subList(mark.partial, partial.originals.size()).clear();
+    bytesLeft = mark.bytesLeft;
+  }
+
+  private @Nullable Composite packEarlier(Object value) {
+    for (int number = 0; number < copies.size(); number++) {
+      if (copies.get(number) == value) {
+        return new Composite(MARKED, new Object[] {EARLIER_COPY, number});
+      }
+    }
+    return null;
+  }
+
+  private static CannotSend unshared(Object value) {
+    return new CannotSend("an unshared " + value.getClass().getTypeName());
+  }
+
   @Nullable Object pack(@Nullable Object value) throws CannotSend {
     return pack(value, 0);
   }
@@ -170,13 +234,17 @@ final class Parcel {
       return new Composite(
           MARKED, new @Nullable Object[] {BLANK, plain(owner.instance().getClass().getName())});
     }
-    for (int number = 0; number < copies.size(); number++) {
-      if (copies.get(number) == value && Shared.handleOf(value) == null) {
-        return new Composite(MARKED, new Object[] {EARLIER_COPY, number});
-      }
-    }
     Handle handle = Shared.handleOf(value);
-    if (handle != null) {
+    Composite earlier = handle == null ? packEarlier(value) : null;
+    if (earlier != null) {
+      if (partial.includes(value)) {
+        throw unshared(value); // What holds it would pass for immutable.
+      }
+      return earlier;
+    } else if (handle != null) {
+      if (isUndone && handle.creation != Creation.SAVED) {
+        throw new CannotSend("an exception that refers to a new shared object");
+      }
       if (StaticConstants.nameOfCopy(value) != null) {
         throw new CannotSend("another node's static constant");
       } else if (sharedObjects != null) {
@@ -253,7 +321,7 @@ final class Parcel {
       Composite elements = new Composite(MARKED, packAll(elementsOf(value), depth));
       return new Composite(MARKED, new Object[] {ELEMENTS, Kinds.typeOf(container), elements});
     }
-    throw new CannotSend("an unshared " + value.getClass().getTypeName());
+    throw unshared(value);
   }
 
   /**
@@ -359,6 +427,8 @@ final class Parcel {
         return copies.get((Integer) requireNonNull(parts.get(1)));
       } else if (mark == LIKE_CONSTANT) {
         return unpackLikeConstant(parts);
+      } else if (InputParts.isMark(mark)) {
+        return partial.unpack(mark, parts);
       } else if (mark == BLANK) {
         return outlets.addBlankOwner((String) requireNonNull(parts.get(1)));
       }

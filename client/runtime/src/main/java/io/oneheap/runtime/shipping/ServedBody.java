@@ -37,8 +37,8 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
     return (ServedBody) ExecutorThread.guarded();
   }
 
-  /** Returns the error to throw. */
-  final Error trap(String why) {
+  @Override
+  public final Error trap(String why) {
     noteTrap(why);
     return new Trap(why);
   }

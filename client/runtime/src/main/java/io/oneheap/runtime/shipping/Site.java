@@ -48,7 +48,9 @@ public final class Site {
     /** A marked method. It has no guards, so any version of it may run. */
     DELEGATED,
     /** See {@link Operations}. */
-    OPERATION;
+    OPERATION,
+    /** See {@link AtomicBodies}. */
+    BODY;
 
     /** Takes the method's name and descriptor, and the section's place in it. */
     public String twinName(String method, String descriptor, int number) {
@@ -87,6 +89,12 @@ public final class Site {
   /** The names of the classes whose unshared instances it has been given, and has stored. */
   final Set<String> storedClasses = ConcurrentHashMap.newKeySet();
 
+  /** The labels of the fields of unshared inputs that it has been found to read. */
+  final Set<String> fields = ConcurrentHashMap.newKeySet();
+
+  /** The classes of its inputs that could not be copied whole. */
+  final Set<Class<?>> partialClasses = ConcurrentHashMap.newKeySet();
+
   final CallSite callSite = new CallSite();
   final Backoff offers = new Backoff(0);
   final Backoff speculations = new Backoff(CALLS_BEFORE_SPECULATING);
@@ -94,18 +102,28 @@ public final class Site {
   private final String description;
   private final MethodHandle twin;
 
+  /** The class of the body of {@code atomically}, if the section is one and is this node's. */
+  private final @Nullable Class<?> body;
+
   Site(Class<?> owner, String twinName) {
-    boolean isOperation = owner == Operations.class;
+    this(owner, twinName, null);
+  }
+
+  private Site(Class<?> owner, String twinName, @Nullable Class<?> body) {
     this.owner = owner;
     this.twinName = twinName;
-    this.isOneHeaps = Packages.isOwnStored(owner);
-    this.name = isOperation ? twinName : owner.getName() + "." + twinName;
-    this.form = isOperation ? Form.OPERATION : formOf(twinName);
-    this.method =
-        isOperation
-            ? twinName
-            : twinName.substring(form.prefix().length(), twinName.lastIndexOf('$'));
-    this.description = owner.getName() + "." + method;
+    this.body = body;
+    this.isOneHeaps = Packages.isOwnStored(body != null ? body.getNestHost() : owner);
+    if (owner == Operations.class || owner == AtomicBodies.class) {
+      this.form = owner == Operations.class ? Form.OPERATION : Form.BODY;
+      this.name = body == null ? twinName : nameOfBody(body);
+      this.method = twinName;
+    } else {
+      this.form = formOf(twinName);
+      this.name = owner.getName() + "." + twinName;
+      this.method = twinName.substring(form.prefix().length(), twinName.lastIndexOf('$'));
+    }
+    this.description = body != null ? name : owner.getName() + "." + method;
     try {
       this.twin =
           MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
@@ -113,6 +131,15 @@ public final class Site {
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("This node has no " + name, e);
     }
+  }
+
+  static Site ofBody(Class<?> body) {
+    return new Site(AtomicBodies.class, AtomicBodies.TWIN, body);
+  }
+
+  private static String nameOfBody(Class<?> body) {
+    BodyLambda lambda = BodyLambda.of(body);
+    return AtomicBodies.PREFIX + (lambda != null ? lambda.name : body.getName());
   }
 
   private static Form formOf(String twinName) {
@@ -137,10 +164,13 @@ public final class Site {
     Site site = BY_NAME.get(name);
     if (site == null) {
       int dot = name.lastIndexOf('.');
-      site =
-          name.equals(Operations.TWIN)
-              ? of(Operations.class, name)
-              : of(Installation.get().loadNamed(name.substring(0, dot)), name.substring(dot + 1));
+      if (name.equals(Operations.TWIN)) {
+        site = of(Operations.class, name);
+      } else if (name.startsWith(AtomicBodies.PREFIX)) {
+        site = of(AtomicBodies.class, AtomicBodies.TWIN);
+      } else {
+        site = of(Installation.get().loadNamed(name.substring(0, dot)), name.substring(dot + 1));
+      }
       BY_NAME.put(name, site);
     }
     return site;
@@ -163,12 +193,13 @@ public final class Site {
 
   /** Counts what this node has learnt of the section's needs. */
   int lessons() {
-    return constants.size() + outlets.size() + storedClasses.size();
+    return constants.size() + outlets.size() + storedClasses.size() + fields.size();
   }
 
   /** Notes an offer that was in vain. */
   void failed(String why) {
-    HotLockAdvice.sentBack(why);
+    HotLockAdvice.sentBack(why, body);
     offers.failed();
+    partialClasses.clear(); // Other instances may be whole.
   }
 }

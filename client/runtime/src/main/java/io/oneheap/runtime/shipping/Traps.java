@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.section.Speculation;
 import io.oneheap.node.section.Strand;
+import io.oneheap.runtime.fields.Sketch;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.InitializerEffects;
 import io.oneheap.runtime.sharing.NodeWideState;
@@ -118,6 +119,15 @@ public final class Traps {
     Seals.breakOpen();
   }
 
+  /** Is shown each operand of a call on an executor, a future or a clock. */
+  public static void usingService(@Nullable Object operand) {
+    Body body = Body.current();
+    if (body != null && operand != null && Counterparts.isOnlyHere(operand)) {
+      throw body.trap("uses a " + operand.getClass().getName() + ", which is its node's own");
+    }
+    readingClock();
+  }
+
   public static void locking(@Nullable Object monitor) {
     Body body = Body.current();
     if (body != null && monitor != null && Shared.handleOf(monitor) == null) {
@@ -140,6 +150,7 @@ public final class Traps {
     if (body != null && original != null && hasPerNodeFields(original.getClass())) {
       throw body.trap("clones the per-node fields of a " + original.getClass().getName());
     }
+    Sketch.requireWhole(original);
   }
 
   private static boolean hasPerNodeFields(Class<?> type) {

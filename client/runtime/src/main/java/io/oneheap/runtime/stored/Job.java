@@ -12,6 +12,7 @@ import io.oneheap.runtime.coordination.Stopping;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.RunsAnywhere;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Delayed;
@@ -22,7 +23,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** A task of a shared executor, and its future. Once it is filed, its monitor guards it. */
-public final class Job<V extends @Nullable Object> implements ScheduledFuture<V> {
+public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>, RunsAnywhere {
   private enum State {
     /** A job stays so if the batch that files it is dropped, and then counts as cancelled. */
     UNFILED,

@@ -45,7 +45,7 @@ public record LambdaKind(String name, Method maker) implements ValueKind {
       // Calling a maker initialises its class, so only the lambda's own class is asked.
       return makersIn(top)
           .filter(maker -> type.getName().startsWith(maker.getDeclaringClass().getName() + "$$"))
-          .filter(maker -> call(maker, defaultsFor(maker)).getClass() == type)
+          .filter(maker -> classMadeBy(maker) == type)
           .findAny()
           .map(maker -> new LambdaKind(nameOf(top, maker), maker))
           .orElse(null);
@@ -90,13 +90,18 @@ public record LambdaKind(String name, Method maker) implements ValueKind {
         .filter(method -> method.isAnnotationPresent(Maker.class));
   }
 
+  public static Class<?> classMadeBy(Method maker) {
+    return call(maker, defaultsFor(maker)).getClass();
+  }
+
   private static @Nullable Object[] defaultsFor(Method maker) {
     return Arrays.stream(maker.getParameterTypes())
         .map(type -> type.isPrimitive() ? Array.get(Array.newInstance(type, 1), 0) : null)
         .toArray();
   }
 
-  private static Object call(Method maker, @Nullable Object[] captured) {
+  /** Makes a lambda from what it captures. */
+  public static Object call(Method maker, @Nullable Object[] captured) {
     ExecutorThread.using(maker.getDeclaringClass());
     try {
       maker.setAccessible(true);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A lock that keeps moving between nodes.
  *
  * @param about {@linkplain LockLabels which object} it is, or nothing if the asker may not know
- * @param delegateAt the places where nodes take locks of this class, and would gain from delegation
+ * @param delegateAt the sections that have lately moved locks of this class, with their causes
  */
 public record HotLock(
     String id,
@@ -51,8 +51,16 @@ public record HotLock(
               labels == null ? "" : labels.of(queued.lock()),
               queued.handOffs() * 1e9 / queued.periodNanos(),
               queued.waitNanos() / 1e6 / queued.handOffs(),
-              advice.stream().filter(one -> one.type().equals(owner)).map(Advice::site).toList()));
+              sitesOf(owner, advice)));
     }
     return locks;
+  }
+
+  /** A site with no cause can be shipped, so it is named only if no other is to blame. */
+  private static List<String> sitesOf(String owner, List<Advice> advice) {
+    List<String> all =
+        advice.stream().filter(one -> one.type().equals(owner)).map(Advice::site).toList();
+    List<String> withCause = all.stream().filter(site -> site.endsWith(")")).toList();
+    return withCause.isEmpty() ? all : withCause;
   }
 }

@@ -99,7 +99,7 @@ function show({ servers, actives, hotLocks }) {
     [id, owner, [whole(handOffsPerSecond), "n"], [millis(meanWaitMillis), "n"]];
   fill("locks", hotLocks.slice(0, 10).map(lockRow));
   byId("locksNote").textContent = hotLocks.length
-    ? "oneheap hot-locks says which would gain from @Delegated, and oneheap locks who holds them."
+    ? "oneheap hot-locks names the sections that move them, and oneheap locks who holds them."
     : "No lock has lately moved between nodes.";
 }
 

@@ -7,6 +7,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.engine.locks.Locks;
 import io.oneheap.node.engine.sections.Sections;
 import io.oneheap.node.object.Batch;
+import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Dependencies;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Hold;
@@ -103,8 +104,9 @@ public final class InnerLocks {
   }
 
   private boolean enter(Strand strand, Handle lock, Mode mode) {
+    boolean isNew = lock.creation == Creation.PRIVATE && lock.lock == null; // It needs no grant.
     return checks.mayGoOn(strand, lock)
-        && locks.isFreeFor(strand, lock, mode)
+        && (isNew || locks.isFreeFor(strand, lock, mode))
         && sections.enter(strand, lock, mode);
   }
 

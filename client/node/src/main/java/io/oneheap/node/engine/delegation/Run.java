@@ -219,6 +219,12 @@ public final class Run {
     end();
   }
 
+  /** Does {@link #answer}, but undoes the call's writes. Its caller keeps its drafts. */
+  public void answerWithoutWrites(@Nullable Object... values) {
+    writesBefore = strand.writes().count();
+    answer(values);
+  }
+
   /** Another stripe's grant could reach the caller's node ahead of the answer. */
   private boolean canOrder(LineOrder order, ServedCall call) {
     return order.isEmpty()

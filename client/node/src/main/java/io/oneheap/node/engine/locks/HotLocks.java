@@ -31,6 +31,9 @@ public final class HotLocks {
   private static final long LOG_NANOS = 600_000_000_000L;
   private static final int MAX_SITES = 100;
 
+  /** A site that has not been found for this long no longer moves a lock. */
+  private static final long SITE_NANOS = 60_000_000_000L;
+
   // Each place keeps the lock that has most of its grants, by majority vote.
   private final long[] locks = new long[PLACES];
   private final int[] grants = new int[PLACES];
@@ -42,6 +45,7 @@ public final class HotLocks {
 
   private final Map<String, Long> samples = new TreeMap<>();
   private final Map<String, String> causes = new HashMap<>();
+  private final Map<String, Long> foundAtNanos = new HashMap<>();
   private final Map<String, Long> loggedAtNanos = new HashMap<>();
 
   public HotLocks(long startNanos) {
@@ -84,15 +88,16 @@ public final class HotLocks {
    */
   public synchronized @Nullable String found(String site, @Nullable String cause) {
     suspect = 0;
+    forgetOldSites();
     if (samples.size() == MAX_SITES && !samples.containsKey(site)) {
       return null;
     }
     samples.merge(site, 1L, Long::sum);
+    foundAtNanos.put(site, nowNanos);
     if (cause != null && causes.put(site, cause) == null) {
       loggedAtNanos.remove(site);
     }
-    Long logged = loggedAtNanos.get(site);
-    boolean due = logged == null || nowNanos - logged >= LOG_NANOS;
+    boolean due = !loggedAtNanos.containsKey(site);
     if (due) {
       loggedAtNanos.put(site, nowNanos);
     }
@@ -100,7 +105,17 @@ public final class HotLocks {
   }
 
   public synchronized Map<String, Long> samples() {
+    forgetOldSites();
     return samples.keySet().stream().collect(toUnmodifiableMap(this::withCause, samples::get));
+  }
+
+  private void forgetOldSites() {
+    foundAtNanos.values().removeIf(at -> nowNanos - at > SITE_NANOS);
+    samples.keySet().retainAll(foundAtNanos.keySet());
+    loggedAtNanos.values().removeIf(at -> nowNanos - at >= LOG_NANOS);
+    causes
+        .keySet()
+        .removeIf(site -> !samples.containsKey(site) && !loggedAtNanos.containsKey(site));
   }
 
   private String withCause(String site) {

@@ -1,0 +1,75 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.runtime.spi.RunsAnywhere;
+import java.time.Clock;
+import java.time.InstantSource;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The things of which each node has its own, and any node's will do: the heap's executors and the
+ * system's clocks. They travel by name. Not for programs.
+ */
+public final class Counterparts {
+  private static final String EXECUTOR = "executor ";
+  private static final String CLOCK = "clock ";
+
+  /** One node's end of a shared executor. */
+  public interface NamedExecutor extends RunsAnywhere {
+    String name();
+
+    boolean isShutdown();
+  }
+
+  private static volatile Function<String, @Nullable NamedExecutor> executors = name -> null;
+
+  private Counterparts() {}
+
+  /** Says how to find the executors that this node has asked for. */
+  public static void findExecutorsWith(Function<String, @Nullable NamedExecutor> finder) {
+    executors = finder;
+  }
+
+  /** Returns null if the object has no counterpart. */
+  static @Nullable String nameOf(Object object) throws Parcel.CannotSend {
+    if (object instanceof NamedExecutor executor) {
+      if (executor.isShutdown()) {
+        throw new Parcel.CannotSend("an executor that is shut down");
+      }
+      return EXECUTOR + executor.name();
+    }
+    return isSystemClock(object) ? CLOCK + ((Clock) object).getZone().getId() : null;
+  }
+
+  /** Traps if this node has none. */
+  static Object named(String name, Body body) {
+    if (name.startsWith(CLOCK)) {
+      return Clock.system(ZoneId.of(name.substring(CLOCK.length())));
+    }
+    NamedExecutor own = executors.apply(name.substring(EXECUTOR.length()));
+    if (own == null || own.isShutdown()) {
+      throw body.trap("uses the " + name + ", which the holder has not asked for");
+    }
+    return own;
+  }
+
+  /** Tells whether an object is an executor, a future or a clock that has no counterpart. */
+  static boolean isOnlyHere(@Nullable Object object) {
+    return (object instanceof Executor
+            || object instanceof Future
+            || object instanceof InstantSource)
+        && !(object instanceof RunsAnywhere)
+        && !isSystemClock(object);
+  }
+
+  /** A second instance for UTC would arrive as the first. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSystemClock(Object object) {
+    return object.getClass() == Clock.systemUTC().getClass()
+        && (object == Clock.systemUTC() || ((Clock) object).getZone() != ZoneOffset.UTC);
+  }
+}

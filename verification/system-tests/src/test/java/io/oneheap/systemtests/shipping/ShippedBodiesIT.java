@@ -1,0 +1,156 @@
+package io.oneheap.systemtests.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each of the {@link Bodies} gives the same on a hot lock as on one that never leaves its node. */
+class ShippedBodiesIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+
+  private static final int ROUNDS = 6;
+  private static final int MAX_ROUNDS = 200;
+
+  private static TestNode holder;
+  private static TestNode caller;
+
+  // On the caller: one service for the hot coach, and one for the coach that stays here.
+  private static Bodies shipping;
+  private static Bodies inPlace;
+
+  @BeforeAll
+  static void startNodes() {
+    holder = cluster.node();
+    caller = cluster.node();
+    holder.run(heap -> heap.executor("closed"));
+  }
+
+  static Stream<String> cases() {
+    return Arrays.stream(Bodies.class.getDeclaredMethods())
+        .filter(method -> !method.isSynthetic())
+        .filter(method -> List.of(method.getParameterTypes()).equals(List.of(Coach.class)))
+        .map(Method::getName)
+        .sorted();
+  }
+
+  @ParameterizedTest
+  @MethodSource("cases")
+  void aBodyGivesWhatItGivesInPlace(String name) throws NoSuchMethodException {
+    Bodies.Stays stays = caseNamed(name).getAnnotation(Bodies.Stays.class);
+    // The holder initialises the body's classes only by using them itself.
+    holder.run(heap -> caseNamed(name).invoke(new Bodies(heap), coach(heap, "rehearsed " + name)));
+    holder.run(heap -> heap.executor("closed"));
+    caller.run(
+        heap -> {
+          shipping = new Bodies(heap);
+          inPlace = new Bodies(heap);
+          ShippingIT.takeCauses();
+        });
+    int shipped = 0;
+    String causes = "";
+    boolean isShown = false;
+    // On a slow machine the lock can go cold between two offers.
+    for (int round = 0; round < ROUNDS || (!isShown && round < MAX_ROUNDS); round++) {
+      moveLocksToHolder(name);
+      shipped += caller.<Integer>call(heap -> callBoth(heap, name));
+      causes += caller.<String>call(heap -> ShippingIT.takeCauses());
+      isShown = stays == null ? shipped > 1 : causes.length() > 2 * (round + 1);
+    }
+
+    caller.run(
+        heap -> {
+          assertThat(coach(heap, name).state()).isEqualTo(coach(heap, "local " + name).state());
+          assertThat(shipping.state()).isEqualTo(inPlace.state());
+          assertThat(coach(heap, name).reminded.reminders).isZero();
+        });
+    if (stays == null) {
+      assertThat(shipped).as(causes).isGreaterThan(1);
+    } else {
+      assertThat(shipped).isZero();
+      assertThat(causes).contains(stays.value());
+    }
+  }
+
+  /** Returns how many sections were shipped. */
+  private static int callBoth(Heap heap, String name) throws ReflectiveOperationException {
+    long before = heap.statistics().sectionsShipped();
+    Object expected = caseNamed(name).invoke(inPlace, coach(heap, "local " + name));
+    assertThat(heap.statistics().sectionsShipped()).isEqualTo(before);
+    assertThat(caseNamed(name).invoke(shipping, coach(heap, name))).isEqualTo(expected);
+    return (int) (heap.statistics().sectionsShipped() - before);
+  }
+
+  @Test
+  void aTaskThatIsDueAtOnceRunsOnce() {
+    holder.run(heap -> remind(heap, "rehearsed reminder"));
+    long before = caller.call(heap -> heap.statistics().sectionsShipped());
+    int rounds = 0;
+    while (caller.call(heap -> heap.statistics().sectionsShipped()) < before + 3) {
+      assertThat(rounds++).isLessThan(MAX_ROUNDS);
+      moveLocksToHolder("reminder");
+      caller.run(heap -> remind(heap, "reminder"));
+    }
+
+    assertThat(caller.<Integer>call(heap -> coach(heap, "reminder").reminded.reminders))
+        .isEqualTo(rounds);
+  }
+
+  private static void remind(Heap heap, String name) throws Exception {
+    Coach coach = coach(heap, name);
+    var later = heap.executor("bodies");
+    heap.atomically(List.of(coach), () -> later.submit(new Coach.Remind(coach.reminded))).get();
+  }
+
+  @Test
+  void aBodyThatKeepsItsLockMovingIsReportedWhereItWasWritten() {
+    String place = ShippedBodiesIT.class.getName() + ".countLocally:";
+    assertThat(
+            Await.value(
+                Duration.ofMinutes(1),
+                () -> {
+                  moveLocksToHolder("reported");
+                  return caller.<List<String>>call(ShippedBodiesIT::countLocally).stream()
+                      .filter(lock -> lock.contains(place) && lock.endsWith(")"))
+                      .findAny();
+                }))
+        .get()
+        .asString()
+        .endsWith("(it uses the static field " + Coach.class.getName() + ".localCount)");
+  }
+
+  private static List<String> countLocally(Heap heap) {
+    Coach coach = coach(heap, "reported");
+    for (int call = 0; call < 2; call++) { // The second finds the lock here.
+      coach.change(heap, () -> coach.taken += ++Coach.localCount);
+    }
+    return List.copyOf(heap.statistics().hotLocks().keySet());
+  }
+
+  private static Method caseNamed(String name) throws NoSuchMethodException {
+    return Bodies.class.getDeclaredMethod(name, Coach.class);
+  }
+
+  private static Coach coach(Heap heap, String name) {
+    return heap.root(name, Coach::new);
+  }
+
+  /** A node hands back a lock that it uses only once, and an offer then finds no holder. */
+  private static void moveLocksToHolder(String name) {
+    for (int use = 0; use < 3; use++) {
+      holder.run(heap -> coach(heap, name).fetchLocks());
+    }
+  }
+}
