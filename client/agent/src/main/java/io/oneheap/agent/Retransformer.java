@@ -34,6 +34,11 @@ import io.oneheap.runtime.sharing.SharedSorts;
 import io.oneheap.runtime.sharing.Unwoven;
 import io.oneheap.runtime.spi.Rewriter;
 import io.oneheap.runtime.types.EnumHashes;
+import io.oneheap.agent.jdk.UnparkWeaver;
+import io.oneheap.node.host.Carriers;
+import io.oneheap.node.host.VirtualSleep;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.ObjectInputStream;
@@ -121,9 +126,20 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       definitions.add(definitionOf(type));
     }
     instrumentation.redefineClasses(definitions.toArray(new ClassDefinition[0]));
+    if (Carriers.areFreedByAnyWait()) {
+      watchUnparks();
+    }
     if (!early.isEmpty()) {
       weaveEarly(early, transformer);
     }
+  }
+
+  private void watchUnparks() throws Throwable {
+    Predicate<Thread> hasPermit = UnparkWeaver.connect();
+    Class<?> type = LockSupport.class;
+    byte[] woven = rewrite(classFileOf(type), node -> UnparkWeaver.weave(methodOf(node, "unpark")));
+    instrumentation.redefineClasses(new ClassDefinition(type, JdkHooks.checked(type, woven)));
+    VirtualSleep.enable(hasPermit);
   }
 
   private static ClassDefinition definitionOf(Class<?> type) throws IOException {

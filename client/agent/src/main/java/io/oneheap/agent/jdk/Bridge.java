@@ -54,6 +54,8 @@ public enum Bridge {
   ENUM_HASH(ToIntFunction.class),
   REFERENCED(BiConsumer.class),
   REFERENCED_WITH_QUEUE(BiConsumer.class),
+  BEFORE_UNPARK(Consumer.class),
+  AFTER_UNPARK(Consumer.class),
   FIND_CLASS(BiFunction.class),
   WEAVE_HIDDEN(Function.class),
   DEFINING(Consumer.class),

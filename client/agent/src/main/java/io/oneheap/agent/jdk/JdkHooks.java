@@ -100,6 +100,7 @@ public final class JdkHooks {
     require("java.lang.Thread", Bridge.HAND_OVER, "start");
     require("java.lang.Thread", Bridge.TASK_THREW, "dispatchUncaughtException");
     require("java.lang.VirtualThread", Bridge.HAND_OVER, "start");
+    require(CONCURRENT + "locks.LockSupport", Bridge.BEFORE_UNPARK, "unpark");
     require("java.util.Timer", Bridge.HAND_OVER, "sched");
     require("java.util.TimerThread", Bridge.RUN_IN_POOL, "mainLoop");
     require(CONCURRENT + "ThreadPoolExecutor", Bridge.HAND_OVER, "execute");

@@ -90,11 +90,20 @@ public final class Carriers {
   /** Returns false if this is a virtual thread whose stack the JVM cannot put aside. */
   static boolean tryToPark(long nanos) {
     try {
-      LockSupport.parkNanos(nanos);
+      if (nanos == Parker.FOREVER) {
+        LockSupport.park(); // It sets no timer.
+      } else {
+        LockSupport.parkNanos(nanos);
+      }
       return true;
     } catch (StackOverflowError tooDeepToUnmount) {
       return false;
     }
+  }
+
+  /** Returns whether this JDK takes a virtual thread off its carrier inside a monitor too. */
+  public static boolean areFreedByAnyWait() {
+    return !MONITORS_PIN;
   }
 
   static boolean mayPin() {

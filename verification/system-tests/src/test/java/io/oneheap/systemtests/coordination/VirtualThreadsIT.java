@@ -69,6 +69,45 @@ class VirtualThreadsIT {
         });
   }
 
+  /** The unpark comes at any point of a save, also together with the node's own. */
+  @Test
+  @Tag("newer-java")
+  void aSaveLeavesTheThreadsPermitToPark() {
+    TestNode node = cluster.node();
+    Assumptions.assumeTrue(node.call(heap -> Runtime.version().feature()) >= 24);
+    node.run(
+        heap -> {
+          Desk[] desks = desks(heap);
+          runAll(PARTY, thread -> () -> saveAndPark(desks[thread]));
+        });
+  }
+
+  private static int saveAndPark(Desk desk) {
+    Thread saver = Thread.currentThread();
+    long patienceNanos = TimeUnit.SECONDS.toNanos(20);
+    int round = 0;
+    for (; round < 200; round++) {
+      long delayNanos = round * 10_000L;
+      CountDownLatch sent = new CountDownLatch(1);
+      Runnable unpark =
+          () -> {
+            LockSupport.parkNanos(delayNanos);
+            sent.countDown();
+            LockSupport.unpark(saver);
+          };
+      new Thread(unpark).start();
+      synchronized (desk) {
+        desk.arrived++;
+      }
+      long startNanos = System.nanoTime();
+      do {
+        LockSupport.parkNanos(patienceNanos);
+      } while (sent.getCount() > 0);
+      assertThat(System.nanoTime() - startNanos).isLessThan(patienceNanos);
+    }
+    return round;
+  }
+
   @Test
   @Tag("newer-java")
   void tenThousandLockAndLoadOnOneCore() {
