@@ -14,7 +14,7 @@ public final class SilentBlocks {
   private final Exposures.Log own = new Exposures.Log();
 
   /** Those that came with the grant, by its stripe's clock. */
-  private Exposures granted = Exposures.NONE;
+  private final Exposures.Log granted = new Exposures.Log();
 
   private long firstUnreturnedEnd = Exposures.NEVER;
 
@@ -30,7 +30,7 @@ public final class SilentBlocks {
   }
 
   public void granted(Exposures blocks) {
-    granted = blocks;
+    granted.set(blocks);
   }
 
   /** Returns whether one of this node's was exposed at some time between two. */
@@ -40,7 +40,7 @@ public final class SilentBlocks {
 
   /** Does the same for other nodes', by the stripe's clock. */
   public boolean othersOverlap(long from, long to) {
-    return granted.stampAt(to) > from;
+    return granted.get().stampAt(to) > from;
   }
 
   /** Returns those of this node's that the stripe has yet to be told of. */
