@@ -5,6 +5,7 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
@@ -136,6 +137,23 @@ class RoundTripScenariosTest extends Story {
     assertThat(sim.trace.count("acquire")).as("for the entry alone").isEqualTo(requests + 1);
     assertThat(roundTrips(b, thread -> thread.lookUpInOneCall(held.entry))).isBetween(2L, 3L);
     succeeds(holder.unlock(held.field.lock));
+  }
+
+  @Test
+  void aRequestWaitsForTheNextFrameOnlyWhileResultsAreDue() {
+    assertThat(requestWouldWait(newSession())).isFalse();
+
+    Session own = newSession();
+    Session away = newSession();
+    succeeds(change(b.thread(), own));
+    IntStream.range(0, 4).forEach(i -> b.thread().increment(own.field));
+    sim.world.runFor(ONE_WAY_NANOS);
+    assertThat(requestWouldWait(away)).isTrue();
+  }
+
+  private boolean requestWouldWait(Session session) {
+    b.core.acquire(b.core.newStrand(() -> {}), b.handle(session.field.lock), Mode.WRITE);
+    return b.core.isGathering();
   }
 
   @Test
