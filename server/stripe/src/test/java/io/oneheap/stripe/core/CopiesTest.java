@@ -9,6 +9,8 @@ import static io.oneheap.stripe.core.Edits.id;
 import static io.oneheap.stripe.core.Edits.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Want;
 import io.oneheap.stripe.copies.Neighbours;
 import io.oneheap.stripe.copies.Pages;
@@ -116,7 +118,7 @@ class CopiesTest {
   @Test
   void neighboursAreBoundedInNumberAndInBytes() {
     Edits chains = edits();
-    IntStream.range(1, 100).forEach(link -> chains.create(link, ref(link + 1)));
+    IntStream.range(1, 199).forEach(link -> chains.create(link, ref(link + 1)));
     IntStream.range(200, 300)
         .forEach(link -> chains.create(link, ref(link + 1), "x".repeat(8_000)));
     writer.save(chains);
@@ -125,6 +127,17 @@ class CopiesTest {
     assertThat(reader.heard()).hasSize(Neighbours.MAX_OBJECTS + 1);
     reader.fetch(id(200), NO_COPY);
     assertThat(reader.heard()).hasSize(Neighbours.MAX_BYTES / 8_000 + 1);
+  }
+
+  @Test
+  void fewNeighboursComeFromOtherPartitions() {
+    Edits chain = edits().create(1, new Ref(Ids.of(2, 1)));
+    IntStream.range(2, 99)
+        .forEach(link -> chain.createWithId(Ids.of(link, 1), new Ref(Ids.of(link + 1, 1))));
+    writer.save(chain);
+
+    reader.fetch(id(1), NO_COPY);
+    assertThat(reader.heard()).hasSize(Neighbours.MAX_UNRELATED + 1);
   }
 
   @Test
