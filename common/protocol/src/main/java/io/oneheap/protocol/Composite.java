@@ -8,16 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** An immutable value with no identity, such as an enum constant: a type and its parts. */
 public final class Composite {
   private final int type;
-  private final List<@Nullable Object> parts;
+  private final @Nullable Object[] parts;
   private volatile @Nullable Object instance;
 
   /** Keeps {@code parts}, each of which is a {@linkplain Values value}. */
   public Composite(int type, @Nullable Object... parts) {
     this.type = type;
-    this.parts =
-        parts.length == 0
-            ? Collections.emptyList()
-            : Collections.unmodifiableList(Arrays.asList(parts));
+    this.parts = parts;
   }
 
   public int type() {
@@ -25,7 +22,15 @@ public final class Composite {
   }
 
   public List<@Nullable Object> parts() {
-    return parts;
+    return Collections.unmodifiableList(Arrays.asList(parts));
+  }
+
+  public int partCount() {
+    return parts.length;
+  }
+
+  public @Nullable Object part(int index) {
+    return parts[index];
   }
 
   /** Returns the Java object that a node has made from this, so that it does so only once. */
@@ -45,16 +50,16 @@ public final class Composite {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Composite that && type == that.type && parts.equals(that.parts);
+    return other instanceof Composite that && type == that.type && Arrays.equals(parts, that.parts);
   }
 
   @Override
   public int hashCode() {
-    return 31 * type + parts.hashCode();
+    return 31 * type + Arrays.hashCode(parts);
   }
 
   @Override
   public String toString() {
-    return type + ":" + parts;
+    return type + ":" + parts();
   }
 }

@@ -1,8 +1,7 @@
 package io.oneheap.protocol;
 
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +24,15 @@ public final class Values {
   private static final int FLOAT = 8;
   private static final int WIDE_LONG = 9;
   private static final int DOUBLE = 10;
-  private static final int LATIN1 = 11;
+  static final int LATIN1 = 11;
   private static final int UTF16 = 12;
   private static final int REF = 13;
-  private static final int COMPOSITE = 14;
+  public static final int COMPOSITE = 14;
 
   /** A tag, and 64 bits at seven to a byte. */
   private static final int MAX_NUMBER_BYTES = 11;
+
+  private static final int FEW_PARTS = 8;
 
   private Values() {}
 
@@ -59,8 +60,10 @@ public final class Values {
     } else if (value instanceof Character character) {
       out.writeByte(CHAR).writeSigned(character);
     } else if (value instanceof Composite composite) {
-      out.writeByte(COMPOSITE).writeVar(composite.type()).writeVar(composite.parts().size());
-      composite.parts().forEach(part -> write(out, part));
+      out.writeByte(COMPOSITE).writeVar(composite.type()).writeVar(composite.partCount());
+      for (int i = 0; i < composite.partCount(); i++) {
+        write(out, composite.part(i));
+      }
     } else {
       throw new IllegalArgumentException(value.getClass() + " is not a slot's value");
     }
@@ -295,12 +298,14 @@ public final class Values {
 
   private static Composite readComposite(Input in, LongFunction<? extends Ref> refs, int depth) {
     int type = in.readInt(Integer.MAX_VALUE);
+    int count = readPartCount(in, depth);
     // Grows as parts arrive, since each level of nesting could claim all the input that is left.
-    List<@Nullable Object> parts = new ArrayList<>();
-    for (int left = readPartCount(in, depth); left > 0; left--) {
-      parts.add(read(in, refs, depth + 1));
+    @Nullable Object[] parts = new Object[Math.min(count, FEW_PARTS)];
+    for (int i = 0; i < count; i++) {
+      parts = i < parts.length ? parts : Arrays.copyOf(parts, Math.min(count, 2 * i));
+      parts[i] = read(in, refs, depth + 1);
     }
-    return new Composite(type, parts.toArray());
+    return new Composite(type, parts);
   }
 
   private static int readPartCount(Input in, int depth) {

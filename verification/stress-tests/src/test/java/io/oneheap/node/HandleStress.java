@@ -15,10 +15,12 @@ import org.openjdk.jcstress.infra.results.LL_Result;
 
 /** A read with no lock races the core, which opens and closes a handle. */
 public final class HandleStress {
+  private static final Handle ANY = Handle.create(1, 0);
+
   private HandleStress() {}
 
   private static String show(@Nullable SlotSource source) {
-    return source == null ? "none" : source.field(0) + "+" + source.field(1);
+    return source == null ? "none" : source.field(ANY, 0) + "+" + source.field(ANY, 1);
   }
 
   /** A field's read uses the source, and other reads use the version. */

@@ -23,7 +23,11 @@ import io.oneheap.runtime.sharing.StandIns;
 import io.oneheap.runtime.sharing.WatchedValues;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -119,7 +123,8 @@ public final class JdkComparisonWeaver {
     BiFunction<Reference<?>, Object, Object> sought = WatchedValues::soughtFor;
     ToIntFunction<@Nullable Object> hash = StandIns::identityHashOf;
     // Loading a class makes references and uses identity maps, so these are linked first.
-    for (Object unshared : List.of("", BigInteger.ONE)) {
+    for (Object unshared :
+        List.of("", BigInteger.ONE, BigDecimal.ONE, Instant.EPOCH, Duration.ZERO)) {
       Object same = referent.apply(new WeakReference<>(unshared), StandIns.monitorOf(unshared));
       if (hash.applyAsInt(same) != System.identityHashCode(unshared)) {
         throw new IllegalStateException("What has not been in the heap has no stand-in");
@@ -175,7 +180,8 @@ public final class JdkComparisonWeaver {
     LabelNode isValue = new LabelNode();
     LabelNode done = new LabelNode();
     InsnList code = new InsnList();
-    for (Class<?> type : List.of(String.class, Number.class, Character.class)) {
+    for (Class<?> type :
+        List.of(String.class, Number.class, Character.class, Temporal.class, Duration.class)) {
       code.add(new VarInsnNode(ALOAD, 1));
       code.add(new TypeInsnNode(INSTANCEOF, Type.getInternalName(type)));
       code.add(new JumpInsnNode(IFNE, isValue));

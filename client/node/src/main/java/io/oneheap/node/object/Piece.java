@@ -43,7 +43,7 @@ public final class Piece {
     int start = in.position();
     long weight = 0;
     for (int slot = 0; slot < length; slot++) {
-      weight += Slots.weigh(Values.read(in));
+      weight += Weights.of(Values.read(in));
     }
     byte[] bytes = Arrays.copyOfRange(in.array(), start, in.position());
     long saved = weight - OWN_BYTES - bytes.length;
@@ -90,7 +90,7 @@ public final class Piece {
         || (piece.written.length > 0 && piece.written[slot] != null)) {
       return 0;
     }
-    return Slots.weigh(piece.decode()[slot]) + 4L * (piece.length - piece.written.length);
+    return Weights.of(piece.decode()[slot]) + 4L * (piece.length - piece.written.length);
   }
 
   static Object with(Object leaf, int slot, @Nullable Object value) {

@@ -9,7 +9,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Decoded, each string or number is one or two Java objects, which the JVM's collector moves for
  * as long as they are cached. Most objects that a node fetches are used once, so a value is decoded
  * only when it is read. A field's string is not even kept, until one use reads it over and over.
+ *
+ * <p>A leaf with one of the {@link LightValues} would be several times as heavy decoded. So it is
+ * <i>lean</i>: it weighs only its bytes, and keeps values only while a loop reads them over and
+ * over.
  */
 @OutOfLine
 final class WireLeaf {
@@ -26,6 +29,15 @@ final class WireLeaf {
 
   /** A body of more has long strings, which it would hold twice. */
   private static final int MAX_BYTES = 4096;
+
+  /** Room for the values of most objects. */
+  private static final int ROOM_BYTES = 384;
+
+  /** After reading each of a lean leaf's values this often, the cache should look at it again. */
+  private static final int READS_IF_BUSY = 32;
+
+  /** After a few more, with no such look, the reader is in a loop. */
+  private static final int READS_IF_LOOPING = READS_IF_BUSY + 4;
 
   private static final VarHandle SHORTS =
       MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.nativeOrder());
@@ -39,46 +51,82 @@ final class WireLeaf {
    */
   private final byte[] bytes;
 
-  /** The references and composites, which are decoded once. */
+  /** The references and the composites that are not light, which are decoded once. */
   private final @Nullable Object[] whole;
 
   /** By slot, the strings and boxes that later reads must give again. Empty until the first. */
   private volatile @Nullable Object[] kept = Slots.NO_VALUES;
 
-  private final int length;
+  final boolean isLean;
+  private final byte length;
   private final int weightBytes;
 
-  /** How many strings were made in this use, and not kept. Threads that race may miscount. */
+  /**
+   * How many values were made since {@link #beginUse}, and not kept. Threads that race may
+   * miscount.
+   */
   private int unkept;
 
+  /** Consumes a value that is to be in {@link #whole}, and returns it. */
+  interface WholeValues {
+    @Nullable Object read(Input in, int slot);
+  }
+
   /** Checks and consumes {@code length} values, which must {@link #suit}. */
-  WireLeaf(Input in, int length, LongFunction<Handle> handles) {
+  WireLeaf(Input in, int length, WholeValues others) {
     int at = length * Short.BYTES;
     int size = in.remaining();
-    bytes = new byte[at + size];
-    System.arraycopy(in.array(), in.position(), bytes, at, size);
+    byte[] all = new byte[at + size];
+    System.arraycopy(in.array(), in.position(), all, at, size);
     @Nullable Object[] found = Slots.NO_VALUES;
     int count = 0;
-    long weight = 80L + bytes.length;
+    long weight = 80L + all.length;
+    long ifKept = 0;
+    boolean hasLight = false;
     for (int slot = 0; slot < length; slot++) {
-      int valueBytes = Values.sizeOfPlain(bytes, at);
+      int plainBytes = Values.sizeOfPlain(all, at);
+      int valueBytes = plainBytes > 0 ? plainBytes : LightValues.sizeAt(all, at);
       if (valueBytes > 0) {
-        SHORTS.set(bytes, slot * Short.BYTES, (short) at);
-        weight += weighDecoded(valueBytes);
+        SHORTS.set(all, slot * Short.BYTES, (short) at);
+        ifKept += weighDecoded(valueBytes);
+        hasLight |= plainBytes == 0;
         at += valueBytes;
       } else {
-        Input rest = new Input(bytes, at, bytes.length - at);
+        Input rest = new Input(all, at, all.length - at);
         found = count == 0 ? new Object[length - slot] : found;
-        found[count] = Values.read(rest, handles);
-        weight += 4 + Slots.weigh(found[count]);
-        SHORTS.set(bytes, slot * Short.BYTES, (short) ~count++);
+        found[count] = others.read(rest, slot);
+        weight += 4 + Weights.of(found[count]);
+        SHORTS.set(all, slot * Short.BYTES, (short) ~count++);
         at = rest.position();
       }
     }
-    in.skip(size - (bytes.length - at));
+    in.skip(size - (all.length - at));
+    bytes = at == all.length ? all : Arrays.copyOf(all, at);
     whole = count == found.length ? found : Arrays.copyOf(found, count);
-    this.length = length;
-    weightBytes = (int) weight;
+    this.length = (byte) length;
+    isLean = hasLight;
+    weightBytes = (int) (hasLight ? weight : weight + ifKept);
+  }
+
+  /** Returns null unless a small version has a light value. */
+  static @Nullable WireLeaf leanCopyOf(Slots version) {
+    Output out = new Output(ROOM_BYTES);
+    Runnable writes =
+        () -> {
+          for (int slot = 0; slot < version.length(); slot++) {
+            version.write(out, slot);
+          }
+        };
+    if (!out.writeWithin(MAX_BYTES, writes)) {
+      return null;
+    }
+    WholeValues same =
+        (rest, slot) -> {
+          Values.skip(rest);
+          return version.get(slot);
+        };
+    WireLeaf leaf = new WireLeaf(out.toInput(), version.length(), same);
+    return leaf.isLean ? leaf : null;
   }
 
   private WireLeaf(WireLeaf before, byte[] bytes, @Nullable Object[] kept, int gainedWeight) {
@@ -86,6 +134,7 @@ final class WireLeaf {
     this.kept = kept;
     whole = before.whole;
     length = before.length;
+    isLean = false;
     weightBytes = before.weightBytes + gainedWeight;
   }
 
@@ -94,12 +143,20 @@ final class WireLeaf {
     return valueBytes == 1 ? 0 : 40 + valueBytes;
   }
 
-  /** Returns whether a slot exists, and its value is in the bytes alone. */
-  boolean isPlain(int slot) {
+  /** Returns whether a slot exists, and {@link #withNumber} can set it. */
+  boolean takesNumber(int slot) {
+    return !isLean && isInBytes(slot);
+  }
+
+  private boolean isInBytes(int slot) {
     return slot < length && offsetOf(slot) >= 0;
   }
 
-  /** Returns a leaf with a number in a {@link #isPlain plain} slot. It decodes nothing. */
+  void write(Output out) {
+    out.writeBytes(bytes, length * Short.BYTES, bytes.length - length * Short.BYTES);
+  }
+
+  /** Returns a leaf with a number in a slot. It decodes nothing. */
   WireLeaf withNumber(int slot, Object number) {
     Output value = new Output(16);
     Values.write(value, number);
@@ -124,22 +181,34 @@ final class WireLeaf {
 
   /** Returns true only if a slot is the same in both. It decodes nothing. */
   boolean hasSameBytes(int slot, WireLeaf other) {
-    if (!isPlain(slot) || !other.isPlain(slot)) {
+    if (!isInBytes(slot) || !other.isInBytes(slot)) {
       return false;
     }
     int at = offsetOf(slot);
     int otherAt = other.offsetOf(slot);
-    int end = at + Values.sizeOfPlain(bytes, at);
-    int otherEnd = otherAt + Values.sizeOfPlain(other.bytes, otherAt);
+    int end = Values.skipChecked(bytes, at, 1);
+    int otherEnd = Values.skipChecked(other.bytes, otherAt, 1);
     return Arrays.equals(bytes, at, end, other.bytes, otherAt, otherEnd);
   }
 
   /** Returns whether the rest of a body is worth keeping as bytes. */
-  static boolean suit(Input values) {
-    return values.remaining() >= MIN_BYTES && values.remaining() <= MAX_BYTES;
+  static boolean suit(Input values, int length) {
+    return values.remaining() <= MAX_BYTES
+        && (values.remaining() >= MIN_BYTES || haveLight(values.duplicate(), length));
   }
 
-  @Nullable Object get(int slot, boolean keepsString) {
+  private static boolean haveLight(Input values, int length) {
+    for (int slot = 0; slot < length; slot++) {
+      if (LightValues.sizeAt(values.array(), values.position()) > 0) {
+        return true;
+      }
+      Values.skip(values);
+    }
+    return false;
+  }
+
+  /** Given the handle, it reads a field. See {@link SlotSource#field}. */
+  @Nullable Object get(int slot, @Nullable Handle ofField) {
     int at = offsetOf(slot);
     if (at < 0) {
       return whole[~at];
@@ -148,22 +217,52 @@ final class WireLeaf {
     if (slot < known.length && known[slot] != null) {
       return known[slot];
     }
-    Object value = Values.readAt(bytes, at);
-    boolean isKept = value != null && (keepsString || !(value instanceof String));
-    return isKept || ++unkept > 2 * length ? keep(slot, value) : value;
+    boolean isField = ofField != null;
+    boolean isRepeated = unkept >= (isLean ? READS_IF_LOOPING : 2) * length;
+    Object value =
+        isField && !isRepeated && bytes[at] == Values.COMPOSITE
+            ? LightValues.make(bytes, at)
+            : null;
+    value = value != null ? value : Values.readAt(bytes, at);
+    if (value == null) {
+      return null;
+    } else if (isRepeated || !(isLean || (isField && value instanceof String))) {
+      return keep(slot, value);
+    }
+    if (++unkept == READS_IF_BUSY * length && ofField != null) {
+      ofField.watched = true;
+    }
+    return value;
+  }
+
+  boolean isBusy() {
+    return unkept >= READS_IF_BUSY * length;
   }
 
   void beginUse() {
     unkept = 0;
+    if (isLean && kept.length != 0) {
+      kept = Slots.NO_VALUES;
+    }
   }
 
-  private @Nullable Object keep(int slot, @Nullable Object value) {
+  private Object keep(int slot, Object value) {
     if (kept.length == 0) {
       KEPT.compareAndSet(this, Slots.NO_VALUES, new Object[length]);
     }
+    @Nullable Object[] known = kept;
     Object first =
-        value == null ? null : VALUES.compareAndExchange(kept, slot, (Object) null, value);
+        known.length == 0 ? null : VALUES.compareAndExchange(known, slot, (Object) null, value);
     return first != null ? first : value;
+  }
+
+  /** Loads the bytes into the processor's cache, and returns a number that depends on them. */
+  int touch() {
+    int sum = 0;
+    for (int at = 0; at < Math.min(bytes.length, ROOM_BYTES); at += 64) {
+      sum += bytes[at];
+    }
+    return sum;
   }
 
   /** Returns the {@link Boxes#bitsOf bits} of a number, which it does not box. */
@@ -186,7 +285,7 @@ final class WireLeaf {
     return whole;
   }
 
-  /** Counts each value as if it were kept. */
+  /** Counts each value as if it were kept, unless this is lean. */
   long weightBytes() {
     return weightBytes;
   }

@@ -108,7 +108,7 @@ class MutableCopyTest {
 
     assertThat(handle.copyInPlace(first.with(BOXED_SLOT, 2000L), recent)).isFalse();
     assertThat(handle.copyInPlace(first.with(0, 2L), recent)).isTrue();
-    assertThat(handle.source().field(BOXED_SLOT)).isSameAs(first.get(BOXED_SLOT));
+    assertThat(handle.source().field(handle, BOXED_SLOT)).isSameAs(first.get(BOXED_SLOT));
   }
 
   private Slots fromBytes(Slots version) {

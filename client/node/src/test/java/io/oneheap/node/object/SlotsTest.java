@@ -197,10 +197,13 @@ class SlotsTest {
       assertThat(slots.bits(slot)).isEqualTo(Boxes.bitsOf(values[slot]));
     }
     assertThat(slots.bits(values.length)).isZero();
-    assertThat(slots.field(1)).as("a box").isSameAs(slots.field(1));
-    assertThat(slots.field(0)).isEqualTo(values[0]).isNotSameAs(slots.field(0));
-    IntStream.range(0, 2 * values.length).forEach(round -> slots.field(11));
-    assertThat(slots.field(11)).as("once it is read often").isSameAs(slots.field(11));
+    Handle handle = Handle.create(1, 0);
+    assertThat(slots.field(handle, 1)).as("a box").isSameAs(slots.field(handle, 1));
+    assertThat(slots.field(handle, 0)).isEqualTo(values[0]).isNotSameAs(slots.field(handle, 0));
+    IntStream.range(0, 2 * values.length).forEach(round -> slots.field(handle, 11));
+    assertThat(slots.field(handle, 11))
+        .as("once it is read often")
+        .isSameAs(slots.field(handle, 11));
   }
 
   @Test

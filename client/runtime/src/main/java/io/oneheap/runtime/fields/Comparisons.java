@@ -6,8 +6,10 @@ import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeapStrings;
 import io.oneheap.runtime.sharing.LibraryTypes;
+import io.oneheap.runtime.sharing.LightKinds;
 import io.oneheap.runtime.sharing.StandIns;
 import io.oneheap.runtime.sharing.StaticConstants;
+import io.oneheap.runtime.sharing.ValueInstances;
 import org.jspecify.annotations.Nullable;
 
 /** What woven code calls in place of {@code ==}. Not for programs. */
@@ -37,6 +39,7 @@ public final class Comparisons {
   /** Precedes the first value that the node reads or stores. */
   public static void start() {
     HeapStrings.start();
+    LightKinds.start();
     // Loads what a comparison needs, since a class loader may make one.
     areCopies(new Object(), new Object());
     areOne(new Object(), new Object());
@@ -60,6 +63,7 @@ public final class Comparisons {
     return ConstantTwins.are(one, other)
         || StaticConstants.areOne(one, other)
         || ConstantValues.areOne(one, other)
-        || HeapBoxes.areInterchangeable(one, other);
+        || HeapBoxes.areInterchangeable(one, other)
+        || ValueInstances.areOne(one, other);
   }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class StringMarks {
   /** One of the three fields is the JVM's own, so reflection would not show a fourth. */
-  private static final int LATEST_KNOWN_JAVA = 25;
+  static final int LATEST_KNOWN_JAVA = 25;
 
   private static final long NOWHERE = -1;
   private static final boolean ARE_FREE = findOffset() != NOWHERE;

@@ -43,8 +43,11 @@ public final class WeakIdentityMap<V> {
     return entries.isEmpty();
   }
 
+  /** It hashes no instance, which may yet be given a chosen hash. Every key has been hashed. */
   public @Nullable V get(Object instance) {
-    return isEmpty() ? null : entries.get(new Key(instance, null));
+    return isEmpty() || HashHeaders.isUnhashed(instance)
+        ? null
+        : entries.get(new Key(instance, null));
   }
 
   /** Returns the value that the instance had already, or null. */

@@ -2,6 +2,7 @@ package io.oneheap.runtime.sharing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.OtherVersion;
 import io.oneheap.runtime.spi.Catalog;
@@ -64,7 +65,7 @@ public final class Constants implements ValueKind, Catalog {
 
   public static boolean contain(Object value) {
     note(value.getClass());
-    return !known.isEmpty() && known.containsKey(value);
+    return !known.isEmpty() && !HashHeaders.isUnhashed(value) && known.containsKey(value);
   }
 
   private static synchronized void add(Object value, Field field) {

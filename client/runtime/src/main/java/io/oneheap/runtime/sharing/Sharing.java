@@ -87,7 +87,9 @@ public final class Sharing {
         for (int i = 0; i < members.size(); i++) {
           Member member = members.get(i);
           Slots image = member.kind.image(member.instance, values.get(i));
-          images.add(carried.addTo(image, member.instance));
+          image = carried.addTo(image, member.instance);
+          boolean hasFields = member.kind instanceof KindWithFields;
+          images.add(hasFields ? LightKinds.lighten(image, values.get(i)) : image);
           node.define(member.handle(), images.get(i));
         }
         Maker.revokeOthers(members);

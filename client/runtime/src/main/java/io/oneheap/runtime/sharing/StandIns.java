@@ -5,8 +5,8 @@ import io.oneheap.runtime.types.JoinedHeap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node may have several copies of one string, box or constant. One of them stands in for all,
- * wherever the JVM itself would tell them apart. Not for programs.
+ * A node may have several copies of one string, box, time, decimal or constant. One of them stands
+ * in for all, wherever the JVM itself would tell them apart. Not for programs.
  */
 public final class StandIns {
   /** A stand-in must outlive its copies, or the next one would have another hash. */
@@ -18,6 +18,9 @@ public final class StandIns {
   public static Object monitorOf(Object object) {
     if (object instanceof String text) {
       return JoinedHeap.exists() ? HeapStrings.standIn(text) : text;
+    }
+    if (DecimalNumbers.isCarriedBy(object)) {
+      return ValueInstances.monitorOf(object);
     }
     return HeapBoxes.cover(object) ? HeapBoxes.monitorOf(object) : ConstantValues.monitorOf(object);
   }

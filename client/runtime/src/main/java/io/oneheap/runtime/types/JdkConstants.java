@@ -32,6 +32,14 @@ public final class JdkConstants {
         }
       };
 
+  private static final ClassValue<Object[]> ALL =
+      new ClassValue<>() {
+        @Override
+        protected Object[] computeValue(Class<?> type) {
+          return BY_NAME.get(type).values().toArray();
+        }
+      };
+
   private JdkConstants() {}
 
   /** Returns the name of the field or the cache that holds this very instance, or null. */
@@ -46,7 +54,7 @@ public final class JdkConstants {
 
   /** Returns the constant that equals a value, or null. */
   public static @Nullable Object equalTo(Object value) {
-    for (Object constant : BY_NAME.get(value.getClass()).values()) {
+    for (Object constant : ALL.get(value.getClass())) {
       if (constant.equals(value)) {
         return constant;
       }

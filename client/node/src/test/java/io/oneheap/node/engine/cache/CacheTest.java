@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CacheTest {
@@ -171,6 +172,50 @@ class CacheTest {
     assertThat(handle.copy().isEncoded()).isTrue();
     useEvery(handle, 40);
     assertThat(handle.copy().isEncoded()).isFalse();
+  }
+
+  @Test
+  void whatAKeptObjectComesToHoldStaysThoughTheCacheIsFull() {
+    Handle holder = cache.handle(idOf(1_000, 0));
+    cache.store(holder, Slots.of());
+    fill(cache, 900);
+    fill(cache, 1_000);
+    List<Handle> parts = Stream.of(1, 2, 3).map(part -> cache.handle(idOf(1_000, part))).toList();
+    cache.store(parts.get(0), Slots.of(parts.get(1)));
+    parts.subList(1, 3).forEach(part -> cache.store(part, Slots.of()));
+
+    cache.store(holder, Slots.of(parts.get(0)));
+    LongStream.range(2_000, 2_500).forEach(this::use);
+
+    assertThat(parts).map(Handle::isCached).containsExactly(true, true, false);
+  }
+
+  @Test
+  void whatItLetsGoOfIsEvictedFirst() {
+    List<Handle> parts = Stream.of(1, 2).map(part -> cache.handle(idOf(1_000, part))).toList();
+    Handle holder = cache.handle(idOf(1_000, 0));
+    cache.store(holder, Slots.of(parts.toArray()));
+    for (int use = 0; use < 3; use++) {
+      parts.forEach(cache::use);
+      cache.tick();
+      cache.tick();
+    }
+    fill(cache, 900);
+
+    cache.store(holder, Slots.of(parts.get(1)));
+    cache.store(cache.handle(1), Slots.of("x".repeat(100 * Handle.WEIGHT_BYTES)));
+    cache.trim(any -> true);
+
+    assertThat(parts).map(Handle::isCached).containsExactly(false, true);
+  }
+
+  @Test
+  void aHandleThatIsCachedIsWeighedOnce() {
+    List<Handle> parts = LongStream.rangeClosed(2, 11).mapToObj(cache::handle).toList();
+    cache.store(cache.handle(1), Slots.of(parts.toArray()));
+    LongStream.range(100, 400).forEach(this::use);
+
+    assertThat(cache.bytes()).isLessThan(312L * Handle.WEIGHT_BYTES);
   }
 
   @Test
