@@ -34,6 +34,11 @@ public final class UnsharedHeap implements Heap {
   }
 
   @Override
+  public <T> T atomically(Collection<?> locks, Duration limit, Supplier<T> body) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public Lock lock(String name) {
     throw new UnsupportedOperationException();
   }

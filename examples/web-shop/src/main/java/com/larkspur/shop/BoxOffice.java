@@ -14,6 +14,9 @@ import org.springframework.stereotype.Service;
 /** Holds seats for a time, and sells them. */
 @Service
 class BoxOffice {
+  /** For a train in a rush. A purchase has no such limit. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
   private final Heap heap;
   private final Fares fares;
   private final Duration holdTime;
@@ -45,6 +48,7 @@ class BoxOffice {
     int fare = fares.of(train);
     return heap.atomically(
         List.of(train),
+        LONGEST_WAIT,
         () -> {
           Ticket ticket = new Ticket(train, seat, fare, Instant.now().plus(holdTime));
           if (!train.take(ticket)) {

@@ -2,6 +2,7 @@ package com.larkspur.shop;
 
 import com.larkspur.shop.Shop.Departures;
 import io.oneheap.Heap;
+import io.oneheap.LockBusyException;
 import java.security.Principal;
 import java.util.List;
 import org.springframework.http.HttpStatus;
@@ -51,8 +52,12 @@ class Pages {
 
   @PostMapping("/trains/{train}/hold")
   String hold(@PathVariable int train, @RequestParam int seat, RedirectAttributes flash) {
-    if (!office.hold(find(train, seat), seat, cart)) {
-      flash.addFlashAttribute("notice", "Someone has just taken seat " + Train.label(seat) + ".");
+    try {
+      if (!office.hold(find(train, seat), seat, cart)) {
+        flash.addFlashAttribute("notice", "Someone has just taken seat " + Train.label(seat) + ".");
+      }
+    } catch (LockBusyException e) {
+      flash.addFlashAttribute("notice", "This train is in great demand. Please try again.");
     }
     return "redirect:/?train={train}";
   }

@@ -13,6 +13,7 @@ import io.oneheap.BacklogHooks.Backlog;
 import io.oneheap.BacklogHooks.Due;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
+import io.oneheap.RequestHooks;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +76,14 @@ public final class OneHeapMetrics implements MeterBinder, AutoCloseable {
         .description("The estimated size of the cached copies")
         .baseUnit(BaseUnits.BYTES)
         .register(registry);
+    if (heap instanceof RequestHooks requests) {
+      Gauge.builder(PREFIX + "requests.waiting", requests, RequestHooks::waitingRequests)
+          .description("Web requests that are waiting for a lock")
+          .register(registry);
+      FunctionCounter.builder(PREFIX + "requests.refused", requests, RequestHooks::refusedRequests)
+          .description("Web requests that were refused because too many were waiting")
+          .register(registry);
+    }
     if (heap instanceof BacklogHooks hooks) {
       atClose.add(hooks.listenToExecutors(backlog -> bind(backlog, registry)));
     }

@@ -2,6 +2,7 @@ package io.oneheap.spring;
 
 import io.oneheap.FrameworkHooks;
 import io.oneheap.HeapSetupException;
+import io.oneheap.RequestHooks;
 import io.oneheap.SettingsHooks;
 import java.util.List;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
@@ -23,7 +24,7 @@ final class SettingsHandover
 
   @Override
   public Object postProcessBeforeInitialization(Object bean, String name) {
-    if (bean instanceof FrameworkHooks && !(bean instanceof SettingsHooks)) {
+    if (bean instanceof FrameworkHooks && !(bean instanceof RequestHooks)) {
       throw new HeapSetupException(
           "The OneHeap agent is older than oneheap-spring-boot-starter, and lacks calls that the"
               + " starter needs. Give -javaagent the agent jar of the starter's release; that"

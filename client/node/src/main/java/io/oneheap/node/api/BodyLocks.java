@@ -22,17 +22,23 @@ final class BodyLocks {
 
   private BodyLocks() {}
 
-  static boolean mayBlock(Strand strand) {
+  private static boolean mayBlock(Strand strand) {
     return strand.parents.any(Strand::isAtomic);
   }
 
-  static void acquire(CoreRunner runner, Strand strand, Handle lock, Mode mode) {
+  /** Waits for a lock with no limit, and returns true. */
+  static boolean acquire(CoreRunner runner, Strand strand, Handle lock, Mode mode) {
     NodeCore core = runner.core();
+    if (!mayBlock(strand)) {
+      runner.blockUntil(() -> core.acquire(strand, lock, mode), strand);
+      return true;
+    }
     Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, mode) ? true : null;
     int seconds = 0;
     while (runner.blockFor(attempt, strand, SECOND_NANOS) == null) {
       seconds = countSecond(runner, strand, lock, seconds);
     }
+    return true;
   }
 
   /** Waits, as an explicit lock does, only while a body has the lock. Returns whether it got it. */

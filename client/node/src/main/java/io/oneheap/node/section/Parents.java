@@ -149,7 +149,7 @@ public final class Parents {
     task.reads.workFor(strands());
     NotedReads noted = task.reads.noted;
     noted.isTask = !now.isEmpty();
-    noted.mayHideWork = noted.isTask || noted.hasHold;
+    noted.mayHideWork = noted.isTask || noted.hasHold || noted.isInRequest;
   }
 
   /** Returns the links, less those that came through a queue from sections that have ended. */

@@ -81,7 +81,7 @@ public final class Reads {
     noted.forget();
     noted.hasUnexposedHold = false;
     noted.hasHold = false;
-    noted.mayHideWork = noted.isTask;
+    noted.mayHideWork = noted.isTask || noted.isInRequest;
     inSection = false;
     start = Long.MAX_VALUE;
     drafts.clear();

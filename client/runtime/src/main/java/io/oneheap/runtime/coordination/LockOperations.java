@@ -117,7 +117,7 @@ public final class LockOperations {
     return requireNonNull(sharedLockOf(shared)).handle();
   }
 
-  private static @Nullable HeapLock sharedLockOf(Object object) {
+  static @Nullable HeapLock sharedLockOf(Object object) {
     LockCore core = coreOf(requireNonNull(object));
     if (core != null) {
       return core.shared();

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * error page all ask for the session again, and each would wait as long. Thread-safe.
  */
 final class Outage {
-  /** A chain of causes may be a circle. */
-  private static final int MOST_CAUSES = 32;
-
   private final FrameworkHooks hooks;
   private volatile @Nullable Throwable gaveUp;
 
@@ -23,8 +20,7 @@ final class Outage {
 
   /** Notes whether the request failed for want of the servers. */
   void note(Throwable failure) {
-    Throwable cause = failure;
-    for (int i = 0; cause != null && i < MOST_CAUSES; i++, cause = cause.getCause()) {
+    for (Throwable cause : Causes.of(failure).toList()) {
       if (cause instanceof HeapUnavailableException || cause instanceof OutcomeUnknownException) {
         gaveUp = cause;
       }

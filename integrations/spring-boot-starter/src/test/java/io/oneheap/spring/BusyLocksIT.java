@@ -1,0 +1,192 @@
+package io.oneheap.spring;
+
+import static io.oneheap.spring.OnTripSite.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.sale.SaleSite;
+import io.oneheap.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In each test, a request on one node keeps a train's lock and its own session's. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class BusyLocksIT {
+  private static final int THREADS = 12;
+  private static final int BOUND = THREADS / 2;
+  private static final String UNTOUCHED = "asked 0 and 0, got 0";
+
+  private final List<CompletableFuture<HttpResponse<String>>> waiting = new ArrayList<>();
+  private LocalCluster servers;
+  private SiteNode holder;
+  private SiteNode site;
+  private Client blocker;
+  private String hot;
+  private boolean isBlocked;
+
+  @BeforeAll
+  void start(@TempDir Path directory) throws IOException {
+    servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1));
+    String[] settings = {
+      "--server.tomcat.threads.max=" + THREADS,
+      "--oneheap.session.copied-attributes=copy",
+      "--oneheap.session.unlocked-paths=/view/**"
+    };
+    holder = SiteNode.launch(servers, SiteNode.JVM, SaleSite.class, settings);
+    site = SiteNode.launch(servers, SiteNode.JVM, SaleSite.class, settings);
+    holder.awaitServing();
+    site.awaitServing().get("/open?train=calm");
+  }
+
+  @AfterAll
+  void stop() {
+    holder.close();
+    site.close();
+    servers.killAll();
+  }
+
+  @BeforeEach
+  void block() {
+    hot = "?train=" + UUID.randomUUID();
+    site.get("/open" + hot);
+    blocker = customer();
+    waiting.add(send(blocker, holder, "/block" + hot));
+    await(() -> holder.get("/blocked").equals("true"));
+    isBlocked = true;
+  }
+
+  @AfterEach
+  void releaseAndExpectAllServed() {
+    if (isBlocked) {
+      isBlocked = false;
+      holder.get("/release");
+    }
+    List<Integer> statuses = waiting.stream().map(each -> each.join().statusCode()).toList();
+    waiting.clear();
+    assertThat(statuses).allMatch(status -> status == 200);
+  }
+
+  @Test
+  void requestsBeyondTheBoundAreRefusedWithNothingSaved_andOtherTrainsAreServed() {
+    long refusedBefore = site.number("/meter?name=requests.refused");
+    fillTheBound();
+    List<Client> late = new ArrayList<>();
+    List<CompletableFuture<HttpResponse<String>>> answers = new ArrayList<>();
+    for (int i = 0; i < THREADS; i++) {
+      late.add(customer());
+    }
+    for (Client each : late) {
+      answers.add(send(each, site, "/book" + hot + (answers.size() % 2 == 0 ? "&handled" : "")));
+    }
+    answers.add(send(new Client(), site, "/bookAsGuest" + hot));
+
+    answers.forEach(answer -> assertAsksAgain(answer.join()));
+    assertThat(customer().get(site, "/book?train=calm")).isNotEmpty();
+    assertThat(site.number("/meter?name=requests.refused") - refusedBefore).isEqualTo(THREADS + 1);
+    releaseAndExpectAllServed();
+    assertThat(site.number("/view/sold" + hot)).isEqualTo(BOUND);
+    assertThat(late).allMatch(each -> each.get(holder, "/cart").equals(UNTOUCHED));
+    assertThat(late.get(0).get(site, "/book" + hot)).isEqualTo(String.valueOf(BOUND + 1));
+  }
+
+  @Test
+  void aRequestThatHasPaidOrSavedWaitsBeyondTheBound() {
+    fillTheBound();
+    assertAsksAgain(customer().visit(site, "/book" + hot));
+
+    waiting.add(send(new Client(), site, "/pay" + hot));
+    waiting.add(send(customer(), site, "/pay" + hot));
+    waiting.add(send(customer(), site, "/saveFirst" + hot + "&first=calm"));
+
+    awaitWaiting(BOUND + 3);
+    releaseAndExpectAllServed();
+    assertThat(site.number("/view/sold" + hot)).isEqualTo(BOUND + 3);
+  }
+
+  @Test
+  void aTimedBodyGivesA503OnlyIfItsRequestCanBeRepeated() {
+    Client customer = customer();
+
+    assertAsksAgain(customer.visit(site, "/bookSoon" + hot));
+    assertThat(List.of(site, holder)).allMatch(it -> customer.get(it, "/cart").equals(UNTOUCHED));
+    assertThat(customer.visit(site, "/pay" + hot + "&soon=true").statusCode()).isEqualTo(500);
+  }
+
+  @Test
+  void anUnlockedPathWaitsForNeitherTheSessionNorTheTrain() {
+    for (SiteNode node : List.of(site, holder)) {
+      assertThat(blocker.get(node, "/view/cart")).isEqualTo(UNTOUCHED);
+      assertThat(blocker.get(node, "/view/sold" + hot)).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void anUnlockedPathSeesEachChangeAndLogoutOfAnotherNode() {
+    for (int i = 0; i < 20; i++) {
+      Client customer = customer();
+      Client otherTab = customer.copy();
+      assertThat(otherTab.get(site, "/view/cart")).isEqualTo(UNTOUCHED);
+      customer.get(holder, "/book?train=calm");
+      assertThat(otherTab.get(site, "/view/cart")).isEqualTo("asked 1 and 0, got 1");
+      customer.get(holder, "/end");
+      assertThat(otherTab.get(site, "/view/cart")).isEqualTo("no session");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cart", "copy", "set", "remove", "end", "id", "timeout", "begin"})
+  void aWriteOnAnUnlockedPathThrowsWithTheRemedy(String how) throws IOException {
+    Client customer = customer();
+    int logged = Files.readString(site.process().log()).length();
+
+    Client asking = how.equals("begin") ? new Client() : customer;
+    assertThat(asking.visit(site, "/view/change?how=" + how).statusCode()).isEqualTo(500);
+    assertThat(Files.readString(site.process().log()).substring(logged))
+        .contains("UnlockedWriteException", "oneheap.session.unlocked-paths");
+    assertThat(customer.get(site, "/cart")).isEqualTo(UNTOUCHED);
+  }
+
+  private void fillTheBound() {
+    for (int i = 0; i < BOUND; i++) {
+      waiting.add(send(customer(), site, "/book" + hot));
+    }
+    awaitWaiting(BOUND);
+  }
+
+  private void awaitWaiting(int requests) {
+    await(() -> site.number("/meter?name=requests.waiting") == requests);
+  }
+
+  private Client customer() {
+    Client customer = new Client();
+    customer.get(site, "/begin");
+    return customer;
+  }
+
+  private static CompletableFuture<HttpResponse<String>> send(
+      Client client, SiteNode node, String path) {
+    return client.send(client.request(node, path), BodyHandlers.ofString());
+  }
+
+  private static void assertAsksAgain(HttpResponse<String> response) {
+    assertThat(response.statusCode()).as(response.uri() + ": " + response.body()).isEqualTo(503);
+    assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
+  }
+}
