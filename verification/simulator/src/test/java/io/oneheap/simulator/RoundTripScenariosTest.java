@@ -5,6 +5,7 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -143,17 +144,19 @@ class RoundTripScenariosTest extends Story {
   void aRequestWaitsForTheNextFrameOnlyWhileResultsAreDue() {
     assertThat(requestWouldWait(newSession())).isFalse();
 
-    Session own = newSession();
     Session away = newSession();
-    succeeds(change(b.thread(), own));
-    IntStream.range(0, 4).forEach(i -> b.thread().increment(own.field));
-    sim.world.runFor(ONE_WAY_NANOS);
+    LockedCell own = b.newObject(null);
+    IntStream.range(0, 8).forEach(i -> b.thread().increment(own).increment(own));
+    assertThat(sim.world.runUntil(b.core::isAnswerDue, SECOND)).isTrue();
     assertThat(requestWouldWait(away)).isTrue();
   }
 
   private boolean requestWouldWait(Session session) {
-    b.core.acquire(b.core.newStrand(() -> {}), b.handle(session.field.lock), Mode.WRITE);
-    return b.core.isGathering();
+    Strand asker = b.core.newStrand(() -> {});
+    b.core.acquire(asker, b.handle(session.field.lock), Mode.WRITE);
+    boolean waits = b.core.isGathering();
+    b.core.cancel(asker, b.handle(session.field.lock));
+    return waits;
   }
 
   @Test
