@@ -167,7 +167,7 @@
       <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|calls|shipping|collections|coordination|stored|cache)" regex="true"/>
     </subpackage>
     <subpackage name="executor">
-      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|monitors|shipping|collections|coordination|stored|executor)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(jvm|types|sharing|monitors|fields|shipping|collections|coordination|stored|executor)" regex="true"/>
     </subpackage>
     <subpackage name="watch">
       <allow pkg="io\.oneheap\.runtime\.(spi|types|sharing|fields|shipping|coordination|watch)" regex="true"/>

@@ -10,8 +10,11 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.collections.contents.Sequels;
+import io.oneheap.runtime.executor.TaskLocks.Candidate;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.AtomicBodies;
+import io.oneheap.runtime.stored.DueRun;
 import io.oneheap.runtime.stored.Job;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A program may cancel while it holds a lock that the task needs, or before it takes one. So the
  * task runs under the job's guard, its <i>run lock</i>, and takes the monitor last. If that takes
- * long, it is undone and tried again.
+ * long, it is undone and tried again. A run that is shipped to the holder of a hot lock has no
+ * effect outside the heap and never waits, so it needs only the monitor.
  */
 final class Attempt {
   /** The run has taken effect, or never will. */
@@ -33,6 +37,9 @@ final class Attempt {
 
   /** Another node must make the run. */
   static final long LEAVE = -2;
+
+  /** The run was not shipped. */
+  private static final long IN_PLACE = -3;
 
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
   private static final long LAST_PATIENCE_NANOS = SECONDS.toNanos(1);
@@ -43,6 +50,10 @@ final class Attempt {
   private static final int MOST_MISHAPS = 12;
 
   final Run run;
+
+  /** Whether another node has made the run. Only the worker's thread uses it. */
+  boolean isShipped;
+
   private final Node node = Shared.node();
   private final Job<?> job;
   private final Consumer<Job<?>> filing;
@@ -88,7 +99,12 @@ final class Attempt {
     try {
       Strand strand = node.strand();
       Handle runLock = node.guardOf(job.handle());
-      if (!node.lookUps.acquireUnlessKept(strand, job.handle(), Mode.WRITE, PATIENCE_NANOS)) {
+      // An own page's run may not be saved yet. For any other, no lock need come here.
+      long shipped = run.sheet.isOwn || failures.hasJustLeft(run) ? IN_PLACE : ship(runLock);
+      if (shipped != IN_PLACE) {
+        return shipped;
+      } else if (!node.lookUps.acquireUnlessKept(
+          strand, job.handle(), Mode.WRITE, PATIENCE_NANOS)) {
         return PATIENCE_NANOS;
       } else if (!isAwaitedOnceSaved(strand)) {
         return OVER;
@@ -98,7 +114,8 @@ final class Attempt {
         return LAST_PATIENCE_NANOS; // It is running elsewhere.
       }
       node.releaseUnchanged(strand, runLock);
-      return perform(job.task(), runLock);
+      shipped = run.sheet.isOwn ? ship(runLock) : IN_PLACE;
+      return shipped != IN_PLACE ? shipped : perform(job.task(), runLock);
     } catch (CollectedException e) {
       return OVER; // Other nodes finished its page while this one was away.
     } catch (UnshareableException e) {
@@ -120,15 +137,18 @@ final class Attempt {
   }
 
   private long perform(@Nullable Object task, Handle runLock) {
-    Throwable failure;
+    List<Candidate> candidates = candidatesFor(task);
     try {
-      atomically(runLock, () -> callAndEnd(task));
+      atomically(runLock, () -> callAndEnd(task, candidates));
       return OVER;
     } catch (Undo undo) {
-      failure = undo.getCause();
+      return failed(task, undo.getCause(), runLock);
     } catch (RuntimeException | Error e) {
-      failure = e;
+      return failed(task, e, runLock);
     }
+  }
+
+  private long failed(@Nullable Object task, @Nullable Throwable failure, Handle runLock) {
     if (failure == null || isAbandoned) {
       return 0; // The next try finds out whether it was cancelled.
     }
@@ -142,11 +162,43 @@ final class Attempt {
     return saveFailure(task, failure, runLock);
   }
 
-  private void callAndEnd(@Nullable Object task) {
+  /** Offers the run to the holder of a lock that the task takes. */
+  private long ship(Handle runLock) {
+    if (!(job.task() instanceof Runnable task) || job.isCallable() || job.isPeriodic()) {
+      return IN_PLACE;
+    }
+    Handle lock;
+    try {
+      lock = TaskLocks.of(task).likeliestFor(task);
+    } catch (UnshareableException unreadable) {
+      return IN_PLACE; // The task may not need that object.
+    }
+    try {
+      isShipped =
+          lock != null
+              && AtomicBodies.offerTask(
+                  lock, new DueRun(job, run.dueNanos, task), job, task.getClass());
+      return isShipped ? OVER : IN_PLACE;
+    } catch (Exception e) {
+      return failed(task, e, runLock);
+    }
+  }
+
+  private static List<Candidate> candidatesFor(@Nullable Object task) {
+    try {
+      return task == null ? List.of() : TaskLocks.of(task).candidatesFor(task);
+    } catch (UnshareableException unreadable) {
+      return List.of();
+    }
+  }
+
+  private void callAndEnd(@Nullable Object task, List<Candidate> candidates) {
     if (task == null || !job.awaitsRun(run.dueNanos)) {
       throw new Undo(null);
     }
+    long calledNanos = System.nanoTime();
     Object result = call(task);
+    TaskLocks.of(task).ran(node.strand(), candidates, System.nanoTime() - calledNanos);
     // A task that has cancelled itself has the monitor, and its writes stand.
     if (!node.blocks.hasDraftOf(node.strand(), job.handle()) || job.awaitsRun(run.dueNanos)) {
       end(

@@ -172,8 +172,10 @@ final class Dispatcher {
       for (Sheet.Line line : lines) {
         Job<?> job = sheet.page.job(line.number());
         if (job.awaitsRun(line.dueNanos())) {
-          node.request(job.handle(), Mode.WRITE);
-          Attempt.requestRunLock(job);
+          if (!workers.areShipping) {
+            node.request(job.handle(), Mode.WRITE);
+            Attempt.requestRunLock(job);
+          }
           workers.add(sheet.runOfLine(job));
         } else {
           sheet.skipLine();

@@ -10,6 +10,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.jvm.Apart;
+import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.stored.Agenda;
 import io.oneheap.runtime.stored.Job;
@@ -150,23 +151,31 @@ final class Filing {
     }
   }
 
-  /** The agenda has the page before any run is filed on it. */
+  /** The agenda has the page before any run is filed on it, and this node has its lock. */
+  @SuppressWarnings("try")
   private OpenPage newPage(long fromNanos, int partition) {
     Page page = new Page();
     Shared.encode(page, partition, "a page");
     Ticket ticket = new Ticket(page, fromNanos, fromNanos);
-    if (fromNanos == ANY_TIME) {
-      return new OpenPage(fromNanos, page, dispatcher.listOwn(ticket));
+    try (Hold claim = new Hold(page.handle(), Mode.WRITE)) {
+      if (fromNanos == ANY_TIME) {
+        return new OpenPage(fromNanos, page, dispatcher.listOwn(ticket));
+      }
+      dispatcher.list(ticket);
+      return new OpenPage(fromNanos, page, null);
     }
-    dispatcher.list(ticket);
-    return new OpenPage(fromNanos, page, null);
   }
 
-  /** A shipped section is set aside for any lock that it cannot have at once. */
+  /**
+   * All the sections that are shipped here would be set aside for a page that has to be fetched.
+   */
   private boolean takeUnlessUsed(Strand strand, Handle page) {
-    return strand.shippedBody() != null && page.isIdleHere()
-        ? node.tryAcquire(strand, page, Mode.WRITE)
-        : node.acquireUnlessUsed(strand, page, Mode.WRITE);
+    if (strand.shippedBody() == null) {
+      return node.acquireUnlessUsed(strand, page, Mode.WRITE);
+    } else if (!page.isIdleHere()) {
+      node.request(page, Mode.WRITE);
+    }
+    return node.tryAcquire(strand, page, Mode.WRITE);
   }
 
   private boolean tryToAdd(Strand strand, OpenPage target, Job<?> job, long due) {
@@ -192,6 +201,10 @@ final class Filing {
       }
       if (adds) {
         target.page.add(job);
+        if (strand.shippedBody() != null && target.page.isHalfFull()) {
+          // A hot lock should not wait for the next page.
+          nextPage(target.fromNanos, Ids.partition(target.lock.id()));
+        }
       }
       return adds;
     } finally {

@@ -48,6 +48,9 @@ final class Workers {
   private long added;
   private long lastStartNanos;
 
+  /** Whether the last run was shipped, and so needed none of its locks on this node. */
+  volatile boolean areShipping;
+
   /** The one idle thread that waits for the first run's time. */
   private @Nullable Thread timer;
 
@@ -90,6 +93,7 @@ final class Workers {
       long retryNanos = Attempt.LEAVE;
       try {
         retryNanos = attempt.make();
+        areShipping = attempt.isShipped;
       } finally {
         finish(attempt.run, retryNanos);
       }

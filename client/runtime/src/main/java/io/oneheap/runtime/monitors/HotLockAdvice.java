@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the user which plain lock keeps moving between nodes, where it is taken, and why. */
@@ -24,7 +25,7 @@ public final class HotLockAdvice {
   private static final String OR_DELEGATE =
       " A synchronized method that takes no other lock can be marked @io.oneheap.Delegated instead.";
   private static final String LIST_THE_LOCK =
-      "List this lock in the outermost call of atomically, whose body can then be shipped.";
+      "List this lock in the outermost call of atomically, whose body can then be shipped. So can a task whose final fields lead to the locked object. Either may use only shared objects, values and final fields.";
 
   /** How many frames may lie between a body's own method and {@code atomically}. */
   private static final int HELPERS = 8;
@@ -46,6 +47,9 @@ public final class HotLockAdvice {
    */
   public static void sentBack(String cause, @Nullable Class<?> body) {
     caller(body).ifPresent(frame -> CAUSES.put(describe(frame), cause));
+    if (body != null && !body.isHidden()) { // A task's place is in its own class.
+      CAUSES.put(body.getName(), cause);
+    }
   }
 
   /** The current thread is about to take such a lock. */
@@ -90,7 +94,13 @@ public final class HotLockAdvice {
 
   private static @Nullable String whyNotOffered(Strand strand) {
     if (strand.isAtomic()) {
-      return "runs inside a call of atomically, or an executor's task, that has other locks";
+      return STACK
+          .walk(
+              frames ->
+                  frames
+                      .flatMap(each -> Stream.ofNullable(CAUSES.get(each.getClassName())))
+                      .findFirst())
+          .orElse("runs inside a call of atomically, or an executor's task, that has other locks");
     } else if (HeldMonitors.current().any()) {
       return "runs inside a synchronized block on an unshared object";
     } else if (strand.isTask() || strand.isParent()) {

@@ -51,14 +51,8 @@ public final class AtomicBodies<T extends @Nullable Object> implements Blocks.El
   @Override
   @SuppressWarnings("unchecked")
   public @Nullable Supplier<T> offer(Handle lock, List<Handle> later) {
-    Locals inputs =
-        Offers.isWorthOffering(lock) && Offers.knowsParts(lock) ? inputs(lock, later) : null;
-    Locals outputs;
-    try {
-      outputs = inputs == null ? null : Offers.ship(lock, SITES.get(body.getClass()), inputs);
-    } catch (Throwable e) {
-      throw Unwinding.<RuntimeException>unchecked(e); // Kotlin's code may throw anything.
-    }
+    Locals inputs = mayOffer(lock) ? inputs(lock, later) : null;
+    Locals outputs = inputs == null ? null : ship(lock, body.getClass(), inputs);
     if (outputs != null) {
       return () -> (T) outputs.nextObject();
     }
@@ -68,6 +62,32 @@ public final class AtomicBodies<T extends @Nullable Object> implements Blocks.El
       HotLockAdvice.giveForBody(node, owner, body.getClass());
     }
     return null;
+  }
+
+  /**
+   * Offers the run of an executor's task, which needs its job's monitor too. Returns false if that
+   * has had no effect.
+   */
+  public static boolean offerTask(Handle lock, Runnable run, Object job, Class<?> task) {
+    return mayOffer(lock)
+        && ship(lock, task, Locals.empty().add(run).add((Object) false).add(job)) != null;
+  }
+
+  private static boolean mayOffer(Handle lock) {
+    return Offers.isWorthOffering(lock) && Offers.knowsParts(lock);
+  }
+
+  private static @Nullable Locals ship(Handle lock, Class<?> code, Locals inputs) {
+    Locals outputs;
+    try {
+      outputs = Offers.ship(lock, SITES.get(code), inputs);
+    } catch (Throwable e) {
+      throw Unwinding.<RuntimeException>unchecked(e); // Kotlin's code may throw anything.
+    }
+    if (outputs != null) {
+      Shared.node().shipping.restFromSpeculating(lock);
+    }
+    return outputs;
   }
 
   /** Returns null if a later lock cannot be named to the holder, or is the hot one. */

@@ -32,6 +32,11 @@ public final class Page {
     return !isClosed && size < LINES;
   }
 
+  /** Tells whether exactly half its lines are used. */
+  public boolean isHalfFull() {
+    return size == LINES / 2;
+  }
+
   /** Files a job's next run. */
   public void add(Job<?> job) {
     jobs[size] = job;

@@ -1,6 +1,7 @@
 package io.oneheap.systemtests.shipping;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
@@ -10,6 +11,7 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,46 @@ class ShippedBodiesIT {
     Coach coach = coach(heap, name);
     var later = heap.executor("bodies");
     heap.atomically(List.of(coach), () -> later.submit(new Coach.Remind(coach.reminded))).get();
+  }
+
+  /** Only the caller has this executor. */
+  record Sell(Coach coach, boolean isSoldOut) implements Runnable {
+    @Override
+    public void run() {
+      synchronized (coach) {
+        coach.take("task");
+        if (isSoldOut) {
+          throw new Coach.SoldOut("no seats");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aTaskRunsOnTheHolderOfItsLockOrSavesOnlyItsFailure() {
+    holder.run(heap -> heap.executor("bodies").submit(new Sell(coach(heap, "sold"), false)).get());
+    int[] shipped = new int[2];
+    int rounds = 0;
+    for (; shipped[0] < 2 || shipped[1] < 2; rounds++) {
+      assertThat(rounds).isLessThan(MAX_ROUNDS);
+      moveLocksToHolder("sold");
+      boolean isSoldOut = rounds % 2 == 1;
+      shipped[rounds % 2] += caller.<Integer>call(heap -> sell(heap, isSoldOut));
+    }
+
+    assertThat(caller.<Integer>call(heap -> heap.snapshot(() -> coach(heap, "sold").taken)))
+        .isEqualTo(1 + (rounds + 1) / 2);
+  }
+
+  private static int sell(Heap heap, boolean isSoldOut) throws Exception {
+    long before = heap.statistics().sectionsShipped();
+    Future<?> sale = heap.executor("sales").submit(new Sell(coach(heap, "sold"), isSoldOut));
+    if (isSoldOut) {
+      assertThatThrownBy(sale::get).hasCauseInstanceOf(Coach.SoldOut.class);
+    } else {
+      sale.get();
+    }
+    return (int) (heap.statistics().sectionsShipped() - before);
   }
 
   @Test

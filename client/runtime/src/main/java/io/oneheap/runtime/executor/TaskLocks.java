@@ -1,0 +1,104 @@
+package io.oneheap.runtime.executor;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.Strand;
+import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.types.Kinds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns which final fields lead from the tasks of one class to the objects that they lock, so that
+ * a later run can be offered to the holder of such a lock. A wrong guess costs only time.
+ * Thread-safe.
+ */
+final class TaskLocks {
+  private static final int MAX_DEPTH = 2;
+  private static final int MAX_CANDIDATES = 32;
+
+  /** After this many runs that took locks, only one in as many is watched. */
+  private static final int WATCHED_RUNS = 64;
+
+  /** A shipped run has the lock from its start, so only a task that is seen to be quick counts. */
+  private static final long QUICK_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final ClassValue<TaskLocks> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected TaskLocks computeValue(Class<?> type) {
+          return new TaskLocks();
+        }
+      };
+
+  /** A shared object, and the numbers of the fields that lead to it from a task. */
+  record Candidate(Object object, List<Integer> path) {}
+
+  private final CopyOnWriteArrayList<List<Integer>> paths = new CopyOnWriteArrayList<>();
+  private final AtomicInteger runsWithLocks = new AtomicInteger();
+
+  static TaskLocks of(Object task) {
+    return BY_CLASS.get(task.getClass());
+  }
+
+  /** Returns the lock to offer a run on: one that is known to be hot, or else any that it takes. */
+  @Nullable Handle likeliestFor(Object task) {
+    Handle best = null;
+    for (List<Integer> path : paths) {
+      Object object = task;
+      for (int number : path) {
+        object = finalValue(object, number);
+      }
+      Handle lock = Shared.handleOf(object);
+      best = lock != null && (best == null || !best.isKnownHot()) ? lock : best;
+    }
+    return best;
+  }
+
+  /** Precedes a run in place. Returns the objects to show to {@link #ran}. It may fetch them. */
+  List<Candidate> candidatesFor(Object task) {
+    int runs = runsWithLocks.get();
+    if (runs == 0 || ((runs > WATCHED_RUNS || !paths.isEmpty()) && runs % WATCHED_RUNS != 0)) {
+      return List.of();
+    }
+    List<Candidate> found = new ArrayList<>(List.of(new Candidate(task, List.of())));
+    for (int i = 0; i < found.size() && found.get(i).path.size() < MAX_DEPTH; i++) {
+      Candidate parent = found.get(i);
+      int fields = Kinds.of(parent.object.getClass()) instanceof Layout it ? it.slots().length : 0;
+      for (int number = 0; number < fields && found.size() < MAX_CANDIDATES; number++) {
+        Object child = finalValue(parent.object, number);
+        if (child != null && Shared.handleOf(child) != null) {
+          found.add(
+              new Candidate(
+                  child, Stream.concat(parent.path.stream(), Stream.of(number)).toList()));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Follows a run in place, while the strand still has its run lock and all that the task took. */
+  void ran(Strand strand, List<Candidate> candidates, long tookNanos) {
+    if (strand.locks().count() > 1) {
+      runsWithLocks.incrementAndGet();
+    }
+    for (Candidate each : tookNanos < QUICK_NANOS ? candidates : List.<Candidate>of()) {
+      Handle lock = Shared.handleOf(each.object);
+      if (lock != null && strand.locks().include(lock)) {
+        paths.addIfAbsent(each.path);
+      }
+    }
+  }
+
+  private static @Nullable Object finalValue(@Nullable Object object, int number) {
+    return object != null && Kinds.of(object.getClass()) instanceof Layout layout
+        ? layout.finalReference(object, number)
+        : null;
+  }
+}
