@@ -56,6 +56,9 @@ public final class Setting<T> {
   public static final Setting<Duration> LEASE = of("lease.length", Units::parseDuration);
 
   public static final Setting<String> NODE_NAME = of("node.name", text -> text);
+  // Keeps an application's names apart from others' on one heap. Unset by default, since data that
+  // is stored has today's names. Set it for a new application. See journal/decisions/namespaces.md.
+  public static final Setting<String> NAMESPACE = of("node.namespace", Setting::namespace);
   public static final Setting<Long> CACHE_SIZE = of("cache.size", Units::parseBytes);
   public static final Setting<Boolean> SHIPPING = of("shipping", Setting::truth);
   public static final Setting<Duration> SLOW_WAIT = of("slow.wait", Units::parseDuration);
@@ -131,6 +134,16 @@ public final class Setting<T> {
 
   private static Optional<Path> pathOrNone(String text, Path base) {
     return text.equalsIgnoreCase("none") ? Optional.empty() : Optional.of(path(text, base));
+  }
+
+  private static String namespace(String text) {
+    if (!text.matches("[\\w.-]{1,64}")) {
+      throw new IllegalArgumentException(
+          "\""
+              + text
+              + "\" is no namespace. Use up to 64 ASCII letters, digits, dots, dashes and underscores.");
+    }
+    return text;
   }
 
   private static boolean truth(String text) {

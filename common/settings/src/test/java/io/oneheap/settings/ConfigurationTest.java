@@ -127,6 +127,7 @@ class ConfigurationTest {
           capacity = 30            | "30" is not a size with a unit
           timeout = 30             | "30" is not a duration
           allow.plaintext = maybe  | neither true nor false
+          node.namespace = a::b    | is no namespace
           INDEX = 1                | also set in
           stripe.1.servers = a:1   | Number the stripes from 0
           stripe.64.servers = a:1  | from 0 to at most 63

@@ -29,7 +29,7 @@ final class TasksCommand extends LookCommand {
     Browser browser = new Browser(actives);
     String executor = name;
     if (executor == null) {
-      list(TaskSurvey.executors(browser));
+      list(List.copyOf(TaskSurvey.executors(browser).keySet()));
       return true;
     }
     Backlog backlog =

@@ -20,6 +20,7 @@ final class JoinedSettings {
             Setting.CREDENTIALS,
             Setting.ALLOW_PLAINTEXT,
             Setting.NODE_NAME,
+            Setting.NAMESPACE,
             Setting.CACHE_SIZE,
             Setting.SHIPPING,
             Setting.SLOW_WAIT,

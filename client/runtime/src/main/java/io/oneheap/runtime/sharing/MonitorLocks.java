@@ -2,6 +2,7 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.jvm.Namespace;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.StableHash;
 import java.nio.ByteBuffer;
@@ -40,7 +41,8 @@ public final class MonitorLocks {
    * reason. Names often come from users, so the hash is one in which collisions cannot be worked
    * out.
    */
-  public static Handle named(String name) {
+  public static Handle named(String programsName) {
+    String name = Namespace.qualify(programsName);
     Handle lock = Shared.node().handle(Ids.named(hash(name)));
     lock.attach(name.substring(0, Math.min(name.length(), SHOWN_CHARS)));
     return lock;

@@ -85,7 +85,6 @@ public final class Browser {
   List<String> rootNames() throws IOException {
     return inBuckets(Ids.ROOTS, ROOTS, Integer.MAX_VALUE, root -> true).stream()
         .map(root -> String.valueOf(root.key()))
-        .sorted()
         .toList();
   }
 

@@ -53,7 +53,7 @@ public final class LockSurvey {
 
   /** The starter's nodes take turns at sessions' clock and expiry. Quartz's show they are alive. */
   private static final Pattern OFFICES =
-      Pattern.compile("web sessions/.*/(clock|expiry)|quartz/node [0-9a-f-]{36}");
+      Pattern.compile("([\\w.-]+::)?(web sessions/.*/(clock|expiry)|quartz/node [0-9a-f-]{36})");
 
   private final Actives actives;
   private final Browser browser;

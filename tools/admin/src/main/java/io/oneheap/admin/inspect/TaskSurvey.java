@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * It knows the fields of the runtime's stored classes, which can never be renamed.
  */
 public final class TaskSurvey {
-  private static final Pattern EXECUTOR = Pattern.compile("oneheap/executor/(.+)", Pattern.DOTALL);
+  private static final String AGENDAS = "oneheap/executor/";
+  private static final Pattern ROOT_OF_AGENDAS =
+      Pattern.compile("((?:[\\w.-]+::)?)" + AGENDAS + "(.+)", Pattern.DOTALL);
   private static final int OLDEST_SHOWN = 5;
 
   /** The due tasks of one class. */
@@ -59,26 +62,31 @@ public final class TaskSurvey {
     this.nowNanos = nowNanos;
   }
 
-  public static List<String> executors(Browser browser) throws IOException {
-    return browser.rootNames().stream()
-        .map(EXECUTOR::matcher)
-        .filter(Matcher::matches)
-        .map(root -> root.group(1))
-        .toList();
+  /** Returns each executor's root, by the executor's name with any namespace before it. */
+  public static Map<String, String> executors(Browser browser) throws IOException {
+    Map<String, String> roots = new TreeMap<>();
+    for (String root : browser.rootNames()) {
+      Matcher parts = ROOT_OF_AGENDAS.matcher(root);
+      if (parts.matches()) {
+        roots.put(parts.group(1) + parts.group(2), root);
+      }
+    }
+    return roots;
   }
 
   /** Returns nothing if there is no such executor. */
   public static Optional<Backlog> of(Browser browser, String executor, long nowNanos)
       throws IOException {
     TaskSurvey survey = new TaskSurvey(browser, nowNanos);
-    List<Long> agendas = survey.root("oneheap/executor/" + executor);
-    if (agendas.isEmpty()) {
+    String root = executors(browser).get(executor);
+    if (root == null) {
       return Optional.empty();
     }
-    for (long page : survey.pages(survey.inside(agendas))) {
+    for (long page : survey.pages(survey.inside(survey.root(root)))) {
       survey.count(page);
     }
-    return Optional.of(survey.result(survey.root("oneheap/failed tasks/" + executor)));
+    return Optional.of(
+        survey.result(survey.root(root.replaceFirst(AGENDAS, "oneheap/failed tasks/"))));
   }
 
   private List<Long> root(String name) throws IOException {
