@@ -36,6 +36,13 @@
         <include>docs/**</include>
         <include>examples/junit/**</include>
         <include>examples/tickets/**</include>
+        <!-- What the manual links to. The script `check` finds any link that leads elsewhere. -->
+        <include>CONTRIBUTING.md</include>
+        <include>journal/**</include>
+        <include>verification/*/*.md</include>
+        <include>config/import-control.xml</include>
+        <include>examples/*/src/main/**</include>
+        <include>benchmarks/*/src/main/**</include>
       </includes>
       <excludes>
         <exclude>examples/*/target/**</exclude>
