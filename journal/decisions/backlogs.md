@@ -17,6 +17,8 @@ Only the chosen options were built. The sizes are arithmetic, for 200 nodes and 
 | **The command reads the saved pages and jobs** | Exact, and needs no node. It sends 32 questions in each round trip, and reads no job that is not due |
 | **A node reports its own claim from memory, and samples the rest** | A healthy executor costs a scrape no message. With pages 2 s late, a node reads the agenda and 16 pages |
 
+With 100,000 due tasks on two stripes with TLS, the command took 17 s, 10 s of it on a processor, in one run on an overloaded machine. It counted all of them, and later all 2,000 that threw.
+
 The price of the last is two series, one to add up and one to take the maximum of.
 
 ## Failures

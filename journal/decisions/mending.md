@@ -45,4 +45,13 @@ The console gets no labels, since `monitor.pem` may see no stored value.
 ## The log
 
 A line in a server's log could not be saved together with the change, and would need a new order. An entry in a root's map is in the same batch, so it also answers whether a command that was cut off took effect.
-It holds old values, which may be personal, so it is an ordinary map that `remove` can prune. Its cost is that a full store refuses a removal.
+It holds old values, which may be personal, so it is an ordinary map that `remove` can prune. Its cost is that a full store may refuse the change.
+
+## Tried from the archive
+
+Single runs on four cores of an overloaded machine, so only the counts are firm.
+
+- Two stripes with TLS, and 320,000 bookings: `object --key` took 1.4 s for a string and 1.3 s for a record, with the JVM's start. Removals went through a killed active.
+- 034860e4's servers, with one old node and two new ones adding to one object: three `set`s of its volatile field were saved, and all 95,377 additions were there.
+  Setting the counter itself is refused, as it should be, since it never holds still.
+- An enum that only old nodes had stored could not be set, since nobody had listed its constants.

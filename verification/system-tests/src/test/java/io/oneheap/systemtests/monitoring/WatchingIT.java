@@ -58,6 +58,7 @@ class WatchingIT {
     var advised = operator.await(seen -> seen.out().contains("Depot.visit"), "hot-locks", "--json");
     JsonObject hottest = list(Operator.parse(advised), "locks").get(0);
     assertThat(text(hottest, "id")).isEqualTo(text(operator.json("object", "busy"), "id"));
+    assertThat(text(hottest, "about")).startsWith("busy {trips=");
     assertThat(hottest.get("delegateAt").toString()).contains("Depot.visit");
 
     String page = render(browser, uri(servers.mirrors().get(0), "/"));
