@@ -8,6 +8,8 @@ public final class FailedTasks {
   public static final int MOST_LINES = 20;
 
   private final List<String> latest = new ArrayList<>();
+
+  @SuppressWarnings("UnusedVariable") // The command reads it.
   private long count;
 
   public synchronized void add(long failures, List<String> lines) {
