@@ -47,6 +47,25 @@ A refusal fails the thread's section. Otherwise an `@ExceptionHandler` for all e
 
 Nobody is refused while a stripe is silent, so a failover still only stalls requests.
 
+### What the bound gains by itself
+
+`HotTrain` runs two Spring nodes with 200 threads each. It books 125 times a second on 200 trains, and for 12 s offers one more train 500 bookings a second, which keep its lock for 20 ms each.
+It uses no time limit and no unlocked path. These are single runs, with the servers, nodes and load on four cores of a very busy machine.
+
+| The other trains, p50 and p99 in ms | No bound | Bound of 100 |
+|---|---|---|
+| Normally | 7 and 26 | 7 and 22 |
+| In the first 3 s of the rush | 6,789 and 11,698 | 23 and 814 |
+| After that | 11,826 and 12,034 | 8 and 62 |
+| Over the whole rush | 11,682 and 12,031 | 10 and 711 |
+
+With the bound, 443 requests a second were refused, and every cart and train matched the answers. The run with no bound was stopped before its audit.
+
+**The target of a p99 within twice its normal is missed:** it is 2.8 times once refusals have begun, and 32 times over the rush. The first second is the grace, in which the hot train has every thread. A shorter one would refuse more bursts, and was not tried.
+The rest was not profiled. The likely cause is that five times as many requests share those cores.
+
+At four times these rates, with sections of 5 ms, the normal p99 was already 293 ms, and in the rush the others' median was 1.2 s. A refused request still passes the filters and takes its session, so the bound cannot save a node that is short of processors.
+
 ## Paths that take no lock
 
 Reading the session from the node's cache could miss a logout for as long as a lease. Looking it up in a snapshot, and reading on outside that, would show half of another request's change,

@@ -28,9 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 class HotTrain {
   private static final int TRAINS = 200;
   private static final int CUSTOMERS = 900;
-  private static final int CALM_RATE = 500;
-  private static final int HOT_RATE = 2000;
-  private static final String HOT = "/book?train=hot&millis=5";
+  private static final int CALM_RATE = 125;
+  private static final int HOT_RATE = 500;
+  private static final String HOT = "/book?train=hot&millis=20";
 
   private final List<SiteNode> sites = new ArrayList<>();
 
@@ -116,7 +116,7 @@ class HotTrain {
     Customers eager = new Customers();
     Supplier<String> anyTrain = () -> "/book?train=" + ThreadLocalRandom.current().nextInt(TRAINS);
 
-    calm.offer(HOT_RATE, 10, anyTrain); // Both kinds of answer warm up.
+    calm.offer(HOT_RATE, 20, anyTrain); // Both kinds of answer warm up.
     eager.offer(HOT_RATE, 8, () -> HOT);
     report("normal", calm.offer(CALM_RATE, 8, anyTrain), 0, 8);
     var rush = CompletableFuture.supplyAsync(() -> eager.offer(HOT_RATE, 12, () -> HOT));
