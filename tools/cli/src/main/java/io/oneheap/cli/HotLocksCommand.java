@@ -56,9 +56,9 @@ final class HotLocksCommand extends LookCommand {
       show("");
       show("These sections move their lock:");
       places.forEach(place -> show("  %s", place));
+      show("A section runs on its lock's node if it uses no local collection, lock or I/O.");
       show(
-          "A section runs on its lock's node if it uses only shared objects, values and final fields.");
-      show("Create other objects inside it, and do a node's own work before or after it.");
+          "Make the objects that it changes or stores inside it, and do a node's own work before or after it.");
     }
   }
 }

@@ -21,11 +21,11 @@ public final class HotLockAdvice {
   private static final System.Logger LOG = System.getLogger(Delegated.class.getName());
   private static final String NOWHERE = "an unknown place";
   private static final String USE_NOTHING_LOCAL =
-      "It would stay put if that section used only shared objects, values and final fields. Create other objects inside it, and do this node's own work before or after it.";
+      "It would stay put if that section changed only shared objects and those that it makes, and used no local collection, lock or I/O. Do this node's own work before or after it.";
   private static final String OR_DELEGATE =
       " A synchronized method that takes no other lock can be marked @io.oneheap.Delegated instead.";
   private static final String LIST_THE_LOCK =
-      "List this lock in the outermost call of atomically, whose body can then be shipped. So can a task whose final fields lead to the locked object. Either may use only shared objects, values and final fields.";
+      "List this lock in the outermost call of atomically, whose body can then be shipped. So can a task whose final fields lead to the locked object.";
 
   /** How many frames may lie between a body's own method and {@code atomically}. */
   private static final int HELPERS = 8;

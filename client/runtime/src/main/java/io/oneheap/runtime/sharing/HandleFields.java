@@ -44,6 +44,11 @@ final class HandleFields {
     return state instanceof Handle handle ? handle : null;
   }
 
+  /** Replaces the state of a woven object, unless another thread has just done so. */
+  static void replaceState(Object object, @Nullable Object expected, Object state) {
+    FIELDS.get(object.getClass()).orElseThrow().compareAndSet(object, expected, state);
+  }
+
   private static @Nullable VarHandle declaredIn(Class<?> type) throws ReflectiveOperationException {
     if (type.isAnnotationPresent(Woven.class)) {
       return MethodHandles.privateLookupIn(type, MethodHandles.lookup())

@@ -80,7 +80,6 @@ public final class Maker {
   }
 
   /** Precedes giving the members their handles. Needs the sharing lock. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // The lock orders the writers.
   static void revokeOthers(List<Graph.Member> members) {
     boolean any = !started;
     if (any) {
@@ -88,17 +87,35 @@ public final class Maker {
       marking = true;
     }
     for (Graph.Member member : members) {
-      if (member.instance instanceof Shareable shareable
-          && shareable.oneheapMaker() instanceof Maker maker
-          && maker.thread != currentThread()
-          && maker.isExempt()) {
-        maker.revoked = true;
-        any = true;
-      }
+      any |= member.instance instanceof Shareable shareable && revoke(shareable.oneheapMaker());
     }
     if (any) {
-      stops++;
-      JdkInternals.stopEveryThreadOnce(); // A write that missed the change is visible after this.
+      stopAll();
     }
+  }
+
+  /** Does the same for one object, given its state, and takes the lock itself. */
+  static void revokeIfOthers(@Nullable Object state) {
+    if (state instanceof Maker maker && maker.thread != currentThread()) {
+      synchronized (Sharing.LOCK) {
+        if (revoke(maker)) {
+          stopAll();
+        }
+      }
+    }
+  }
+
+  private static boolean revoke(@Nullable Object state) {
+    if (state instanceof Maker maker && maker.thread != currentThread() && maker.isExempt()) {
+      maker.revoked = true;
+      return true;
+    }
+    return false;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The lock orders the writers.
+  private static void stopAll() {
+    stops++;
+    JdkInternals.stopEveryThreadOnce(); // A write that missed the change is visible after this.
   }
 }

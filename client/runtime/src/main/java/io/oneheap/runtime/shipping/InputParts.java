@@ -2,13 +2,17 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.fields.Sketch;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JdkState;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.LambdaKind;
 import io.oneheap.runtime.types.UnguardedCode;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,15 @@ final class InputParts {
 
   /** On the caller, the inputs that travel in this way. */
   final List<Object> originals = new ArrayList<>(2);
+
+  /** On the caller, the lock that the offer is for. */
+  @Nullable Handle lock;
+
+  /** On the caller, set once a field that is not final has been packed. */
+  private @Nullable Warrant warrant;
+
+  /** On the holder, that warrant's flag. */
+  private @Nullable Handle flag;
 
   InputParts(Parcel parcel, Site site) {
     this.parcel = parcel;
@@ -113,21 +126,25 @@ final class InputParts {
         && !UnguardedCode.isIn(type);
   }
 
-  /** Each field that the site has asked for goes as its number and its value. */
+  /**
+   * Each field that the site has asked for goes as its number and its value. Any flag comes last.
+   */
   private void packFields(Object input, Layout layout, List<@Nullable Object> parts, int depth)
       throws Parcel.CannotSend {
     if (Outlets.areIn(input)) {
       parcel.outlets.addOwner(input);
     }
+    boolean isWarranted = false;
     for (int number = 0; number < layout.slots().length; number++) {
       if (!site.fields.contains(layout.label(number))) {
         continue;
       }
       Parcel.Mark before = parcel.mark();
       try {
-        if (!layout.isFinal(number)) {
-          withhold(number, "is not final", parts);
+        if (!layout.isFinal(number) && !warrants(input, layout, number)) {
+          withhold(number, "other threads change", parts);
         } else {
+          isWarranted |= !layout.isFinal(number);
           Object value = parcel.packInput(layout.realValue(input, number), depth + 1);
           parts.add(parcel.plain(number));
           parts.add(value);
@@ -137,6 +154,33 @@ final class InputParts {
         withhold(number, "holds " + e.getMessage(), parts);
       }
     }
+    if (isWarranted) {
+      parts.add(parcel.plain(requireNonNull(warrant).flag()));
+    }
+    VarHandle.loadLoadFence(); // Sharing sets the handle, and then clears the fields.
+    if (Shared.handleOf(input) != null) {
+      throw new Parcel.CannotSend("an object that is being shared");
+    }
+  }
+
+  private boolean warrants(Object input, Layout layout, int number) {
+    if (!layout.watchWrites(number)) {
+      return false;
+    }
+    warrant = warrant != null ? warrant : new Warrant(requireNonNull(lock));
+    return warrant.covers((Shareable) input, number);
+  }
+
+  /** Follows the offer's outcome, on the caller. */
+  void end() {
+    if (warrant != null) {
+      warrant.end();
+    }
+  }
+
+  /** Tells the holder, after the section, whether a field that it was given may have changed. */
+  boolean areOutdated() {
+    return flag != null && Warrant.isVoid(flag);
   }
 
   private void withhold(int number, String obstacle, List<@Nullable Object> parts)
@@ -179,7 +223,10 @@ final class InputParts {
       parcel.outlets.addOwner(sketch.instance);
       Outlets.forEachIn(layout, number -> sketch.know(number, null));
     }
-    for (int i = 2; i < parts.size(); i += 2) {
+    if (parts.size() % 2 == 1) {
+      flag = Shared.node().walks.resolve(requireNonNull(parts.get(parts.size() - 1)));
+    }
+    for (int i = 2; i + 1 < parts.size(); i += 2) {
       int number = (Integer) requireNonNull(parts.get(i));
       if (number < 0) {
         sketch.withhold(~number, (String) requireNonNull(parts.get(i + 1)));

@@ -78,7 +78,7 @@ final class Parcel {
   record Mark(int copies, int owners, int partial, long bytesLeft) {}
 
   final Outlets outlets = new Outlets();
-  private final InputParts partial;
+  final InputParts partial;
 
   private final boolean onlyRecords;
   private final List<Object> copies = new ArrayList<>(4);

@@ -81,6 +81,7 @@ final class Bodies {
   private final List<String> journal = new ArrayList<>();
   private final int spareSeats;
   private int calls;
+  private volatile boolean isOpen = true;
 
   Bodies(Heap heap) {
     this.heap = heap;
@@ -256,10 +257,15 @@ final class Bodies {
     return String.valueOf(form.coupon);
   }
 
-  @Stays("Bodies.calls, which is not final")
-  Object readsAFieldThatMayChange(Coach coach) {
-    calls++;
-    return heap.atomically(List.of(coach), () -> coach.taken += calls);
+  Object readsFieldsThatAreNotFinal(Coach coach) {
+    Form form = new Form();
+    form.coupon = "coupon " + calls++;
+    return heap.atomically(List.of(coach), () -> coach.take(form.coupon + calls));
+  }
+
+  @Stays("Bodies.isOpen, which other threads change")
+  Object readsAVolatileField(Coach coach) {
+    return heap.atomically(List.of(coach), () -> isOpen ? coach.takeAny() : -1);
   }
 
   @Stays("Tariff.asked, which holds an unshared")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.lang.reflect.Method;
@@ -12,12 +13,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of the {@link Bodies} gives the same on a hot lock as on one that never leaves its node. */
 class ShippedBodiesIT {
@@ -32,6 +35,11 @@ class ShippedBodiesIT {
   // On the caller: one service for the hot coach, and one for the coach that stays here.
   private static Bodies shipping;
   private static Bodies inPlace;
+  private static Settings settings;
+
+  // On the holder.
+  private static final Semaphore KEEPING = new Semaphore(0);
+  private static final Semaphore LEAVING = new Semaphore(0);
 
   @BeforeAll
   static void startNodes() {
@@ -114,6 +122,70 @@ class ShippedBodiesIT {
     Coach coach = coach(heap, name);
     var later = heap.executor("bodies");
     heap.atomically(List.of(coach), () -> later.submit(new Coach.Remind(coach.reminded))).get();
+  }
+
+  /** One node's own. */
+  static final class Settings {
+    int version;
+  }
+
+  /** A field and then a basket change while the body waits on the holder, and would read both. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBodyNeverSeesAnOldFieldBesideLaterWork(boolean byReflection) {
+    String name = "settings " + byReflection;
+    holder.run(heap -> readBoth(heap, coach(heap, name), new Settings()));
+    String causes = "";
+    for (int round = 0; !causes.contains("has just changed"); round++) {
+      assertThat(round).isLessThan(MAX_ROUNDS);
+      caller.run(heap -> settings = new Settings());
+      caller.run(heap -> setVersion(coach(heap, name), 0, false));
+      moveLocksToHolder(name);
+      Pending<Void> keeper = holder.start(heap -> keepLock(coach(heap, name)));
+      holder.run(heap -> KEEPING.acquire());
+      long sent = caller.call(heap -> heap.statistics().callsSent());
+      Pending<String> read = caller.submit(heap -> readBoth(heap, coach(heap, name), settings));
+      // After a trap, a site may skip some offers.
+      Await.within(
+          Duration.ofSeconds(1), () -> caller.call(heap -> heap.statistics().callsSent() > sent));
+      caller.run(heap -> setVersion(coach(heap, name), 1, byReflection));
+      holder.run(heap -> LEAVING.release());
+      keeper.get();
+
+      assertThat(read.get()).isEqualTo("1 and 1");
+      causes = caller.call(heap -> ShippingIT.takeCauses());
+    }
+  }
+
+  private static String readBoth(Heap heap, Coach coach, Settings own) {
+    return heap.atomically(
+        List.of(coach),
+        () -> {
+          coach.taken++;
+          synchronized (coach.basket) {
+            return own.version + " and " + coach.basket.step;
+          }
+        });
+  }
+
+  private static void setVersion(Coach coach, int version, boolean byReflection)
+      throws ReflectiveOperationException {
+    if (byReflection) {
+      Settings.class.getDeclaredField("version").setInt(settings, version);
+    } else {
+      settings.version = version;
+    }
+    synchronized (coach.basket) {
+      coach.basket.step = version;
+      Coach.localCount++;
+    }
+  }
+
+  private static void keepLock(Coach coach) throws InterruptedException {
+    synchronized (coach) {
+      KEEPING.release();
+      LEAVING.acquire();
+    }
   }
 
   /** Only the caller has this executor. */
