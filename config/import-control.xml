@@ -183,6 +183,9 @@
     <subpackage name="warmup">
       <allow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
     </subpackage>
+    <subpackage name="pipeline">
+      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
+    </subpackage>
     <subpackage name="settings">
       <disallow regex="true" pkg=".*\.stripe\.(metrics|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  * nodes check in at once. A new view or a new connection would only repeat that work. A frozen
  * process sends nothing, and nor does one whose core has not run for a second, or whose pass seems
  * never to end. After a second with no timers, it logs where the core is.
+ *
+ * <p>The timers run at the front, which waits for the back at least every few ticks. So a back that
+ * is stuck stops them too.
  */
 final class BusyHeartbeat implements AutoCloseable {
   private static final long BEAT_MILLIS = 100;
@@ -29,6 +32,7 @@ final class BusyHeartbeat implements AutoCloseable {
 
   private final Consumer<Throwable> log;
   private final Thread core = Thread.currentThread();
+  private final Thread back;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Set<Connection> peers = ConcurrentHashMap.newKeySet();
   private final Set<Connection> nodes = ConcurrentHashMap.newKeySet();
@@ -41,9 +45,10 @@ final class BusyHeartbeat implements AutoCloseable {
   private int beatsSinceWork;
   private long coreCpuNanos;
 
-  /** Watches the calling thread, and gives {@code log} its stack when it is late. */
+  /** Watches the calling thread and the back, and gives {@code log} their stacks when late. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  BusyHeartbeat(Consumer<Throwable> log) {
+  BusyHeartbeat(Thread back, Consumer<Throwable> log) {
+    this.back = back;
     this.log = log;
     timer.scheduleWithFixedDelay(this::beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -98,13 +103,25 @@ final class BusyHeartbeat implements AutoCloseable {
 
   private boolean hasWorked() {
     long before = coreCpuNanos;
-    coreCpuNanos = threads.getThreadCpuTime(core.getId());
+    coreCpuNanos = cpuNanos();
     return coreCpuNanos - before >= WORKING_NANOS;
+  }
+
+  /** Returns how long the two threads have run. */
+  long cpuNanos() {
+    return threads.getThreadCpuTime(core.getId())
+        + Math.max(0, threads.getThreadCpuTime(back.getId()));
   }
 
   private void logStack(String what) {
     Throwable stack = new Throwable("It is " + core.getState() + ", and " + what);
     stack.setStackTrace(core.getStackTrace());
+    if (back.isAlive()) {
+      Throwable ofBack = new Throwable("Its back is " + back.getState());
+      ofBack.setStackTrace(back.getStackTrace());
+      stack.addSuppressed(ofBack);
+    }
+
     log.accept(stack);
   }
 

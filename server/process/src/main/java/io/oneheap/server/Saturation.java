@@ -1,21 +1,25 @@
 package io.oneheap.server;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import java.util.function.LongSupplier;
 
-/** Tells whether the calling thread has lately been running nearly all the time. */
+/** Tells whether the core's threads have lately had nearly a whole processor's work. */
 final class Saturation {
   private static final long PERIOD_NANOS = 500_000_000;
   private static final double SHARE = 0.8;
 
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final LongSupplier cpuClock;
   private long startNanos = System.nanoTime();
-  private long startCpuNanos = threads.getCurrentThreadCpuTime();
+  private long startCpuNanos;
   private boolean saturated;
+
+  Saturation(LongSupplier cpuClock) {
+    this.cpuClock = cpuClock;
+    this.startCpuNanos = cpuClock.getAsLong();
+  }
 
   boolean test(long nowNanos) {
     if (nowNanos - startNanos >= PERIOD_NANOS) {
-      long cpuNanos = threads.getCurrentThreadCpuTime();
+      long cpuNanos = cpuClock.getAsLong();
       saturated = cpuNanos - startCpuNanos >= SHARE * (nowNanos - startNanos);
       startNanos = nowNanos;
       startCpuNanos = cpuNanos;

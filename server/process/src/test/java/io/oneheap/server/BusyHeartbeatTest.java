@@ -6,7 +6,9 @@ import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Replica;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -17,7 +19,7 @@ class BusyHeartbeatTest implements Connection {
   @Test
   @Timeout(60)
   void aPeerKeepsHearingFromAServerWhosePassGoesOn() throws InterruptedException {
-    try (BusyHeartbeat heartbeat = new BusyHeartbeat(reports::add)) {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(new Thread(), reports::add)) {
       heartbeat.add(this);
       heartbeat.passEnded();
       assertThat(sent.take()).isEqualTo(Replica.busyFrame());
@@ -28,7 +30,7 @@ class BusyHeartbeatTest implements Connection {
   @Test
   @Timeout(60)
   void aNodeKeepsHearingFromAServerThatEndsPassesAndHasNoTimeForItsTimers() {
-    try (BusyHeartbeat heartbeat = new BusyHeartbeat(reports::add)) {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(new Thread(), reports::add)) {
       heartbeat.addNode(this);
       while (sent.size() < 2) {
         heartbeat.passEnded();
@@ -45,7 +47,7 @@ class BusyHeartbeatTest implements Connection {
   @Test
   @Timeout(60)
   void aCoreThatDoesNotRunIsLoggedAndNotCoveredFor() throws InterruptedException {
-    try (BusyHeartbeat heartbeat = new BusyHeartbeat(reports::add)) {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(new Thread(), reports::add)) {
       heartbeat.add(this);
       Throwable stack;
       do {
@@ -67,7 +69,7 @@ class BusyHeartbeatTest implements Connection {
   @Test
   @Timeout(60)
   void aCoreThatWorksIsCoveredForBeyondASecond() {
-    try (BusyHeartbeat heartbeat = new BusyHeartbeat(reports::add)) {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(new Thread(), reports::add)) {
       heartbeat.add(this);
       while (sent.size() < 15) {
         Thread.onSpinWait();
@@ -75,6 +77,35 @@ class BusyHeartbeatTest implements Connection {
     }
 
     assertThat(reports.remove()).hasMessageContaining("no time for its timers");
+  }
+
+  @Test
+  @Timeout(60)
+  void aFrontThatWaitsIsCoveredForWhileItsBackWorksAndNoLonger() throws InterruptedException {
+    CountDownLatch stuck = new CountDownLatch(1);
+    Thread back =
+        new Thread(
+            () -> {
+              while (sent.size() < 25 && stuck.getCount() > 0) {
+                Thread.onSpinWait();
+              }
+              while (stuck.getCount() > 0) {
+                LockSupport.parkNanos(1_000_000_000);
+              }
+            });
+    back.start();
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat(back, reports::add)) {
+      heartbeat.add(this);
+      Throwable stack;
+      do {
+        stack = reports.take();
+      } while (!String.valueOf(stack.getMessage()).contains("has not run"));
+
+      assertThat(sent.size()).isBetween(25, 80);
+      assertThat(stack).hasStackTraceContaining("LockSupport.parkNanos");
+    } finally {
+      stuck.countDown();
+    }
   }
 
   @Override

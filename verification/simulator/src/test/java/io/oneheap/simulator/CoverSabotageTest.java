@@ -45,7 +45,7 @@ class CoverSabotageTest {
   void aCoverThatIsToldEarlyHidesABatch() {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD,
-        new Cut("stripe.session.NodeMessages", "cover", "lastGiven", 0L),
+        new Cut("stripe.copies.Covers", "beginAtFront", "lastGiven", 0L),
         "aCoverIsToldOnlyBehindTheBatchesThatWereAlreadyLogged");
   }
 

@@ -29,7 +29,7 @@ class KeptCopySabotageTest {
   void aCoverThatTheNewActiveLacksShowsHalfABatch() {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD.name(),
-        new Cut("stripe.copies.Covers", "adopt", "add", NOTHING),
+        new Cut("stripe.copies.Covers", "adopt", "addAll", NOTHING),
         "aKeptCoverIsRecalledByTheNewActive");
   }
 

@@ -26,13 +26,13 @@ class RandomMovesTest {
   /** In this run a node agrees to one move, and misses another stripe's with the same tenure. */
   @Test
   void twoSourcesMayUseTheSameTenure() {
-    assertThat(RandomRun.run(5_310_900_000_646L, 3, null)).containsKey("partitions move");
+    assertThat(RandomRun.runWithNoLag(5_310_900_000_646L, 3)).containsKey("partitions move");
   }
 
   /** In this run a new stripe stops serving for a moment, as another is added during a check-in. */
   @Test
   void aStripeThatPausesItsServiceForgetsTheConnectionsThatItCloses() {
-    assertThat(RandomRun.run(5_410_900_003_697L, 2, null)).isNotEmpty();
+    assertThat(RandomRun.runWithNoLag(5_410_900_003_697L, 2)).isNotEmpty();
   }
 
   /**
@@ -41,6 +41,6 @@ class RandomMovesTest {
    */
   @Test
   void aNewStripeThatOwnsNothingCostsNoMoment() {
-    assertThat(RandomRun.run(5_310_900_010_656L, 1, null)).containsKey("partitions move");
+    assertThat(RandomRun.runWithNoLag(5_310_900_010_656L, 1)).containsKey("partitions move");
   }
 }

@@ -53,7 +53,7 @@ class SpeculationSabotageTest {
         "aPausedNodeHoldsUpNoSeat",
         Promise.NEVER_NEW_THEN_OLD,
         new Sabotage.Cut(
-            "stripe.session.ActiveView", "speculationSaved", "outdateWritten", Sabotage.NOTHING));
+            "stripe.session.Results", "speculationSaved", "outdateWritten", Sabotage.NOTHING));
   }
 
   @Test

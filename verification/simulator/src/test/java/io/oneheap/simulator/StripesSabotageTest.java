@@ -177,7 +177,7 @@ class StripesSabotageTest {
   void withoutTheCeilingADeposedActiveVouchesForStaleCopies() throws Exception {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD,
-        new Cut("stripe.commit.Clock", "through", "stampBound", Long.MAX_VALUE),
+        new Cut("stripe.commit.Clock", "through", "savedCeiling", Long.MAX_VALUE),
         FloorScenariosTest.class,
         "aDeposedActiveDoesNotVouchForTheStampsOfItsSuccessor");
   }

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state that the log builds. It starts empty. Calls come on the owner's thread, and never from
- * within {@code Replica.append} or the replica's constructor. An {@code Input} is good only until
- * its call returns.
+ * within {@code Replica.append} or the replica's constructor. The bytes of a record never change,
+ * so it may be applied after its call has returned, if that keeps the order.
  */
 public interface StateMachine {
   /** Applies the next saved record. Positions rise, with gaps, and are the same on every server. */
@@ -41,6 +41,11 @@ public interface StateMachine {
 
   /** The state as of one moment, read a little at a time while records go on being applied. */
   interface Snapshot {
+    /** Returns whether {@link #nextChunk} may be called. If not, a later pass asks again. */
+    default boolean isReady() {
+      return true;
+    }
+
     /** Returns the next chunk, which should fit a block if it can, or null after the last. */
     byte @Nullable [] nextChunk();
 

@@ -7,7 +7,6 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.stripe.log.PartId;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -41,9 +40,6 @@ public final class SavedParts {
   private final Map<PartId, PreparedPart> undecided = new LinkedHashMap<>();
   private final Long2ObjectMap<PreparedPart> byObject = new Long2ObjectOpenHashMap<>();
 
-  /** For each lock, how many undecided parts name it. */
-  private final Long2IntOpenHashMap namedLocks = new Long2IntOpenHashMap();
-
   /** By incarnation, and then by number. */
   private final Long2ObjectMap<TreeMap<Long, Commit>> commits =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -71,11 +67,6 @@ public final class SavedParts {
   /** Returns the undecided part that changes an object, if there is one. */
   public @Nullable PreparedPart changing(long id) {
     return undecided.isEmpty() ? null : byObject.get(id);
-  }
-
-  /** Returns whether an undecided part was published under a lock. */
-  public boolean holdsUp(long lock) {
-    return !undecided.isEmpty() && namedLocks.containsKey(lock);
   }
 
   /** Returns whether an incarnation is the writer of an undecided part, or one of its callers. */
@@ -146,7 +137,7 @@ public final class SavedParts {
     for (long id : part.ids) {
       Invariants.check(byObject.put(id, part) == null, "an object has one part at a time");
     }
-    part.part.locks().forEach(lock -> namedLocks.addTo(lock, 1));
+
     reservedBytes += part.growthBytes;
   }
 
@@ -157,11 +148,7 @@ public final class SavedParts {
       return null;
     }
     part.ids.forEach((long changed) -> byObject.remove(changed));
-    for (long lock : part.part.locks()) {
-      if (namedLocks.addTo(lock, -1) == 1) {
-        namedLocks.remove(lock);
-      }
-    }
+
     reservedBytes -= part.growthBytes;
     if (stamp != Part.ABORTED) {
       committed(id, part.part, stamp);

@@ -1,9 +1,13 @@
 package io.oneheap.stripe.copies;
 
+import static io.oneheap.stripe.copies.CoverTable.NO_LOCK;
+
 import io.oneheap.protocol.Ids;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.CommonLocks;
+import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.pipeline.Pipeline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -18,9 +22,11 @@ import org.slf4j.LoggerFactory;
  * object that is changed without its lock is not covered again, unless that was its first change.
  *
  * <p>A bucket is not listed, since its own lock always covers it.
+ *
+ * <p>The back judges proposals and tells nodes. The front checks each batch against a table of its
+ * own, which gains a cover before any node hears of it, and loses it first.
  */
 public final class Covers {
-  public static final long NO_LOCK = 0;
 
   private static final Logger LOG = LoggerFactory.getLogger(Covers.class);
 
@@ -31,11 +37,13 @@ public final class Covers {
   /** An answer waits for the batches that were logged, unchecked, before the cover began. */
   private record Answer(long afterStamp, LongList added, Runnable send) {}
 
-  private final ObjectStore store;
-  private final LongSupplier budgetBytes;
+  public final CoverTable atFront = new CoverTable();
 
-  /** A run's entries are pairs: a lock, and a bit for each object of the run that it covers. */
-  private final RunEntries runs = new RunEntries();
+  private final ObjectStore store;
+  private final Clock clock;
+  private final Pipeline pipeline;
+  private final LongSupplier budgetBytes;
+  private final CoverTable table = new CoverTable();
 
   private final ArrayDeque<Answer> answers = new ArrayDeque<>();
 
@@ -44,31 +52,25 @@ public final class Covers {
 
   private final LongList telling = new LongArrayList();
 
-  /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
-  @SuppressWarnings("unused")
-  private long warmed;
-
-  Covers(ObjectStore store, LongSupplier budgetBytes) {
+  Covers(ObjectStore store, Clock clock, Pipeline pipeline, LongSupplier budgetBytes) {
     this.store = store;
+    this.clock = clock;
+    this.pipeline = pipeline;
     this.budgetBytes = budgetBytes;
   }
 
+  /** Counts both tables. The front's is no larger. */
   long bytes() {
-    return runs.bytes();
+    return 2 * table.bytes();
   }
 
-  public boolean isEmpty() {
-    return runs.bytes() == 0;
-  }
-
-  /** Takes a node's proposal. {@code lastLogged} is the stamp at the log's end. */
-  public void propose(NodeStream stream, long lock, long[] ids, long lastLogged) {
+  /** Takes a node's proposal. */
+  public void propose(NodeStream stream, long lock, long[] ids) {
     LongList added = new LongArrayList(ids.length);
-    boolean hasRoom = runs.bytes() < budgetBytes.getAsLong();
+    boolean hasRoom = bytes() < budgetBytes.getAsLong();
     for (long id : ids) {
       if (hasRoom && isFree(id) && isLikelyToLast(id, lock)) {
-        forget(id);
-        add(id, bit(id), lock);
+        table.put(id, lock);
         added.add(id);
       }
     }
@@ -76,33 +78,42 @@ public final class Covers {
       LOG.debug("A cover begins");
     }
     untold.addAll(added);
-    answers.add(
-        new Answer(lastLogged, added, stream.setAside(() -> tell(stream, LongList.of(ids)))));
+    Runnable send = stream.setAside(() -> tell(stream, LongList.of(ids)));
+    pipeline.toFront(() -> beginAtFront(lock, added, send));
   }
 
-  /** Covers those objects of a run that it can, given a bit for each. Returns their bits. */
+  private void beginAtFront(long lock, LongList added, Runnable send) {
+    added.forEach((long id) -> atFront.put(id, lock));
+    Answer answer = new Answer(clock.lastGiven(), added, send);
+    pipeline.toBack(() -> answers.add(answer));
+  }
+
+  /**
+   * Covers those objects of a run that it can, given a bit for each. Returns their bits. It needs a
+   * drain.
+   */
   long adopt(long run, long objects, long lock) {
-    if (Ids.isBucket(run) || lock <= NOT_UNTIL_CHANGED || runs.bytes() >= budgetBytes.getAsLong()) {
+    pipeline.checkFront();
+    if (Ids.isBucket(run) || lock <= NOT_UNTIL_CHANGED || bytes() >= budgetBytes.getAsLong()) {
       return 0;
     }
-    long free = objects;
-    for (int at = runs.seek(run) - 2; at >= 0; at -= 2) {
-      free &= runs.get(at) == lock ? free : ~runs.get(at + 1);
-    }
+    long free = objects & ~table.underOthers(run, lock);
     if (free != 0) {
-      add(run, free, lock);
+      table.addAll(run, free, lock);
+      atFront.addAll(run, free, lock);
     }
     return free;
   }
 
   /** Brings these objects' entries into the processor's cache, so that the misses overlap. */
   void warm(LongList ids) {
-    warmed = runs.warm(ids);
+    table.warm(ids);
+    atFront.warm(ids);
   }
 
   private boolean isFree(long id) {
-    int at = indexOf(id);
-    return at < 0 || (runs.get(at) == NOT_UNTIL_CHANGED && hasChanged(id));
+    long lock = table.get(id);
+    return lock == NO_LOCK || (lock == NOT_UNTIL_CHANGED && hasChanged(id));
   }
 
   private boolean hasChanged(long id) {
@@ -117,7 +128,7 @@ public final class Covers {
   }
 
   /** Sends the answers that have waited for the log to be applied up to this stamp. */
-  public void appliedThrough(long stamp) {
+  void appliedThrough(long stamp) {
     while (!answers.isEmpty() && answers.getFirst().afterStamp() <= stamp) {
       Answer answer = answers.removeFirst();
       answer.added().forEach((long id) -> untold.remove(id));
@@ -128,7 +139,7 @@ public final class Covers {
   /** Tells a node which of these objects are covered, with one message for each lock in a row. */
   void tell(NodeStream stream, LongList ids) {
     long lock = NO_LOCK;
-    for (int i = 0; i < ids.size() && !isEmpty(); i++) {
+    for (int i = 0; i < ids.size() && !table.isEmpty(); i++) {
       long id = ids.getLong(i);
       long next = lockOf(id);
       if (next != NO_LOCK && isTold(id)) {
@@ -153,50 +164,21 @@ public final class Covers {
     }
   }
 
-  /** Returns the lock that covers an object, or {@link #NO_LOCK}. */
-  public long lockOf(long id) {
-    int at = indexOf(id);
-    return at < 0 || runs.get(at) <= NOT_UNTIL_CHANGED ? NO_LOCK : runs.get(at);
+  /** Returns the lock that covers an object, or {@link CoverTable#NO_LOCK}. */
+  private long lockOf(long id) {
+    long lock = table.get(id);
+    return lock <= NOT_UNTIL_CHANGED ? NO_LOCK : lock;
   }
 
+  /** The front has ended an object's cover. */
   void end(long id) {
-    forget(id);
-    add(id, bit(id), hasChanged(id) ? NEVER : NOT_UNTIL_CHANGED);
+    table.put(id, hasChanged(id) ? NEVER : NOT_UNTIL_CHANGED);
   }
 
-  void forget(long id) {
-    int at = indexOf(id);
-    if (at >= 0 && runs.get(at + 1) == bit(id)) {
-      runs.remove(at + 1);
-      runs.remove(at);
-    } else if (at >= 0) {
-      runs.set(at + 1, runs.get(at + 1) & ~bit(id));
+  void freed(LongList ids) {
+    if (!table.isEmpty()) {
+      ids.forEach(table::remove);
+      pipeline.toFrontQuietly(() -> ids.forEach(atFront::remove));
     }
-  }
-
-  private void add(long inRun, long bits, long lock) {
-    int at = runs.seek(inRun) - 2;
-    while (at >= 0 && runs.get(at) != lock) {
-      at -= 2;
-    }
-    if (at < 0) {
-      runs.add(lock);
-      runs.add(bits);
-    } else {
-      runs.set(at + 1, runs.get(at + 1) | bits);
-    }
-  }
-
-  /** Goes to an id's run, and returns where its pair begins, or a negative number. */
-  private int indexOf(long id) {
-    int at = runs.seek(id) - 2;
-    while (at >= 0 && (runs.get(at + 1) & bit(id)) == 0) {
-      at -= 2;
-    }
-    return at;
-  }
-
-  private static long bit(long id) {
-    return 1L << Ids.placeInRun(id);
   }
 }

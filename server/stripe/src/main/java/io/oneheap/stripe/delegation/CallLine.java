@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The open calls on one lock. They wait here, in order, and its holder has a <i>window</i> of them:
  * what it answers in about half a second. So however long the line gets, no call grows stale on the
- * holder, and the lock can leave that soon. The active's thread owns it.
+ * holder, and the lock can leave that soon. It is the front's.
  */
 final class CallLine {
   /** Each answer adds one to this, so a new line's window doubles with each run. */

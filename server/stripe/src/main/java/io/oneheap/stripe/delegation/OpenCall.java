@@ -8,7 +8,7 @@ import io.oneheap.stripe.member.MemberNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A call that awaits its answer. The active's thread owns it. */
+/** A call that awaits its answer. It is the front's. */
 final class OpenCall {
   enum State {
     /** Its new objects are not yet saved. */

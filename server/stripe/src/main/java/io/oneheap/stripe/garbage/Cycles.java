@@ -8,6 +8,7 @@ import io.oneheap.stripe.link.OtherStripes;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.pipeline.Pipeline;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.Collection;
 import java.util.function.BooleanSupplier;
@@ -44,6 +45,7 @@ public final class Cycles {
       long view,
       SavedState saved,
       Appender log,
+      Pipeline pipeline,
       OtherStripes others,
       Collection<MemberNode> members,
       Consumer<Marking> furtherRoots,
@@ -57,7 +59,8 @@ public final class Cycles {
 
     this.leader = self == LEADER ? new CycleLeader(view, stripes, this::send) : null;
     this.collector =
-        new GarbageCollector(this, saved, log, others, members, furtherRoots, settings, counters);
+        new GarbageCollector(
+            this, saved, log, pipeline, others, members, furtherRoots, settings, counters);
     others.whenReached(stripe -> giveUp());
   }
 

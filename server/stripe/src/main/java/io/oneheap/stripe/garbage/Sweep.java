@@ -6,6 +6,7 @@ import io.oneheap.store.memory.CellWalk;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
 /** One walk over the store, which logs the objects to doubt, or those to free. */
@@ -16,6 +17,7 @@ final class Sweep {
   private final CellWalk walk;
   private final BiConsumer<Output, long[]> record;
   private boolean hasLogged;
+  private boolean isDone;
 
   private Sweep(ObjectStore store, Appender log, boolean frees, boolean addsDoubts) {
     this.log = log;
@@ -35,21 +37,31 @@ final class Sweep {
     return new Sweep(store, log, true, false);
   }
 
-  /** Returns whether the walk has ended. */
+  /** Needs a drain. Returns whether the walk has ended. */
   boolean advance(int steps) {
-    boolean done = walk.advance(steps);
-    append(found, record);
-    append(cleared, (out, ids) -> Records.doubt(out, false, ids));
-    return done;
+    walk(steps, Runnable::run);
+    return isDone;
+  }
+
+  /** Walks on at the back, and leaves the logging to {@code front}. Returns false if it is done. */
+  boolean walk(int steps, Executor front) {
+    if (isDone) {
+      return false;
+    }
+    isDone = walk.advance(steps);
+    append(found, record, front);
+    append(cleared, (out, ids) -> Records.doubt(out, false, ids), front);
+    return true;
   }
 
   boolean hasLogged() {
     return hasLogged;
   }
 
-  private void append(LongArrayList ids, BiConsumer<Output, long[]> kind) {
+  private void append(LongArrayList ids, BiConsumer<Output, long[]> kind, Executor front) {
     if (!ids.isEmpty()) {
-      log.append(out -> kind.accept(out, ids.toLongArray()));
+      long[] taken = ids.toLongArray();
+      front.execute(() -> log.appendForBack(out -> kind.accept(out, taken)));
       ids.clear();
       hasLogged = true;
     }

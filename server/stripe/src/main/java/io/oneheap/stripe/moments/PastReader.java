@@ -6,7 +6,7 @@ import io.oneheap.protocol.Want;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.store.past.EntryChanges;
-import io.oneheap.stripe.commit.Clock;
+import io.oneheap.stripe.commit.BackClock;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.copies.NodeCopies;
@@ -17,26 +17,22 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads as of an earlier stamp, from an open snapshot's versions or the store's past. Every
- * server has that past, so the next active can answer for the same moments.
+ * server has that past, so the next active can answer for the same moments. It is the back's, and
+ * the clock must have seen each stamp.
  */
 public final class PastReader {
   private final SavedState saved;
-  private final Clock clock;
+  private final BackClock clock;
   private final ObjectStore store;
   private final CopyTracker copies;
   private final PartWaits waits;
   private final OpenSnapshots snapshots;
   private final RecentWalks walks;
-
-  /** Gives a stamp at or above all that was saved one lease before so many nanoseconds ago. */
-  private final LongUnaryOperator oneLeaseBefore;
 
   private final LongPredicate isAboutToGo;
   private long oldestAsked = Long.MAX_VALUE;
@@ -44,15 +40,14 @@ public final class PastReader {
 
   public PastReader(
       SavedState saved,
-      Clock clock,
+      BackClock clock,
       CopyTracker copies,
       PartWaits waits,
       OpenSnapshots snapshots,
-      LongUnaryOperator oneLeaseBefore,
       LongPredicate isAboutToGo) {
     this.walks = new RecentWalks(saved, snapshots.maxBytes / 4);
     this.isAboutToGo = isAboutToGo;
-    this.oneLeaseBefore = oneLeaseBefore;
+
     this.waits = waits;
     this.snapshots = snapshots;
     this.saved = saved;
@@ -61,10 +56,12 @@ public final class PastReader {
     this.copies = copies;
   }
 
-  /** Tells the node if a moment is too old to show these objects or, with none, a scan. */
-  public void requireRecent(
-      NodeStream stream, long moment, long stamp, long ageMillis, long[] ids) {
-    long due = oneLeaseBefore.applyAsLong(TimeUnit.MILLISECONDS.toNanos(ageMillis));
+  /**
+   * Tells the node if a moment is too old to show these objects or, with none, a scan.
+   *
+   * @param due a stamp at or above all that the moment must show
+   */
+  public void requireRecent(NodeStream stream, long moment, long stamp, long due, long[] ids) {
     if (stamp < due
         && (ids.length == 0 || Arrays.stream(ids).anyMatch(id -> hasChanged(id, stamp, due)))) {
       stream.outbox.now().momentLost(moment);
@@ -84,7 +81,7 @@ public final class PastReader {
 
   public void fetchAt(NodeStream stream, long moment, long stamp, long[] ids) {
     NodeCopies node = copies.of(stream);
-    clock.seen(stamp);
+
     if (ids.length == 0) {
       oldestPaused = Math.min(oldestPaused, stamp);
     }
@@ -102,7 +99,7 @@ public final class PastReader {
       long afterBucket,
       int limit) {
     NodeCopies node = copies.of(stream);
-    clock.seen(stamp);
+
     Runnable answer = () -> page(node, moment, stamp, request, map, afterBucket, limit);
     stream.submitAt(stamp, () -> waits.afterChangesTo(map, stamp, stream, answer));
   }

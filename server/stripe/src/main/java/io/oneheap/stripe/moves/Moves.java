@@ -133,6 +133,13 @@ public final class Moves {
         && tenures.dissenters().findAny().isEmpty();
   }
 
+  /** Returns whether a move may be under way. It watches every record, and needs both halves. */
+  public boolean isUnderWay() {
+    return (departure != null && departure.isRunning())
+        || (arrival != null && !arrival.isOver())
+        || active.partitions().hasForeignObjects();
+  }
+
   /** Comes after each pass over the saved records. */
   public void afterPass() {
     if (departure != null) {

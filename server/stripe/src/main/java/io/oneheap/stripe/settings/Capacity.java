@@ -11,6 +11,9 @@ public final class Capacity {
 
   private static final long MOST_WORKING_BYTES = 512 << 20;
 
+  /** About 20 ms of work. */
+  private static final long MOST_QUEUED_BYTES = 4 << 20;
+
   /** No server's JVM has less. */
   private static final long LEAST_WORKING_BYTES = 8 << 20;
 
@@ -52,17 +55,26 @@ public final class Capacity {
     return store.objects() + OBJECTS_PER_MAP * store.maps();
   }
 
-  /** Batches on their way count too, or a burst of large ones would all find room. */
+  /** Returns whether so much more would fill the store. */
   public static boolean isFull(
       ServerSettings settings, ObjectStore store, long comingBytes, long comingObjects) {
     return store.usedBytes() + comingBytes >= settings.capacityBytes()
-        || indexed(store) + comingObjects >= settings.maxObjects();
+        || comingObjects >= freeObjects(settings, store);
   }
 
-  /** The last batch to find room may take the store past its capacity, but not this far. */
-  public static boolean isFarPast(ServerSettings settings, ObjectStore store, long comingBytes) {
-    long marginBytes = Math.max(settings.capacityBytes() / 8, Limits.OBJECT_BYTES);
-    return store.usedBytes() + comingBytes - marginBytes > settings.capacityBytes();
+  /** Returns how many more objects the Java heap has room for. */
+  public static long freeObjects(ServerSettings settings, ObjectStore store) {
+    return settings.maxObjects() - indexed(store);
+  }
+
+  /** The last batch to find room may take the store past its capacity, but by no more than this. */
+  public static long overrunBytes(ServerSettings settings) {
+    return Math.max(settings.capacityBytes() / 8, Limits.OBJECT_BYTES);
+  }
+
+  /** Returns how much the tasks that wait for the active's back may keep alive. */
+  public static long queuedBytes(ServerSettings settings) {
+    return Math.min(workingBytes(settings) / 32, MOST_QUEUED_BYTES);
   }
 
   public static Optional<String> warning(ServerSettings settings, ObjectStore store) {

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.stripe.member.Outboxes.Outbox;
 import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.pipeline.Pipeline;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OutboxesTest implements Connection {
-  private final Outboxes outboxes = new Outboxes(new Counters(), Long.MAX_VALUE);
+  private final Outboxes outboxes = new Outboxes(new Counters(), new Pipeline(0), Long.MAX_VALUE);
   private final Outbox outbox = open();
   private final List<Outbox> others = Stream.generate(this::open).limit(200).toList();
   private int frames;
@@ -45,7 +46,7 @@ class OutboxesTest implements Connection {
   }
 
   private Outbox open() {
-    return outboxes.open(this, () -> {});
+    return outboxes.open(this, reason -> {});
   }
 
   private void tick() {

@@ -1,0 +1,108 @@
+package io.oneheap.server;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Chooses the thread that runs the active's back. Handing work to another thread costs a wake-up,
+ * so the front runs the back itself until that has much to do, and always on few processors.
+ */
+final class BackThread implements AutoCloseable {
+  /** With fewer, one more busy thread would only be in the way of the others. */
+  private static final int LEAST_PROCESSORS = 4;
+
+  private static final long PERIOD_NANOS = 50_000_000;
+
+  // The back gets its thread above the first share of a period, and keeps it down to the second.
+  private static final double BUSY_SHARE = 0.35;
+  private static final double IDLE_SHARE = 0.2;
+
+  /** A busy front hands over more within this time, so the thread stays awake for that. */
+  private static final long LINGER_NANOS = 200_000;
+
+  private final LongSupplier clock;
+  private final Thread thread = new Thread(this::run, "oneheap-back");
+  private final AtomicBoolean isDue = new AtomicBoolean();
+  private final AtomicLong workedNanos = new AtomicLong();
+  private volatile boolean isAsleep;
+  private volatile boolean isClosed;
+  private Runnable work = () -> {};
+
+  // The front's.
+  private boolean isInUse;
+  private long periodStartNanos;
+  private long workedBeforeNanos;
+
+  BackThread(LongSupplier clock) {
+    this.clock = clock;
+    this.periodStartNanos = clock.getAsLong();
+  }
+
+  /** {@code catchUp} does all the back's work that is queued, on any thread. */
+  void start(Runnable catchUp, int processors) {
+    work = catchUp;
+    if (processors >= LEAST_PROCESSORS) {
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  Thread thread() {
+    return thread;
+  }
+
+  /** Has the queued work done, here or there. */
+  void wake() {
+    if (!isInUse) {
+      workTimed();
+    } else if (!isDue.getAndSet(true) && isAsleep) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Chooses again, once in a period. */
+  void tick() {
+    long nowNanos = clock.getAsLong();
+    if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+      long worked = workedNanos.get();
+      double share = (double) (worked - workedBeforeNanos) / (nowNanos - periodStartNanos);
+      isInUse = share >= (isInUse ? IDLE_SHARE : BUSY_SHARE) && thread.isAlive();
+      periodStartNanos = nowNanos;
+      workedBeforeNanos = worked;
+    }
+  }
+
+  private void workTimed() {
+    long startNanos = clock.getAsLong();
+    work.run();
+    workedNanos.addAndGet(clock.getAsLong() - startNanos);
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Yielding only gives way on a crowded machine.
+  private void run() {
+    long idleSinceNanos = System.nanoTime();
+    while (!isClosed) {
+      if (isDue.get()) {
+        isDue.set(false);
+        workTimed();
+        idleSinceNanos = System.nanoTime();
+      } else if (System.nanoTime() - idleSinceNanos < LINGER_NANOS) {
+        Thread.yield();
+      } else {
+        isAsleep = true;
+        if (!isDue.get()) {
+          LockSupport.park(this);
+        }
+        isAsleep = false;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    LockSupport.unpark(thread);
+  }
+}

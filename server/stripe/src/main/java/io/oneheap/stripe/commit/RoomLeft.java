@@ -1,0 +1,102 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.store.batch.Forecast;
+import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.pipeline.Pipeline;
+import io.oneheap.stripe.settings.Capacity;
+import io.oneheap.stripe.settings.ServerSettings;
+
+/**
+ * Decides at the front whether each batch may grow the store. While there is plenty of room, the
+ * back's last report is enough for that. Otherwise it drains, and looks at the store.
+ */
+final class RoomLeft {
+  /** What was free once so many bytes of this view's records were applied, up to a stamp. */
+  private record Report(long appliedBytes, long stamp, long freeBytes, long freeObjects) {}
+
+  private final SavedState saved;
+  private final Appender log;
+  private final Pipeline pipeline;
+  private final ServerSettings settings;
+  private final Forecast forecast;
+  private final boolean takesAnyLength;
+  private Report last;
+  private long askedAtBytes;
+
+  RoomLeft(SavedState saved, Appender log, Pipeline pipeline, ServerSettings settings) {
+    this.saved = saved;
+    this.log = log;
+    this.pipeline = pipeline;
+    this.settings = settings;
+    this.forecast = saved.store().newForecast(Capacity.uncountedBytes(settings));
+    this.takesAnyLength =
+        Capacity.largestRewriteBytes(settings) >= Limits.OBJECT_BYTES + forecast.slackBytes();
+    this.last = measure(0);
+  }
+
+  /** Asks the back for a report, if it has been given records since the last. */
+  void refresh() {
+    long appliedBytes = log.savedBytes();
+    if (appliedBytes > askedAtBytes) {
+      askedAtBytes = appliedBytes;
+      pipeline.toBack(
+          () -> {
+            Report report = measure(appliedBytes);
+            pipeline.toFrontQuietly(() -> take(report));
+          });
+    }
+  }
+
+  private Report measure(long appliedBytes) {
+    SavedParts parts = saved.parts();
+    return new Report(
+        appliedBytes,
+        saved.lastStamp(),
+        settings.capacityBytes() - saved.store().usedBytes() - parts.reservedBytes(),
+        Capacity.freeObjects(settings, saved.store()) - parts.reservedObjects());
+  }
+
+  private void take(Report report) {
+    last = report.appliedBytes >= last.appliedBytes ? report : last;
+  }
+
+  /** Returns whether a batch may grow the store. If so, later ones find that much less room. */
+  boolean find(Input changes, long stamp) {
+    if (isPlentyFor(changes, stamp)) {
+      return true;
+    }
+    pipeline.drain();
+    take(measure(log.savedBytes()));
+    if (isPlentyFor(changes, stamp)) {
+      return true;
+    } else if (freeBytes() <= 0 || freeObjects() <= 0) {
+      return false;
+    }
+    Forecast.Growth growth = forecast.measure(changes, stamp);
+    if (growth.bytes() - Capacity.overrunBytes(settings) > freeBytes()
+        || growth.largestBytes() > Capacity.largestRewriteBytes(settings)) {
+      return false;
+    }
+    forecast.add(growth);
+    return true;
+  }
+
+  private boolean isPlentyFor(Input changes, long stamp) {
+    forecast.appliedThrough(last.stamp);
+    return freeBytes() > forecast.slackBytes()
+        && freeObjects() > forecast.slackObjects()
+        && forecast.overlooks(changes, stamp, takesAnyLength);
+  }
+
+  /** Batches on their way count too, or a burst of large ones would all find room. */
+  private long freeBytes() {
+    long unappliedBytes = log.unsavedBytes() + log.savedBytes() - last.appliedBytes;
+    return last.freeBytes - unappliedBytes - forecast.bytes();
+  }
+
+  private long freeObjects() {
+    return last.freeObjects - forecast.objects();
+  }
+}
