@@ -104,7 +104,9 @@ final class Dispatcher {
   }
 
   private Hold lockAgenda() {
-    return new Hold(agenda.handle(), Mode.WRITE);
+    Hold hold = new Hold(agenda.handle(), Mode.WRITE);
+    hold.written(true); // Its release must publish, also if the thread holds a new page's lock.
+    return hold;
   }
 
   private void dispatch() {
