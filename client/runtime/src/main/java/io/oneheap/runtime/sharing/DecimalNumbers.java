@@ -23,7 +23,10 @@ final class DecimalNumbers {
   /** By mark. An entry is set before its mark is in {@link #MARKS}. */
   private static volatile long[] series = new long[16];
 
-  private DecimalNumbers() {}
+  /** The marks that were used last, by the low bits of their series. It spares most a look-up. */
+  private static final int[] RECENT = new int[1 << 10];
+
+private DecimalNumbers() {}
 
   static boolean isCarriedBy(Object value) {
     return DecimalMarks.of(value) != 0;
@@ -46,8 +49,16 @@ final class DecimalNumbers {
   }
 
   private static int markOf(long highBits) {
-    Integer mark = MARKS.get(highBits);
-    return mark != null ? mark : add(highBits);
+    int place = (int) highBits & (RECENT.length - 1);
+    int recent = RECENT[place];
+    long[] known = series;
+    if (recent != 0 && recent < known.length && known[recent] == highBits) {
+      return recent;
+    }
+    Integer listed = MARKS.get(highBits);
+    int mark = listed != null ? listed : add(highBits);
+    RECENT[place] = mark;
+    return mark;
   }
 
   private static synchronized int add(long highBits) {

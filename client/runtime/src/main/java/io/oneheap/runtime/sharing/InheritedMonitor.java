@@ -97,7 +97,9 @@ public final class InheritedMonitor {
 
     /** Returns false if a class has had its first monitor meanwhile. Needs the sharing lock. */
     boolean isComplete() {
-      return members.stream().filter(Reserve::mayBeLocked).count() == everLocked.size();
+      int lockable = 0;
+for (Member member : members) { lockable += mayBeLocked(member) ? 1 : 0; }
+return lockable == everLocked.size();
     }
 
     /**
@@ -106,9 +108,7 @@ public final class InheritedMonitor {
      */
     boolean around(Runnable attach) {
       try {
-        unused.stream()
-            .filter(each -> !each.isProxy())
-            .forEach(each -> each.giveTo(HeldMonitors.current()));
+        for (InheritedMonitor each : unused) { if (!each.isProxy()) { each.giveTo(HeldMonitors.current()); } }
         attach.run();
         // A thread notes its monitor and then reads the handle. So it is seen, or sees the handle.
         VarHandle.fullFence();

@@ -1,4 +1,5 @@
 package io.oneheap.runtime.sharing;
+import java.util.ArrayList;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
@@ -29,8 +30,8 @@ public final class PendingMapEntries implements Runnable {
    * yet.
    */
   static void holdBack(Graph graph) {
-    List<Member> unsaved =
-        graph.members().stream().filter(m -> m.kind.hasPendingEntries()).toList();
+    List<Member> unsaved = new ArrayList<>(0);
+    for (Member member : graph.members()) { if (member.kind.hasPendingEntries()) { unsaved.add(member); } }
     if (!unsaved.isEmpty()) {
       PendingMapEntries pending = new PendingMapEntries(unsaved, graph.leadingTo(unsaved));
       pending.heldBack.forEach(member -> member.handle().prerequisite(pending));

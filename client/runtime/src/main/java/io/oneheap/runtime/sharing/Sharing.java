@@ -80,8 +80,7 @@ public final class Sharing {
     try (InheritedMonitor.Reserve monitors = new InheritedMonitor.Reserve(members)) {
       monitors.take(this::checkUnlessTold);
       synchronized (LOCK) {
-        if (members.stream().anyMatch(member -> Shared.handleOf(member.instance) != null)
-            || !monitors.isComplete()) {
+        if (isAnyShared() || !monitors.isComplete()) {
           return false;
         }
         for (int i = 0; i < members.size(); i++) {
@@ -119,7 +118,12 @@ public final class Sharing {
     return true;
   }
 
-  private static boolean hasLocalState(Member member) {
+  private boolean isAnyShared() {
+    for (Member member : members) { if (Shared.handleOf(member.instance) != null) { return true; } }
+    return false;
+  }
+
+private static boolean hasLocalState(Member member) {
     return member.kind instanceof KindWithFields withFields
         && !withFields.localState(member.instance).isEmpty();
   }
