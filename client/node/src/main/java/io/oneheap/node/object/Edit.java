@@ -402,6 +402,15 @@ public final class Edit {
     }
   }
 
+  /** Shows an action each object that the steps store. */
+  public void forEachStored(Consumer<Handle> action) {
+    for (int i = 0; i < steps.size(); i++) {
+      if (steps.get(i) instanceof Write write && write.value instanceof Handle stored) {
+        action.accept(stored);
+      }
+    }
+  }
+
   /** Encodes the steps, and shows {@code stored} each value that they store. */
   public void write(Output out, Consumer<@Nullable Object> stored) {
     for (int i = 0; i < steps.size(); i++) {

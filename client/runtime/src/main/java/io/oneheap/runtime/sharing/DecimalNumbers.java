@@ -26,7 +26,7 @@ final class DecimalNumbers {
   /** The marks that were used last, by the low bits of their series. It spares most a look-up. */
   private static final int[] RECENT = new int[1 << 10];
 
-private DecimalNumbers() {}
+  private DecimalNumbers() {}
 
   static boolean isCarriedBy(Object value) {
     return DecimalMarks.of(value) != 0;

@@ -98,8 +98,10 @@ public final class InheritedMonitor {
     /** Returns false if a class has had its first monitor meanwhile. Needs the sharing lock. */
     boolean isComplete() {
       int lockable = 0;
-for (Member member : members) { lockable += mayBeLocked(member) ? 1 : 0; }
-return lockable == everLocked.size();
+      for (Member member : members) {
+        lockable += mayBeLocked(member) ? 1 : 0;
+      }
+      return lockable == everLocked.size();
     }
 
     /**
@@ -108,7 +110,11 @@ return lockable == everLocked.size();
      */
     boolean around(Runnable attach) {
       try {
-        for (InheritedMonitor each : unused) { if (!each.isProxy()) { each.giveTo(HeldMonitors.current()); } }
+        for (InheritedMonitor each : unused) {
+          if (!each.isProxy()) {
+            each.giveTo(HeldMonitors.current());
+          }
+        }
         attach.run();
         // A thread notes its monitor and then reads the handle. So it is seen, or sees the handle.
         VarHandle.fullFence();

@@ -1,11 +1,11 @@
 package io.oneheap.runtime.sharing;
-import java.util.ArrayList;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.Graph.Member;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.locks.ReentrantLock;
@@ -31,7 +31,11 @@ public final class PendingMapEntries implements Runnable {
    */
   static void holdBack(Graph graph) {
     List<Member> unsaved = new ArrayList<>(0);
-    for (Member member : graph.members()) { if (member.kind.hasPendingEntries()) { unsaved.add(member); } }
+    for (Member member : graph.members()) {
+      if (member.kind.hasPendingEntries()) {
+        unsaved.add(member);
+      }
+    }
     if (!unsaved.isEmpty()) {
       PendingMapEntries pending = new PendingMapEntries(unsaved, graph.leadingTo(unsaved));
       pending.heldBack.forEach(member -> member.handle().prerequisite(pending));

@@ -119,11 +119,15 @@ public final class Sharing {
   }
 
   private boolean isAnyShared() {
-    for (Member member : members) { if (Shared.handleOf(member.instance) != null) { return true; } }
+    for (Member member : members) {
+      if (Shared.handleOf(member.instance) != null) {
+        return true;
+      }
+    }
     return false;
   }
 
-private static boolean hasLocalState(Member member) {
+  private static boolean hasLocalState(Member member) {
     return member.kind instanceof KindWithFields withFields
         && !withFields.localState(member.instance).isEmpty();
   }

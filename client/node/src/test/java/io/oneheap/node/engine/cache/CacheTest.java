@@ -9,6 +9,7 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.object.Standing;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Ref;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -207,6 +208,19 @@ class CacheTest {
     cache.trim(any -> true);
 
     assertThat(parts).map(Handle::isCached).containsExactly(false, true);
+  }
+
+  @Test
+  void whatAKeptCopyRefersToJoinsNoGroup() {
+    Handle holder = cache.handle(1);
+    fill(cache, 900);
+    Output body = new Output();
+    Slots.of(new Ref(5_000)).write(body);
+
+    Slots copy = cache.read(body.toInput(), holder);
+    cache.trim(any -> true);
+
+    assertThat(copy.references().get(0).group).as("which it would keep alive").isNull();
   }
 
   @Test
