@@ -37,7 +37,7 @@ public final class TextComposites {
   }
 
   public static int type(byte[] bytes, int at) {
-    return bytes[at + 1] >= 0 ? bytes[at + 1] : (bytes[at + 1] & 0x7F) | bytes[at + 2] << 7;
+    return bytes[at + 1] >= 0 ? bytes[at + 1] : (bytes[at + 1] & 0x7F) | (bytes[at + 2] << 7);
   }
 
   public static int partCount(byte[] bytes, int at) {

@@ -43,6 +43,11 @@ public final class HashHeaders {
     return SHIFT != UNKNOWN && shows(unbiased(JdkInternals.headerOf(object)), SHIFT, hash);
   }
 
+  /** Has the JVM choose an object's hash, if it has none, so that it is no longer unhashed. */
+  public static int hash(Object object) {
+    return System.identityHashCode(object);
+  }
+
   /** Gives an object a positive hash, unless it has one or is locked. Returns whether it did. */
   public static boolean offer(Object object, int hash) {
     return SHIFT != UNKNOWN && hash > 0 && offer(object, hash, SHIFT);

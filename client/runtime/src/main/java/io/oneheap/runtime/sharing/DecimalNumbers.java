@@ -35,13 +35,13 @@ final class DecimalNumbers {
   /** Takes a decimal that {@link #isCarriedBy carries} one. */
   static long of(Object decimal) {
     int mark = DecimalMarks.of(decimal);
-    return series[mark] << LOW_BITS | (System.identityHashCode(decimal) & LOW_MASK);
+    return (series[mark] << LOW_BITS) | (System.identityHashCode(decimal) & LOW_MASK);
   }
 
   /** Returns false for any other value, and for a decimal that has been hashed or is locked. */
   static boolean offer(Object value, long number) {
     int mark = DecimalMarks.fit(value) ? markOf(number >>> LOW_BITS) : 0;
-    if (mark == 0 || !HashHeaders.offer(value, (int) number & LOW_MASK | 1 << LOW_BITS)) {
+    if (mark == 0 || !HashHeaders.offer(value, ((int) number & LOW_MASK) | (1 << LOW_BITS))) {
       return false;
     }
     DecimalMarks.give(value, mark);

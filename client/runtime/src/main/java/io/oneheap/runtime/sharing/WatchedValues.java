@@ -1,4 +1,5 @@
 package io.oneheap.runtime.sharing;
+import io.oneheap.runtime.jvm.HashHeaders;
 
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Slots;
@@ -35,7 +36,7 @@ public final class WatchedValues {
     if (isOurs(reference)) {
       return value;
     } else if (!mayHaveCopies(value)) {
-      int unused = System.identityHashCode(value); // An object that it is stored in then keeps it.
+      HashHeaders.hash(value); // An object that it is stored in then keeps it.
       return value;
     }
     Object standIn = StandIns.lasting(value);
