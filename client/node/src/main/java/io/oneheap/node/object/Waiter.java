@@ -1,7 +1,6 @@
 package io.oneheap.node.object;
 
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.Trial;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +75,7 @@ public final class Waiter {
   /** Returns whether it is queued, and another thread is ahead of it or may go just as well. */
   public boolean hasRivalInQueue() {
     Lock lock = queuedFor == Mode.NONE || awaited == null ? null : awaited.lock;
-    return lock != null && (lock.next() != this || (Trial.on('n') && lock.hasSeveralInTurn()));
+    return lock != null && (lock.next() != this || lock.hasSeveralInTurn());
   }
 
   public void endProbe() {
@@ -92,21 +91,10 @@ public final class Waiter {
       return false;
     }
     long startNanos = System.nanoTime();
-    while (standsBy
-        && System.nanoTime() - startNanos
-            < (Trial.on('s') ? 15_000 : Trial.on('l') ? 400_000 : STAND_BY_NANOS)) {
-      if (Trial.on('y')) {
-        Thread.yield();
-      } else {
-        Thread.onSpinWait();
-      }
+    while (standsBy && System.nanoTime() - startNanos < STAND_BY_NANOS) {
+      Thread.onSpinWait();
     }
     return !standsBy;
-  }
-
-  void rouse() {
-    standsBy = true;
-    wake.run();
   }
 
   public void wake() {
