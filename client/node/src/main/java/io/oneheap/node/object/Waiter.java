@@ -6,9 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What wakes one strand, and its place in the queue of the lock that it waits for. */
 public final class Waiter {
-  /** About twice what it takes to wake a sleeping thread. */
-  private static final long STAND_BY_NANOS = 100_000;
-
   private final Runnable wake;
 
   public Mode queuedFor = Mode.NONE;
@@ -83,18 +80,6 @@ public final class Waiter {
     probeNumber = 0;
     heardBusy = false;
     probeTicks = 0;
-  }
-
-  /** Spins for a wake-up that is about to come. Returns false if the thread should sleep for it. */
-  public boolean standBy() {
-    if (!standsBy) {
-      return false;
-    }
-    long startNanos = System.nanoTime();
-    while (standsBy && System.nanoTime() - startNanos < STAND_BY_NANOS) {
-      Thread.onSpinWait();
-    }
-    return !standsBy;
   }
 
   public void wake() {
