@@ -12,13 +12,16 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -140,6 +143,8 @@ class MendingIT {
             String name = map instanceof LinkedHashMap ? "linked" : "map" + count(heap);
             assertThat(heap.root(name, () -> map).get(11)).isNotNull(); // This builds its index.
           }
+          heap.root("set", () -> new HashSet<>(List.of("a", "b")));
+          heap.root("gate", ReentrantLock::new);
           heap.root("list", () -> new ArrayList<>(List.of("a", "b", "c")));
         });
     List<String> maps = List.of("map1", "linked", "map2", "map3");
@@ -147,6 +152,8 @@ class MendingIT {
         .contains("{train=\"IC7\", day=null, number=3}");
     maps.subList(1, 4).forEach(map -> run("remove " + map + " --key 3 --yes").succeeded());
     run("remove list --key 1 --yes").succeeded();
+    assertThat(run("remove set --key a --lock gate --yes").succeeded().out())
+        .contains("of io.oneheap.Lock");
     assertThat(run("remove list --key 2 --yes").err()).contains("has no key 2");
     a.run(
         heap -> {
@@ -162,6 +169,8 @@ class MendingIT {
           }
           Map<Integer, Seat> linked = heap.root("linked", HashMap::new);
           assertThat(List.copyOf(linked.keySet())).isEqualTo(left);
+          Set<String> set = heap.root("set", HashSet::new);
+          assertThat(heap.snapshot(() -> List.copyOf(set))).containsExactly("b");
           List<String> list = heap.root("list", ArrayList::new);
           assertThat(heap.snapshot(() -> List.copyOf(list))).containsExactly("a", "c");
         });
