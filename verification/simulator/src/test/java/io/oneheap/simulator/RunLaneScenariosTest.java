@@ -18,6 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run's calls use its objects with no mutex, and see what the engine would show them. */
 class RunLaneScenariosTest extends Story {
@@ -44,16 +46,53 @@ class RunLaneScenariosTest extends Story {
   }
 
   @Test
+  void alsoOnceTheStripeHasSavedSomethingElse() {
+    Actor worker = new Actor(b);
+    Run run = runOfThreeCalls(worker);
+
+    setPrices(a, OTHER);
+    aWhile();
+
+    assertThat(b.core.lanes.readSlot(run.strand(), b.handle(HOT), COUNT)).isEqualTo(1);
+    worker.finish(run);
+  }
+
+  @Test
   void aCallThatHasSeenHalfOfABatchSeesTheOtherHalf() {
     Actor worker = new Actor(b);
     Run run = runOfThreeCalls(worker);
-    Actor rival = new Actor(a);
-    rival.does(() -> a.core.acquire(rival.strand, a.handle(OTHER), Mode.WRITE));
-    rival.does(() -> a.core.set(rival.strand, a.handle(OTHER), PRICE, 7));
-    rival.does(() -> a.core.set(rival.strand, a.handle(HOT), PRICE, 7));
-    rival.does(() -> a.core.release(rival.strand, a.handle(OTHER)));
-    aWhile();
+    setPrices(a, OTHER, HOT);
 
+    seesBothPrices(worker, run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfItsOwnNodeSavedThat(boolean readsMeanwhile) {
+    Actor worker = new Actor(b);
+    Run run = runOfThreeCalls(worker);
+    Runnable save = holdSaves();
+    setPrices(b, OTHER, HOT);
+    aWhile();
+    if (readsMeanwhile) {
+      worker.gets(() -> b.core.read(run.strand(), b.handle(HOT)));
+    }
+    save.run();
+
+    seesBothPrices(worker, run);
+  }
+
+  private void setPrices(SimulatedNode node, long... ids) {
+    Actor rival = new Actor(node);
+    rival.does(() -> node.core.acquire(rival.strand, node.handle(OTHER), Mode.WRITE));
+    for (long id : ids) {
+      rival.does(() -> node.core.set(rival.strand, node.handle(id), PRICE, 7));
+    }
+    rival.steps.add(() -> node.core.release(rival.strand, node.handle(OTHER)));
+  }
+
+  private void seesBothPrices(Actor worker, Run run) {
+    aWhile();
     assertThat(worker.read(run, OTHER).get(PRICE)).isEqualTo(7);
     assertThat(worker.read(run, HOT).get(PRICE)).isEqualTo(7);
     worker.finish(run);

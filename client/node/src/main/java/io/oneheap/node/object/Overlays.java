@@ -81,6 +81,15 @@ public final class Overlays {
     return null;
   }
 
+  public boolean areAllIn(Dependencies visible) {
+    for (Edit edit = oldest; edit != null; edit = edit.newer) {
+      if (!visible.contains(batchOf(edit))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns a visible batch that has no result yet, and whose edit passes a test. */
   public @Nullable Batch find(Dependencies visible, Predicate<Edit> test) {
     for (Edit edit = oldest; edit != null; edit = edit.newer) {

@@ -21,7 +21,10 @@ public final class ServedVersions {
    * any.
    *
    * @param since from when that copy is good
-   * @param through how far the stream of its stripe had come. It is of no use once that moves on.
+   * @param through how far the stream of its stripe had come
+   * @param touches see {@link Timeline#touches}
+   * @param lasts whether it stays the latest until the object is touched. If not, it is of no use
+   *     once the stream moves on.
    */
   public record Entry(
       Handle handle,
@@ -29,7 +32,15 @@ public final class ServedVersions {
       @Nullable Edit draft,
       Membership owner,
       long since,
-      long through) {
+      long through,
+      int touches,
+      boolean lasts) {
+    /** Takes how far the stream has come now. */
+    boolean isLatestAt(long present) {
+      return present == through
+          || (lasts && present > through && owner.timeline.touches(handle.id()) == touches);
+    }
+
     public Slots withDraft() {
       return draft == null ? version : draft.over(version);
     }

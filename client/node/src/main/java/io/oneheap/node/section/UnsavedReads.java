@@ -41,11 +41,23 @@ public final class UnsavedReads {
     return version.slots();
   }
 
-  /** Describes a version that the engine has just built from the latest copy, for a run. */
-  public ServedVersions.Entry served(Handle handle, Slots version, @Nullable Edit draft) {
+  /**
+   * Describes a version that the engine has just built from the latest copy, for a run. If it
+   * {@code showsAll} the overlays, saving them changes nothing. Across stripes it does raise the
+   * floor, which only the engine can wait for.
+   */
+  public ServedVersions.Entry served(
+      Handle handle, Slots version, @Nullable Edit draft, boolean showsAll) {
     Membership owner = memberships.of(handle.id());
     return new ServedVersions.Entry(
-        handle, version, draft, owner, handle.since, owner.timeline.through());
+        handle,
+        version,
+        draft,
+        owner,
+        handle.since,
+        owner.timeline.through(),
+        owner.timeline.touches(handle.id()),
+        showsAll && !memberships.isStriped());
   }
 
   /** Returns whether the run may read such a version again, and if so notes the read. */
@@ -53,7 +65,7 @@ public final class UnsavedReads {
     ReadView view = strand.readView();
     long through = view.throughOf(entry.owner());
     boolean shows =
-        through == entry.through()
+        entry.isLatestAt(through)
             && entry.handle()
                 .followed // Or a loop that awaits a change could outlast its connection.
             && view.admits(entry.owner().stripe, entry.since(), through, through);

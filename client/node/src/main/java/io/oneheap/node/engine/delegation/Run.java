@@ -36,6 +36,10 @@ public final class Run {
    */
   private static final long RUN_NANOS = 5_000_000;
 
+  // A run is full with this many calls, or this many bytes of their answers and carried drafts.
+  private static final int FULL_CALLS = 1024;
+  private static final int FULL_BYTES = 8 << 20;
+
   final CallExecutor executor;
   final RunAnswers answers;
   final List<ServedCall> answered;
@@ -134,8 +138,7 @@ public final class Run {
   public @Nullable Object @Nullable [] next() {
     while (!isVoid && position < calls.size()) {
       long nowNanos = clock.getAsLong();
-      if (position > 0
-          && (nowNanos - startNanos > RUN_NANOS || strand.holds.count() > InnerLocks.RUN_LOCKS)) {
+      if (position > 0 && (nowNanos - startNanos > RUN_NANOS || isFull())) {
         break;
       }
       ServedCall call = calls.get(position);
@@ -145,6 +148,12 @@ public final class Run {
       undo();
     }
     return null;
+  }
+
+  boolean isFull() {
+    return answered.size() >= FULL_CALLS
+        || answers.bytes() >= FULL_BYTES
+        || strand.holds.count() > InnerLocks.RUN_LOCKS;
   }
 
   private boolean begin(ServedCall call, long nowNanos) {

@@ -48,6 +48,7 @@ final class RunAnswers {
   private final LongSet named = new LongOpenHashSet(0);
 
   private boolean isOutdated;
+  private long carriedBytes;
 
   RunAnswers(Memberships memberships) {
     this.memberships = memberships;
@@ -72,6 +73,7 @@ final class RunAnswers {
       return false;
     }
     answers.add(answer);
+    carriedBytes += call.shipment == null ? 0 : call.shipment.drafts().remaining();
     Answers.add(encoded, call.caller, call.number, parcel.toInput());
     isOutdated = isOutdated || (!named.isEmpty() && !Collections.disjoint(named, written.keySet()));
     if (call.goesOn) {
@@ -79,6 +81,11 @@ final class RunAnswers {
       named.addAll(reads.keySet());
     }
     return true;
+  }
+
+  /** Returns the size of the answers, and of the drafts that their calls have carried. */
+  long bytes() {
+    return encoded.size() + carriedBytes;
   }
 
   /** Lists a call's writes, if its receipt or an earlier one depends on them. */

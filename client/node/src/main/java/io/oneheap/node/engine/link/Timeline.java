@@ -1,6 +1,7 @@
 package io.oneheap.node.engine.link;
 
 import io.oneheap.protocol.OutOfLine;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ public final class Timeline {
   private volatile long through;
   private @Nullable NextStamp awaited;
 
+  private final AtomicIntegerArray touches = new AtomicIntegerArray(Long.SIZE);
+
   // The latest changes. A place is twice the change's stamp or, if that is unknown, odd.
   // They take no room until the first change.
   private long[] ids = {};
@@ -48,6 +51,16 @@ public final class Timeline {
   /** Returns a stamp up to which no followed copy lacks a change. Any thread may call this. */
   public long through() {
     return through;
+  }
+
+  /** Precedes any change to an object's copy or overlays, except the saving of an overlay. */
+  public void touch(long id) {
+    touches.setRelease(placeOf(id), touches(id) + 1);
+  }
+
+  /** Counts those for all the objects in its {@linkplain #placeOf place}. Any thread may ask. */
+  public int touches(long id) {
+    return touches.get(placeOf(id));
   }
 
   public void advance(long stamp) {
