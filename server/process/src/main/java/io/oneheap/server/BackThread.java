@@ -4,6 +4,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the thread that runs the active's back. Handing work to another thread costs a wake-up,
@@ -15,9 +17,17 @@ final class BackThread implements AutoCloseable {
 
   private static final long PERIOD_NANOS = 50_000_000;
 
-  // The back gets its thread above the first share of a period, and keeps it down to the second.
-  private static final double BUSY_SHARE = 0.35;
-  private static final double IDLE_SHARE = 0.2;
+  /**
+   * The back gets its thread once it works for this share of a period. Fault tests set it low, so
+   * that a light load uses the thread too.
+   */
+  private static final double BUSY_SHARE =
+      Double.parseDouble(System.getProperty("oneheap.back.busy", "0.35"));
+
+  /** It keeps the thread down to this share. */
+  private static final double IDLE_SHARE = BUSY_SHARE * 4 / 7;
+
+  private static final Logger LOG = LoggerFactory.getLogger(BackThread.class);
 
   /** A busy front hands over more within this time, so the thread stays awake for that. */
   private static final long LINGER_NANOS = 200_000;
@@ -68,7 +78,11 @@ final class BackThread implements AutoCloseable {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       long worked = workedNanos.get();
       double share = (double) (worked - workedBeforeNanos) / (nowNanos - periodStartNanos);
-      isInUse = share >= (isInUse ? IDLE_SHARE : BUSY_SHARE) && thread.isAlive();
+      boolean wasInUse = isInUse;
+      isInUse = share >= (wasInUse ? IDLE_SHARE : BUSY_SHARE) && thread.isAlive();
+      if (isInUse && !wasInUse) {
+        LOG.debug("The back takes its own thread");
+      }
       periodStartNanos = nowNanos;
       workedBeforeNanos = worked;
     }
