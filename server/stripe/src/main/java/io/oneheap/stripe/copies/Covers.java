@@ -8,10 +8,9 @@ import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.pipeline.Pipeline;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -47,8 +46,8 @@ public final class Covers {
 
   private final ArrayDeque<Answer> answers = new ArrayDeque<>();
 
-  /** The objects that those answers have added. No node may hear of them yet. */
-  private final LongSet untold = new LongOpenHashSet();
+  /** How many of those answers have added each object. No node may hear of it yet. */
+  private final Long2IntOpenHashMap untold = new Long2IntOpenHashMap();
 
   private final LongList telling = new LongArrayList();
 
@@ -77,7 +76,7 @@ public final class Covers {
     if (!added.isEmpty()) {
       LOG.debug("A cover begins");
     }
-    untold.addAll(added);
+    added.forEach((long id) -> untold.addTo(id, 1));
     Runnable send = stream.setAside(() -> tell(stream, LongList.of(ids)));
     pipeline.toFront(() -> beginAtFront(lock, added, send));
   }
@@ -131,7 +130,11 @@ public final class Covers {
   void appliedThrough(long stamp) {
     while (!answers.isEmpty() && answers.getFirst().afterStamp() <= stamp) {
       Answer answer = answers.removeFirst();
-      answer.added().forEach((long id) -> untold.remove(id));
+      for (long id : answer.added()) {
+        if (untold.addTo(id, -1) == 1) {
+          untold.remove(id);
+        }
+      }
       answer.send().run();
     }
   }
@@ -154,7 +157,7 @@ public final class Covers {
   }
 
   private boolean isTold(long id) {
-    return !untold.contains(id);
+    return !untold.containsKey(id);
   }
 
   private void send(NodeStream stream, long lock) {
