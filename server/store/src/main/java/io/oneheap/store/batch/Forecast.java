@@ -29,12 +29,18 @@ public final class Forecast {
   /** How long an object will be after the batch with a stamp. */
   private record Shape(long id, int width, long length, long stamp) {}
 
+  private record Overlooked(Input changes, long stamp) {}
+
   private final Cells cells;
   private final long slackBytes;
   private final GrowthBound bound = new GrowthBound();
   private final Output buffer = new Output();
   private final ArrayDeque<Growth> coming = new ArrayDeque<>();
   private final Long2ObjectMap<Shape> shapes = new Long2ObjectOpenHashMap<>();
+
+  /** The overlooked batches that make long objects. They are measured only if a later one is. */
+  private final ArrayDeque<Overlooked> longOnes = new ArrayDeque<>();
+
   private long bytes;
   private long objects;
 
@@ -61,7 +67,8 @@ public final class Forecast {
 
   /**
    * Returns whether a checked batch can add too little to be worth measuring, even if all its
-   * objects are empty. Finding their lengths would cost two cache misses each.
+   * objects are empty. Finding their lengths would cost two cache misses each. It does not read the
+   * store.
    *
    * @param maySplice whether it does not matter how long an insertion leaves its object
    */
@@ -72,6 +79,9 @@ public final class Forecast {
     }
     unmeasuredBytes += most;
     lastUnmeasured = stamp;
+    if (bound.createsLong) {
+      longOnes.add(new Overlooked(changes, stamp));
+    }
     return true;
   }
 
@@ -86,6 +96,13 @@ public final class Forecast {
 
   /** Measures a checked batch as if all that are counted came before it, without consuming it. */
   public Growth measure(Input changes, long stamp) {
+    for (Overlooked earlier; (earlier = longOnes.poll()) != null; ) {
+      add(growthOf(earlier.changes, earlier.stamp));
+    }
+    return growthOf(changes, stamp);
+  }
+
+  private Growth growthOf(Input changes, long stamp) {
     Growth growth = new Growth(stamp);
     Changes.reread(changes, growth);
     return growth;
@@ -108,6 +125,10 @@ public final class Forecast {
       olderBytes = unmeasuredBytes;
       olderStamp = lastUnmeasured;
     }
+    while (!longOnes.isEmpty() && longOnes.getFirst().stamp <= stamp) {
+      longOnes.removeFirst();
+    }
+
     while (!coming.isEmpty() && coming.getFirst().stamp <= stamp) {
       Growth growth = coming.removeFirst();
       bytes -= growth.extraBytes;

@@ -18,10 +18,13 @@ final class GrowthBound implements Changes.Visitor {
   private long bytes;
   private int highestSlot;
   private boolean splices;
-  private boolean createsLong;
+
+  /** Whether the last batch makes an object whose length is worth noting. */
+  boolean createsLong;
 
   long of(Input changes, boolean maySplice) {
     bytes = 0;
+    createsLong = false;
     if (sets.read(changes)) {
       for (int object = 0; object < sets.objects(); object++) {
         highestSlot = sets.slot(sets.endOfSets(object) - 1);
@@ -32,9 +35,9 @@ final class GrowthBound implements Changes.Visitor {
       return UNKNOWN;
     }
     splices = false;
-    createsLong = false;
+
     Changes.reread(changes, this);
-    return createsLong || (splices && !maySplice) ? UNKNOWN : bytes;
+    return splices && !maySplice ? UNKNOWN : bytes;
   }
 
   @Override

@@ -60,6 +60,7 @@ final class RoomLeft {
 
   private void take(Report report) {
     last = report.appliedBytes >= last.appliedBytes ? report : last;
+    forecast.appliedThrough(last.stamp);
   }
 
   /** Returns whether a batch may grow the store. If so, later ones find that much less room. */
@@ -84,7 +85,6 @@ final class RoomLeft {
   }
 
   private boolean isPlentyFor(Input changes, long stamp) {
-    forecast.appliedThrough(last.stamp);
     return freeBytes() > forecast.slackBytes()
         && freeObjects() > forecast.slackObjects()
         && forecast.overlooks(changes, stamp, takesAnyLength);

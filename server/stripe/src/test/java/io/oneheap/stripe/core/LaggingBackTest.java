@@ -93,7 +93,7 @@ class LaggingBackTest {
   @Test
   void commonWorkDoesNotWaitForTheBack() {
     stopBack();
-    a.publish(edits().create(1).create(2, "value").set(bucket(1), ref(1), "key", ref(2)));
+    a.publish(edits().create(1).create(2, new Object[300]).set(bucket(1), ref(1), "key", ref(2)));
     a.publish(edits().prepend(2, 3));
     b.say(s -> s.guess(bucket(1)));
     b.fetch(id(1), NO_COPY);
