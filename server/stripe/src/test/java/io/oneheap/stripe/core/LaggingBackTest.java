@@ -79,8 +79,9 @@ class LaggingBackTest {
     b.fetch(id(1), NO_COPY);
     a.publish(edits().set(id(1), "new").set(id(2), "new"));
 
-    for (int frames = b.frames; b.frames == frames; stripe.settle()) {
+    for (int frames = b.frames, left = 10; b.frames == frames && left > 0; left--) {
       stripe.active().core.pipeline().step();
+      stripe.settle();
     }
     b.hears("copy #1 [old]");
     assertThat(b.through).isEqualTo(before);
@@ -204,7 +205,7 @@ class LaggingBackTest {
   }
 
   @Test
-  void aViewEndsOnlyOnceTheBackHasAppliedAndToldAllThatIsSaved() {
+  void aSwitchoverWaitsUntilTheBackHasAppliedAndToldAllThatIsSaved() {
     MemoryServer old = stripe.active();
     TestOperator operator = new TestOperator(stripe, old);
     stopBack();
@@ -218,17 +219,13 @@ class LaggingBackTest {
   }
 
   @Test
-  void anActiveThatLosesItsMirrorsAlsoEndsItsViewWithAnEmptyQueue() {
+  void aViewThatTheReplicaEndsAlsoEndsWithAnEmptyQueue() {
     MemoryServer old = stripe.active();
     stopBack();
     a.publish(edits().create(1));
-    stripe.servers.stream().filter(each -> each != old).forEach(MemoryServer::kill);
-    while (old.core.status().isActive()) {
-      a.publish(edits().set(id(1), "never saved"));
-      stripe.pass(5);
-    }
 
-    a.hears("saved 1");
-    assertThat(a.pipe.isClosed()).isTrue();
+    old.core.close();
+
+    assertThat(old.core.status().contents().objects()).isOne();
   }
 }

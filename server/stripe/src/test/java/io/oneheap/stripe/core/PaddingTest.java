@@ -89,6 +89,21 @@ class PaddingTest {
     }
   }
 
+  @Test
+  void slotsOfAnObjectWhoseCreationIsUnsavedAreNoPadding() {
+    TestStripe small = new TestStripe(1, 640 << 10, ReplicaSettings.DEFAULTS);
+    TestNode writer = small.node();
+    writer.save(edits().create(1, "x".repeat(200 << 10)));
+    writer.save(edits().create(2));
+    small.holdDisks();
+    writer.publish(edits().create(3, new Object[60_000]));
+    writer.publish(edits().setSlot(id(3), 59_999, 1));
+    writer.publish(edits().create(4));
+    small.releaseDisks();
+
+    writer.hears("saved 3", "saved 4", "saved 5");
+  }
+
   private void setSlot(int serial, int slot) {
     Output changes = new Output();
     Changes.begin(changes, id(serial));
