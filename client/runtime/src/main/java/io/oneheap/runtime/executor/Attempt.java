@@ -196,9 +196,10 @@ final class Attempt {
     if (task == null || !job.awaitsRun(run.dueNanos)) {
       throw new Undo(null);
     }
-    long calledNanos = System.nanoTime();
+    long calledNanos = TaskLocks.workNanos(candidates);
     Object result = call(task);
-    TaskLocks.of(task).ran(node.strand(), candidates, System.nanoTime() - calledNanos);
+    TaskLocks.of(task)
+        .ran(node.strand(), candidates, TaskLocks.workNanos(candidates) - calledNanos);
     // A task that has cancelled itself has the monitor, and its writes stand.
     if (!node.blocks.hasDraftOf(node.strand(), job.handle()) || job.awaitsRun(run.dueNanos)) {
       end(

@@ -7,6 +7,8 @@ import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.Kinds;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -81,6 +83,14 @@ final class TaskLocks {
       }
     }
     return found;
+  }
+
+  /** Reads the thread's processor time for a run that is watched. A wait for a lock is no work. */
+  static long workNanos(List<Candidate> candidates) {
+    ThreadMXBean threads = candidates.isEmpty() ? null : ManagementFactory.getThreadMXBean();
+    return threads != null && threads.isThreadCpuTimeSupported() && threads.isThreadCpuTimeEnabled()
+        ? threads.getCurrentThreadCpuTime()
+        : System.nanoTime();
   }
 
   /** Follows a run in place, while the strand still has its run lock and all that the task took. */

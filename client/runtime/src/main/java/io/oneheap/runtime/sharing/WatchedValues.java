@@ -1,10 +1,10 @@
 package io.oneheap.runtime.sharing;
-import io.oneheap.runtime.jvm.HashHeaders;
 
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.Packages;
 import java.lang.ref.Reference;
 import java.math.BigDecimal;

@@ -12,6 +12,7 @@ import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +107,7 @@ public final class AtomicBodies<T extends @Nullable Object> implements Blocks.El
 
   private @Nullable Object ownerOf(Handle lock) {
     for (Object each : locked) {
-      if (lock.equals(Shared.handleOf(each))) {
+      if (Objects.equals(lock, Shared.handleOf(each))) {
         return each;
       }
     }

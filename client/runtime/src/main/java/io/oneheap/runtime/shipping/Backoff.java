@@ -10,6 +10,7 @@ final class Backoff {
 
   private int penalty;
   private int skips;
+  private int round;
 
   Backoff(int firstSkips) {
     skips = firstSkips;
@@ -23,8 +24,20 @@ final class Backoff {
     return left > 0;
   }
 
-  /** Each failure in a row doubles the calls to skip, from the third on. */
-  void failed() {
+  /** Returns what {@link #failed} needs of an attempt that begins now. */
+  int round() {
+    return round;
+  }
+
+  /**
+   * Each failure in a row doubles the calls to skip, from the third on. Attempts that overlap count
+   * as one, or a crowd that meets one passing trouble would keep its lock moving for a long time.
+   */
+  void failed(int begunIn) {
+    if (begunIn != round) {
+      return;
+    }
+    round++;
     penalty = Math.min(4 * MAX_SKIPS, 2 * penalty + 1);
     skips = penalty / 4;
   }

@@ -197,9 +197,9 @@ public final class Site {
   }
 
   /** Notes an offer that was in vain. */
-  void failed(String why) {
+  void failed(String why, int round) {
     HotLockAdvice.sentBack(why, body);
-    offers.failed();
+    offers.failed(round);
     partialClasses.clear(); // Other instances may be whole.
   }
 }
