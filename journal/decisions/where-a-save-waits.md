@@ -43,7 +43,7 @@ The second row was kept. It gains 1 to 6% of the node's CPU here. At 50,000 requ
 and only while four results are due. So an idle node, and the return of a recalled lock, are as prompt as before.
 A moving lock (`hot --in-place 100`, three nodes on four busy cores, in turns) served 2,170 ±90 sections a second with it, and 2,190 ±80 without.
 
-The last three rows are within the noise, except that more blocks cost the servers a tenth more. They are commit TRIAL.
+The last three rows are within the noise, except that more blocks cost the servers a tenth more. They are commit e21f9750.
 **Wrong guess:** that gathering blocks delays a save. Without it a block is sealed 0.23 ms sooner, and then waits nearly as long for the two disks' earlier writes.
 Nor does gathering on the node: with none on either side, saves took as long or longer before the split.
 
