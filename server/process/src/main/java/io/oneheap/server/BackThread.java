@@ -22,7 +22,7 @@ final class BackThread implements AutoCloseable {
    * that a light load uses the thread too.
    */
   private static final double BUSY_SHARE =
-      Double.parseDouble(System.getProperty("oneheap.back.busy", "0.35"));
+      Double.parseDouble(System.getProperty("io.oneheap.back.busy", "0.35"));
 
   /** It keeps the thread down to this share. */
   private static final double IDLE_SHARE = BUSY_SHARE * 4 / 7;
