@@ -42,7 +42,7 @@ public final class Admission implements Request {
     this.strand = strand;
   }
 
-  public Request beginRequest(int bound) {
+  Request beginRequest(int bound) {
     isInRequest = true;
     mostWaiting = bound;
     wasRepeatableWhenBusy = false;

@@ -1,6 +1,7 @@
 package io.oneheap.node.section;
 
 import io.oneheap.HeapException;
+import io.oneheap.RequestHooks.Request;
 import io.oneheap.node.object.Handle;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,6 +13,11 @@ public final class StrandWork {
 
   StrandWork(Strand strand) {
     this.strand = strand;
+  }
+
+  /** Has its waits for locks count as a web request's, of which so many may wait. */
+  public Request beginRequest(int mostWaiting) {
+    return strand.admission.beginRequest(mostWaiting);
   }
 
   /** Counts something that is no write, but has the next release publish as one does. */
