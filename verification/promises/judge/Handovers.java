@@ -4,14 +4,21 @@ import java.util.Map;
 import promises.judge.Ledgers.Ledger;
 
 /**
- * Counts how the lock of a booking or a cart came to each writer, to show what the load reaches.
+ * Counts how the lock of a booking, a cart or the chain came to each writer, to show what the load
+ * reaches.
  */
 record Handovers(Record record, Verdicts verdicts) {
   void count(Map<String, Ledger> ledgers) {
+    for (Line read : record.all("read")) {
+      boolean hasTinyCache = read.node() % 10 == 2 || read.node() % 10 == 3;
+      verdicts.reach(
+          "reads of a booking's dates and decimals on a node with a tiny cache",
+          hasTinyCache && read.word(2).startsWith("booking") && !read.word(1).equals("unlocked"));
+    }
     ledgers.forEach(
         (key, ledger) -> {
           String kind = key.replaceAll("\\d", "");
-          if (kind.matches("booking|cart")) {
+          if (kind.matches("booking|cart|chain")) {
             count(kind, key, ledger.ids);
           }
           verdicts.reach(
@@ -21,7 +28,9 @@ record Handovers(Record record, Verdicts verdicts) {
   }
 
   private void count(String kind, String key, long[] ids) {
-    verdicts.reach(kind + "s that were made under load", true);
+    if (!kind.equals("chain")) {
+      verdicts.reach(kind + "s that were made under load", true);
+    }
     for (int i = 1; i < ids.length; i++) {
       Call before = record.calls.get(ids[i - 1]), call = record.calls.get(ids[i]);
       if (before == null || call == null || !before.ok() || !call.ok()) {

@@ -42,6 +42,7 @@ public final class Judge {
     new PermitChecks(record, verdicts).check();
     new ExecutorChecks(record, verdicts, ledgers).check();
     new CacheChecks(record, verdicts).check();
+    new BodyChecks(record, verdicts).check();
     new Handovers(record, verdicts).count(ledgers.byKey);
     for (Call turn : record.callsOn("fair-lock")) {
       if (turn.ok()) {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * <pre>
  * A node:
  *   call ID KIND START KEYS AFTER         done ID ok|failed|unknown END RESULT...
+ *   done ID failed END busy LATE          how long after its limit a timed body gave up
  *   read MODE KEY COUNT LAST START END ENTERED LEFT COHERENT
  *   saw CHECK KEY AT-LEAST SEEN START END       an unlocked read that is ordered after a write
  *   cut HOW START END KEY:COUNT:COHERENT,...    many cells, read as one moment
@@ -45,6 +46,7 @@ import java.util.stream.Stream;
  *   due RUN TIME FAILS SCHEDULING         ran RUN START       a run of the shared executor
  *   awaited RUN ANSWER END START          what its future gave, or "unfinished"
  *   life PUT LENGTH                       found KEY VALUE START END   a shared cache; 0 is a miss
+ *   body CALL SCHEDULES TIMED             printed CALL SHIPPED   a body that logs, and its line
  *   statistics NAME COUNT...              every count of NodeStatistics
  *   http PATH 200|failed START END        a request to a web node, whose visitors write its file
  * An audit, of the final heap or a restored one:

@@ -19,7 +19,7 @@ final class Verdicts {
           failover spared spared-beside-writers spared-while-waiting recovering switchover
           evict stops backup restored-tokens deltas greedy
           additions drafts fair polled cleared hashes final-fields damaged-disks moved watched permits
-          scheduled not-early cancelled futures cached expired resized followed
+          scheduled not-early cancelled futures cached expired resized followed bodies busy printed
           web-saved web-kept web-ended web-served tls-only rotated revoked keys-private
           """
               .split("\\s+"));

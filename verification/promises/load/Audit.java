@@ -105,6 +105,7 @@ final class Audit {
               cell.look().coherent()
                   && ledger.size() == cell.count
                   && (!key.startsWith("map") || counts.get(key) == cell.count)
+                  && (!key.equals(BoxOffice.LISTED) || BoxOffice.isListed(cell))
                   && (!key.startsWith("volatile") || cell.published == cell.count);
           log("ledger", key, coherent, token, words(ledger));
           return key;

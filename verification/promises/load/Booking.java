@@ -1,5 +1,10 @@
 package promises.load;
 
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +39,33 @@ final class Booking {
   /** The booking's lock guards its writes, and a desk's lock its stamps. */
   static final class Passenger {
     long writes, last, stamps;
+    BigDecimal paid = BigDecimal.valueOf(0, 2);
+  }
+
+  /** Changes so seldom that a cache may keep it as bytes. */
+  static final class Journey {
+    final LocalDateTime departure;
+    Instant heldUntil = Instant.ofEpochSecond(0, 7);
+    Duration length = Duration.ofMinutes(0);
+
+    Journey(int index) {
+      departure = departure(index);
+    }
+
+    private static LocalDateTime departure(int index) {
+      return LocalDate.ofEpochDay(index).atTime(index % 24, 0, 0, index % 2 * 1000);
+    }
+
+    void extend() {
+      heldUntil = heldUntil.plusSeconds(1);
+      length = length.plusMinutes(1);
+    }
+
+    boolean fits(int index, long extensions) {
+      return departure.equals(departure(index))
+          && heldUntil.equals(Instant.ofEpochSecond(extensions, 7))
+          && length.equals(Duration.ofMinutes(extensions));
+    }
   }
 
   /** Moves between bookings. The lock of the one that has it guards it. */
@@ -41,7 +73,7 @@ final class Booking {
     long uses;
   }
 
-  record Leg(long write) {}
+  record Leg(long write, LocalDate day) {}
 
   final int index;
   final ReentrantLock lock;
@@ -52,6 +84,7 @@ final class Booking {
   private final List<Item> items = new ArrayList<>(List.of(new Item(), new Item()));
   private final Map<Long, World.Tally> fares = new HashMap<>();
   private final Map<Long, Long> recent = new HashMap<>();
+  private final Journey journey;
   private final long[] seats = new long[8];
   private final World.Tally itemUses = new World.Tally();
 
@@ -60,6 +93,7 @@ final class Booking {
 
   Booking(int index) {
     this.index = index;
+    journey = new Journey(index);
     lock = guard(index) == Guard.EXPLICIT ? new ReentrantLock() : null;
     readWrite = guard(index) == Guard.READ_WRITE ? new ReentrantReadWriteLock() : null;
   }
@@ -72,6 +106,7 @@ final class Booking {
   long append(long id) {
     long n = ++passenger.writes;
     passenger.last = id;
+    passenger.paid = passenger.paid.add(BigDecimal.valueOf(10, 2));
     ids.add(id);
     seats[(int) (n % seats.length)]++;
     recent.put(n, id);
@@ -80,7 +115,7 @@ final class Booking {
       fares.put(n % 3, new World.Tally());
     }
     fares.get(n % 3).count++;
-    legs.add(new Leg(n));
+    legs.add(new Leg(n, LocalDate.ofEpochDay(n)));
     if (legs.size() > (index % 7 == 0 ? 90 : 2)) { // Some bookings grow large.
       legs.remove(0);
     }
@@ -90,6 +125,7 @@ final class Booking {
     }
     if (n % 4 == 0) {
       step++;
+      journey.extend();
     }
     return n;
   }
@@ -130,6 +166,8 @@ final class Booking {
     boolean coherent =
         ids.size() == n
             && step == n / 4
+            && journey.fits(index, n / 4)
+            && passenger.paid.equals(BigDecimal.valueOf(10 * n, 2))
             && LongStream.of(seats).sum() == n
             && fares.values().stream().mapToLong(fare -> fare.count).sum() == n
             && items.stream().mapToLong(item -> item.uses).sum() == itemUses.count
@@ -137,7 +175,8 @@ final class Booking {
             && (n == 0
                 || ids.get(ids.size() - 1) == last
                     && recent.getOrDefault(n, 0L) == last
-                    && legs.get(legs.size() - 1).write == n);
+                    && legs.get(legs.size() - 1).write == n
+                    && legs.get(legs.size() - 1).day.toEpochDay() == n);
     return new Cell.Look(n, last, coherent);
   }
 

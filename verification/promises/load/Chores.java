@@ -96,7 +96,7 @@ final class Chores {
     return World.thing("futures");
   }
 
-  private static long announce(long scheduling, String keys, int delay, boolean fails, long after) {
+  static long announce(long scheduling, String keys, int delay, boolean fails, long after) {
     long id = Journal.announce("run", keys, after);
     log("due", id, now() + delay * 1000L, fails, scheduling);
     return id;
@@ -114,7 +114,7 @@ final class Chores {
     return "roam" + (3 + random(1 + random(9)));
   }
 
-  private static int anyDelay() {
+  static int anyDelay() {
     return DELAYS[random(DELAYS.length)];
   }
 

@@ -53,7 +53,7 @@ final class HotSections {
     }
   }
 
-  private static void alone(String hot, boolean delegated) {
+  static void alone(String hot, boolean delegated) {
     long id = begin(delegated ? "delegated" : "shipped", hot);
     saved(id, result(hot, append(hot, id, delegated)));
     Reads.sees(delegated ? "delegated" : "shipped", Handoffs.lastWrite());

@@ -32,6 +32,9 @@ final class Keys {
               Map.entry("shown", 4),
               Map.entry("fare", Fares.FARES),
               Map.entry("notice", Fares.NOTICES),
+              Map.entry("train", 2),
+              Map.entry("crowded", 1),
+              Map.entry("chain", 1),
               Map.entry("deep", 2)));
   static final List<String> SELDOM_KINDS = List.of("roam", "map", "volatile", "rw");
 

@@ -159,6 +159,8 @@ public final class Load {
     Fares.start();
     Chores.start();
     Caches.start();
+    Trains.start();
+    Chain.start();
   }
 
   /** Tells the run how far the threads have come, and records this process's own pauses. */

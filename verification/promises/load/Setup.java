@@ -43,6 +43,8 @@ final class Setup {
     setup.banks();
     setup.waitingPlaces();
     setup.bookings();
+    setup.add("listing", setup.nextStripe(), new ConcurrentHashMap<Long, Long>());
+    setup.add("chain", setup.stripeOfCell.get("chain0"), new Chain());
     setup.add("futures", setup.nextStripe(), new ConcurrentHashMap<Integer, Chores.Stored>());
     heap.root("world", () -> setup.world);
     for (int i = 0; i < CANDIDATE_HOMES; i++) {

@@ -22,7 +22,14 @@ final class Server extends Party {
   private static final String JVM =
       "-Xmx512m -XX:MaxDirectMemorySize=1g "
           + "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
-          + " -Dorg.slf4j.simpleLogger.log.io.oneheap.stripe=debug";
+          + " -Dorg.slf4j.simpleLogger.log.io.oneheap.stripe=debug"
+          + " -Dorg.slf4j.simpleLogger.log.io.oneheap.server.BackThread=debug";
+
+  /**
+   * By index, how busy an active's back must be to get its own thread. This load is too light for
+   * the default. At the higher shares, the back often changes its thread.
+   */
+  private static final double[] BUSY_SHARES = {0.005, 0.02, 0.04};
 
   final int stripe, index, port;
 
@@ -62,12 +69,19 @@ final class Server extends Party {
     }
     ended = false;
     log = dir.resolve("server-" + stripe + "-" + index + ".log");
-    // With four, a busy active leaves its sockets to helpers that stay awake.
-    int processors = Cluster.stripes == 1 ? 4 : 2;
+    // With four, a busy active leaves its sockets to helpers that stay awake, and its back has a
+    // thread. The cores do not suffice for that on every stripe.
+    int processors = stripe % 2 == 0 ? 4 : 2;
+    String options =
+        JVM
+            + " -XX:ActiveProcessorCount="
+            + processors
+            + " -Dio.oneheap.back.busy="
+            + BUSY_SHARES[index];
     process =
         Shell.start(
             log,
-            Map.of("JDK_JAVA_OPTIONS", JVM + " -XX:ActiveProcessorCount=" + processors),
+            Map.of("JDK_JAVA_OPTIONS", options),
             underGroup(),
             "./oneheap",
             "server",
