@@ -36,6 +36,11 @@ Nodes cost more, probably since they get more and smaller frames. The floor is t
 
 These runs had an earlier form of the code, whose drains ended a little sooner. The parts below were not timed one by one.
 
+A moving lock (`hot --in-place 100 --threads 1`) was timed only on a crowded machine, which shows nothing: 209, 198 and 191 hand-offs a second before, and 291, 173 and 178 after.
+
+Two cheap things are left to time. A back that lags could send several of the front's passes as one frame. And it could load the objects of a whole parcel's grants at once:
+the split lost the overlap between those cache misses and the lock table's.
+
 ## Options
 
 | For | Option | Verdict |
@@ -54,7 +59,7 @@ These runs had an earlier form of the code, whose drains ended a little sooner. 
 | Calls | At the back, with the answers | A grant must pass waiting calls on, so they need the lock table |
 | | **At the front** | Chosen. Under load an answer goes to the front and back again |
 | Room in the store | **A report from the back after each pass** | Chosen. The front drains only near the capacity |
-| Long new objects | Measure each, after a drain | Built first. Loading `booking` drained 948 times in 5 s |
+| Long new objects | Measure each, after a drain | Built first. Loading `booking` drained 928 times in 5 s |
 | | **Measure them only if a later batch is measured** | Chosen |
 | Timers | Drain at each tick | The prototype lost 10% by it |
 | | **Drain every 50 ms, and let the back mark and sweep between** | Chosen |
