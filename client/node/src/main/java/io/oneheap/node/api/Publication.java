@@ -137,7 +137,16 @@ public final class Publication {
       return false;
     }
     listeners.entering(strand, Mode.WRITE);
-    return listeners.publishing(strand);
+    boolean hadFailed = strand.section.failure != null;
+    if (listeners.publishing(strand)) {
+      return true;
+    }
+    Supplier<HeapException> refusal = strand.section.failure;
+    if (refusal != null) { // Taking the lock will throw it, with no release that could tell them.
+      listeners.failed(strand, refusal.get());
+      listeners.left(strand, hadFailed);
+    }
+    return false;
   }
 
   /** Makes the call that {@link #flushForCall} has allowed. */

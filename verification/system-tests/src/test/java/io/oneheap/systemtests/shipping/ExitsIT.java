@@ -228,9 +228,7 @@ class ExitsIT {
     assertThatThrownBy(() -> inSession(heap, exit, refused))
         .isInstanceOf(BatchRefusedException.class);
     assertThat(heard).contains("publishing").doesNotContain("went on");
-    if (exit.compareTo(Exit.DELEGATED) < 0) { // A call is refused before it is made.
-      assertThat(heard).containsSubsequence("publishing", "failed", "left");
-    }
+    assertThat(heard).containsSubsequence("publishing", "failed", "left");
   }
 
   @ParameterizedTest
