@@ -19,12 +19,13 @@ class OverloadTest {
   private static final int CALLS_A_SECOND = 500;
   private static final int THREADS = 1000;
 
+  private long seed = 1;
   private Simulation sim;
   private SeatRush rush;
 
   private void begin(int stripes, int nodes) {
     Setup setup = Setup.PLAIN.withStripes(stripes).withReplica(Setup.replica(1 << 20, 1 << 30));
-    sim = new Simulation(new World(1), setup, null);
+    sim = new Simulation(new World(seed), setup, null);
     rush = new SeatRush(sim, nodes, THREADS / nodes);
     sim.network.setDelay(5 * MILLISECOND, 15 * MILLISECOND);
     rush.bodyNanos = SECOND / CALLS_A_SECOND;
@@ -61,8 +62,11 @@ class OverloadTest {
     recoversWithin(2 * SECOND);
   }
 
-  @Test
-  void norDoesAnotherStripesOutage() {
+  /** In some seeds the outage finds a run waiting behind the one that it holds up. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 5})
+  void norDoesAnotherStripesOutage(long seed) {
+    this.seed = seed;
     begin(3, 20);
     sim.faults.killStripe(1);
     sim.world.runFor(5 * SECOND);
