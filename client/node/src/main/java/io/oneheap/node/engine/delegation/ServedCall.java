@@ -43,6 +43,7 @@ final class ServedCall {
 
   boolean wasReady;
 
+  long at;
   int timesLackedLock;
   int timesLackedCopy;
 
