@@ -57,7 +57,7 @@ public final class UnsavedReads {
         handle.since,
         owner.timeline.through(),
         owner.timeline.touches(handle.id()),
-        io.oneheap.node.object.Lab.is(2) && showsAll && !memberships.isStriped());
+        showsAll && !memberships.isStriped());
   }
 
   /** Returns whether the run may read such a version again, and if so notes the read. */

@@ -43,7 +43,6 @@ final class ServedCall {
 
   boolean wasReady;
 
-  long at;
   int timesLackedLock;
   int timesLackedCopy;
 
