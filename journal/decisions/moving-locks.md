@@ -1,5 +1,7 @@
 # Locks that move between nodes
 
+[cheap-turns.md](cheap-turns.md) supersedes the choice of spinning over yielding.
+
 ## The problem
 
 On `baseline`, plain `hot` made about 350 hand-offs a second whatever the number of nodes. With 8
