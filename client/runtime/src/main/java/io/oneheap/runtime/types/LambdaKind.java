@@ -107,6 +107,11 @@ public record LambdaKind(String name, Method maker) implements ValueKind {
       maker.setAccessible(true);
       return maker.invoke(null, captured);
     } catch (ReflectiveOperationException e) {
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof StackOverflowError overflow) {
+          throw overflow; // The JDK wraps one that strikes while it links the lambda.
+        }
+      }
       throw new LinkageError("cannot make a lambda with " + maker, e);
     }
   }
