@@ -99,7 +99,7 @@ public final class LightKinds implements LightValues.Maker {
       if (value instanceof Composite composite && isLight(composite)) {
         hasLight = true;
         Object own = requireNonNull(composite.instance());
-        if (!DecimalNumbers.isCarriedBy(own) && !HeapBoxes.isReplaceable(own)) {
+        if (!DecimalNumbers.isCarriedBy(own) && !isReplaceableTime(own)) {
           return image;
         }
       } else if (value instanceof String text
@@ -109,6 +109,11 @@ public final class LightKinds implements LightValues.Maker {
       }
     }
     return hasLight ? image.lean() : image;
+  }
+
+  /** A read would give the JDK's constant in place of any time that equals it. */
+  private static boolean isReplaceableTime(Object value) {
+    return HeapBoxes.isReplaceable(value) && JdkConstants.equalTo(value) == null;
   }
 
   @Override

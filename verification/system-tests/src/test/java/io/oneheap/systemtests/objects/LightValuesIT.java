@@ -143,15 +143,18 @@ class LightValuesIT extends TwoNodes {
             box -> {
               Journey plain = Journey.of(3);
               Journey hashed = Journey.of(4);
+              LocalDate day = LocalDate.of(1970, 1, 1);
+              Box likeAConstant = new Box(day);
               List<Object> before = new ArrayList<>(plain.values());
               before.addAll(hashed.values());
               int hash = System.identityHashCode(hashed.price());
-              box.set(List.of(plain, hashed));
+              box.set(List.of(new Box(day.plusDays(1)), plain, hashed, likeAConstant));
 
               List<Object> after = new ArrayList<>(plain.values());
               after.addAll(hashed.values());
               assertThat(after).zipSatisfy(before, (one, was) -> assertThat(one).isSameAs(was));
               assertThat(System.identityHashCode(hashed.price())).isEqualTo(hash);
+              assertThat(likeAConstant.value).isSameAs(day);
             });
   }
 
