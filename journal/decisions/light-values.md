@@ -45,7 +45,7 @@ Nothing changes on the wire or on disk, so there is no level, and old and new no
 
 **The price** is that `==` on a `BigDecimal` from the heap now rests on weaving, as it does for a string. Native code and the rest of `java.base` see two objects.
 Weak references needed care, since a lean object holds no instance: they now get a stand-in for times and decimals too, and an object stays decoded if one of its values was watched before it was stored.
-A decimal that was hashed or locked before its store, and any on a JVM with compact headers, uses the tables as before.
+A decimal that was hashed or locked before its store, and any on a JVM with compact headers, uses the tables as before. A small journey then took 980 bytes, against 1,435 before.
 
 ## What each gave
 
@@ -68,7 +68,29 @@ Adoption was therefore measured on `Cache` alone, with 1,250 baskets at home, a 
 A basket now arrives in one round trip, from three or more. Keeping holds out of the groups took the journeys that survive a pause from 49,000 to 14,000, and all survivors from 35 to 28 MB, in one run each.
 The parser, the counting of reads and one slot value for each enum constant were not measured apart.
 
-FIGURES
+## At full size
+
+At 4649999a, on 32 quiet EPYC cores, with [the first figures](../measurements/shop.md)' command. That commit also ships half of the holds and has a pipelined active, so the gain is not all from this.
+The peer was not run again. Every audit passed, and the nodes were still compiling for 17 to 32% of the time.
+
+| `shop` | The first figures | Now | Hazelcast's locks, then |
+|---|---|---|---|
+| Closed loop, a second | 8,572 / 10,100 / 12,533 | 20,206 / 21,787 / 23,740 | 23,386 / 21,798 / 25,987 |
+| Its node CPU, µs | 1,297 / 1,099 / 883 | 396 / 385 / 368 | 349 / 371 / 315 |
+| Its p99 of a seat request, ms | 1,876 / 1,647 / 1,434 | 1,712 / 1,434 / 1,180 | 647 / 639 / 518 |
+| Its median young pause, ms | 139 / 144 / 137 | 60 / 62 / 49 | 82 / 92 / 83 |
+| p99 at 10,000 a second, ms | Fell behind / fell behind / 301 | 23 / 11 / 12 | 53 / 43 / 44 |
+
+**The target of twice the peer is missed.** The nodes now use 8 to 9 of their 12 cores, and a seat request's median is 6 ms against its p99 of over a second. So the closed loop probably waits at the busiest train.
+Even with full cores, 380 µs would allow only 32,000. In a small profile, reading the basket is now 13% of that, seat steps 18%, the network thread 19% and the compilers 22%.
+
+| `booking`, 64 threads, 20 s of warm-up, taking turns | With these changes reverted | With them |
+|---|---|---|
+| Thousands a second | Cut off at 70 s / 121 / 132 | 109 / 127 / 131 |
+| Node CPU, µs | - / 82 / 66 | 93 / 76 / 75 |
+| Median young pause, ms | - / 30 / 26 | 35 / 33 / 31 |
+
+The rates overlap, and the CPU follows how much the compilers were still at work. The pauses may be 4 ms longer, which these runs cannot settle.
 
 ## Wrong guesses
 
