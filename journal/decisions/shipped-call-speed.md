@@ -10,7 +10,7 @@
 | 100 | 91 | 137 / 124 | 66 / 216 / 166 |
 | 400 | 149 | 137 | 135, one run |
 
-The middle column has other changes of the same days too, and comes from an instrumented build (LAB), whose variants took turns of 0.2 s within one run.
+The middle column has other changes of the same days too, and comes from an instrumented build (`80f6223a`), whose variants took turns of 0.2 s within one run.
 
 ## The account
 
