@@ -12,6 +12,7 @@ import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.jvm.Apart;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Traps;
 import io.oneheap.runtime.stored.Agenda;
 import io.oneheap.runtime.stored.Job;
 import io.oneheap.runtime.stored.Page;
@@ -78,6 +79,9 @@ final class Filing {
     while (true) {
       long now = HeapClock.nanos();
       boolean isSoon = due - now < SOON_NANOS;
+      if (isSoon && strand.shippedBody() != null) { // Its caller's shutdown must wait for it.
+        Traps.trap("schedules a task that is due within 3 s");
+      }
       long latest = isSoon ? ANY_TIME : Agenda.roundDown(due);
       long earliest = isSoon ? ANY_TIME : latest - (due - now) / PAGES_IN_A_DELAY;
       List<OpenPage> untried = pagesFrom(earliest, latest, now);

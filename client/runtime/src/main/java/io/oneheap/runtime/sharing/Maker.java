@@ -106,7 +106,8 @@ public final class Maker {
   }
 
   private static boolean revoke(@Nullable Object state) {
-    if (state instanceof Maker maker && maker.thread != currentThread() && maker.isExempt()) {
+    Object made = state instanceof SentFields sent ? sent.maker : state;
+    if (made instanceof Maker maker && maker.thread != currentThread() && maker.isExempt()) {
       maker.revoked = true;
       return true;
     }

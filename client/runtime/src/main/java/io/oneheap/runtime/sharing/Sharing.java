@@ -49,6 +49,7 @@ public final class Sharing {
         if (section != null) {
           section.sharing(member.instance);
         }
+        SentFields.sharing(member.instance);
         member.handle(node.create(node.newId(partition), Kinds.typeOf(member.kind)));
         member.handle().identityHash = System.identityHashCode(member.instance);
       }
@@ -72,7 +73,8 @@ public final class Sharing {
   }
 
   /**
-   * Returns false, having changed nothing, if another thread has just shared or locked a member.
+   * Returns false, having changed nothing, if another thread has just shared, locked or sent a
+   * member.
    */
   private boolean commit(Node node, CarriedFields carried) {
     members.forEach(member -> values.add(Graph.encode(member.plans)));
@@ -80,7 +82,7 @@ public final class Sharing {
     try (InheritedMonitor.Reserve monitors = new InheritedMonitor.Reserve(members)) {
       monitors.take(this::checkUnlessTold);
       synchronized (LOCK) {
-        if (isAnyShared() || !monitors.isComplete()) {
+        if (isAnyTaken() || !monitors.isComplete()) {
           return false;
         }
         for (int i = 0; i < members.size(); i++) {
@@ -118,9 +120,9 @@ public final class Sharing {
     return true;
   }
 
-  private boolean isAnyShared() {
+  private boolean isAnyTaken() {
     for (Member member : members) {
-      if (Shared.handleOf(member.instance) != null) {
+      if (Shared.handleOf(member.instance) != null || SentFields.holdsUpSharing(member.instance)) {
         return true;
       }
     }

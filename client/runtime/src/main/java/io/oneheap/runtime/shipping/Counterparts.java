@@ -1,5 +1,6 @@
 package io.oneheap.runtime.shipping;
 
+import io.oneheap.runtime.jvm.Namespace;
 import io.oneheap.runtime.spi.RunsAnywhere;
 import java.time.Clock;
 import java.time.InstantSource;
@@ -40,7 +41,7 @@ public final class Counterparts {
       if (executor.isShutdown()) {
         throw new Parcel.CannotSend("an executor that is shut down");
       }
-      return EXECUTOR + executor.name();
+      return EXECUTOR + Namespace.qualify(executor.name());
     }
     return isSystemClock(object) ? CLOCK + ((Clock) object).getZone().getId() : null;
   }
@@ -50,7 +51,9 @@ public final class Counterparts {
     if (name.startsWith(CLOCK)) {
       return Clock.system(ZoneId.of(name.substring(CLOCK.length())));
     }
-    NamedExecutor own = executors.apply(name.substring(EXECUTOR.length()));
+    String prefix = EXECUTOR + Namespace.qualify("");
+    NamedExecutor own =
+        name.startsWith(prefix) ? executors.apply(name.substring(prefix.length())) : null;
     if (own == null || own.isShutdown()) {
       throw body.trap("uses the " + name + ", which the holder has not asked for");
     }

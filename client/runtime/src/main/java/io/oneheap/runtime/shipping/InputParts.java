@@ -6,13 +6,14 @@ import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.fields.Sketch;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.sharing.SentFields;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JdkState;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.LambdaKind;
 import io.oneheap.runtime.types.UnguardedCode;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class InputParts {
   private static final int COUNTERPART = -10;
   private static final int BODY_LAMBDA = -11;
   private static final int STORABLE_LAMBDA = -12;
+  private static final int WARRANT = -13;
 
   private static final Map<String, Layout> LAYOUTS = new ConcurrentHashMap<>();
 
@@ -39,10 +41,10 @@ final class InputParts {
   /** On the caller, the inputs that travel in this way. */
   final List<Object> originals = new ArrayList<>(2);
 
-  /** On the caller, the lock that the offer is for. */
+  /** On the caller, the lock that the offer is for, unless its holder may know no parts. */
   @Nullable Handle lock;
 
-  /** On the caller, set once a field that is not final has been packed. */
+  /** On the caller, set once something that another thread could change has been packed. */
   private @Nullable Warrant warrant;
 
   /** On the holder, that warrant's flag. */
@@ -67,10 +69,11 @@ final class InputParts {
   }
 
   /**
-   * Tells whether it is in vain to try a whole copy first. A record's may depend on its contents.
+   * Tells whether it is in vain to try a whole copy first. A record's may depend on its contents,
+   * and a constant goes by its name.
    */
   boolean isNeverWhole(Object input) {
-    return site.partialClasses.contains(input.getClass());
+    return site.partialClasses.contains(input.getClass()) && !StaticConstants.travelsByName(input);
   }
 
   /** Returns the parts, or null if the input cannot travel in this way either. */
@@ -126,25 +129,21 @@ final class InputParts {
         && !UnguardedCode.isIn(type);
   }
 
-  /**
-   * Each field that the site has asked for goes as its number and its value. Any flag comes last.
-   */
+  /** Each field that the site has asked for goes as its number and its value. */
   private void packFields(Object input, Layout layout, List<@Nullable Object> parts, int depth)
       throws Parcel.CannotSend {
     if (Outlets.areIn(input)) {
       parcel.outlets.addOwner(input);
     }
-    boolean isWarranted = false;
     for (int number = 0; number < layout.slots().length; number++) {
       if (!site.fields.contains(layout.label(number))) {
         continue;
       }
       Parcel.Mark before = parcel.mark();
       try {
-        if (!layout.isFinal(number) && !warrants(input, layout, number)) {
+        if (!layout.isFinal(number) && !(layout.watchWrites(number) && warrants(input, number))) {
           withhold(number, "other threads change", parts);
         } else {
-          isWarranted |= !layout.isFinal(number);
           Object value = parcel.packInput(layout.realValue(input, number), depth + 1);
           parts.add(parcel.plain(number));
           parts.add(value);
@@ -154,19 +153,27 @@ final class InputParts {
         withhold(number, "holds " + e.getMessage(), parts);
       }
     }
-    if (isWarranted) {
-      parts.add(parcel.plain(requireNonNull(warrant).flag()));
+  }
+
+  /**
+   * Ends a message with its warrant, if it needs one. That covers each sketch and copy, apart from
+   * whole records: only {@code ==} could tell one from the shared record, and that traps.
+   */
+  void addWarrantTo(List<@Nullable Object> message) throws Parcel.CannotSend {
+    for (Object copy : lock == null ? List.of() : parcel.copies()) {
+      if (copy instanceof Shareable
+          && Kinds.of(copy.getClass()) instanceof Layout
+          && (!(copy instanceof Record) || includes(copy))
+          && !warrants(copy, SentFields.NO_FIELD)) {
+        throw new Parcel.CannotSend("an object that is being shared");
+      }
     }
-    VarHandle.loadLoadFence(); // Sharing sets the handle, and then clears the fields.
-    if (Shared.handleOf(input) != null) {
-      throw new Parcel.CannotSend("an object that is being shared");
+    if (warrant != null) {
+      message.add(Parcel.marked(List.of(WARRANT, requireNonNull(parcel.plain(warrant.flag())))));
     }
   }
 
-  private boolean warrants(Object input, Layout layout, int number) {
-    if (!layout.watchWrites(number)) {
-      return false;
-    }
+  private boolean warrants(Object input, int number) {
     warrant = warrant != null ? warrant : new Warrant(requireNonNull(lock));
     return warrant.covers((Shareable) input, number);
   }
@@ -178,7 +185,7 @@ final class InputParts {
     }
   }
 
-  /** Tells the holder, after the section, whether a field that it was given may have changed. */
+  /** Tells the holder, after the section, whether an input may have been changed or shared. */
   boolean areOutdated() {
     return flag != null && Warrant.isVoid(flag);
   }
@@ -189,10 +196,19 @@ final class InputParts {
     parts.add(parcel.plain(obstacle));
   }
 
+  /** Returns the inputs that the rest of a message has, without its warrant. */
+  List<@Nullable Object> unpackInputs(int start, @Nullable Object[] message) {
+    List<@Nullable Object> values = parcel.unpackFrom(start, message);
+    return flag == null ? values : values.subList(0, values.size() - 1);
+  }
+
   Object unpack(int mark, List<@Nullable Object> parts) {
     Object name = requireNonNull(parts.get(1));
     if (mark == SKETCH) {
       return unpackSketch(layoutNamed((String) name), parts);
+    } else if (mark == WARRANT) {
+      flag = Shared.node().walks.resolve(name);
+      return flag;
     }
     @Nullable Object[] captured = parcel.unpackFrom(2, parts.toArray()).toArray();
     Object made =
@@ -223,10 +239,7 @@ final class InputParts {
       parcel.outlets.addOwner(sketch.instance);
       Outlets.forEachIn(layout, number -> sketch.know(number, null));
     }
-    if (parts.size() % 2 == 1) {
-      flag = Shared.node().walks.resolve(requireNonNull(parts.get(parts.size() - 1)));
-    }
-    for (int i = 2; i + 1 < parts.size(); i += 2) {
+    for (int i = 2; i < parts.size(); i += 2) {
       int number = (Integer) requireNonNull(parts.get(i));
       if (number < 0) {
         sketch.withhold(~number, (String) requireNonNull(parts.get(i + 1)));

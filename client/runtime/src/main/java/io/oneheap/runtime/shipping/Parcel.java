@@ -182,6 +182,11 @@ final class Parcel {
     if (parts == null) {
       throw obstacle != null ? obstacle : unshared(value);
     }
+    return marked(parts);
+  }
+
+  /** Takes a mark, and what follows it. */
+  static Composite marked(List<?> parts) {
     return new Composite(MARKED, parts.toArray());
   }
 

@@ -139,9 +139,15 @@ public final class Traps {
   /** Precedes {@code ==}. Whether two equal values are one instance depends on the node. */
   public static void comparing(@Nullable Object one, @Nullable Object other) {
     Body body = Body.current();
-    if (body != null && one != null && Identity.isLostInCopying(one) && one.equals(other)) {
+    if (body != null && one != null && mayBeOne(body, one, other)) {
       throw body.trap("compares a " + one.getClass().getTypeName() + " with ==");
     }
+  }
+
+  private static boolean mayBeOne(Body body, Object one, @Nullable Object other) {
+    return (Identity.isLostInCopying(one) && one.equals(other))
+        || body.mayBeCopyOf(one, other)
+        || body.mayBeCopyOf(other, one);
   }
 
   /** Precedes a call of the JDK's {@code clone}, which copies every field. */

@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * One offer's word that the {@link SentFields} which it carries have not changed.
+ * One offer's word that the {@link SentFields} which it carries have not been changed or shared.
  *
  * <p>The offer names a shared flag of its node's, which the holder reads after the section. A
  * thread that changes such a field raises the flag, and waits until that is saved. Whoever has seen

@@ -73,6 +73,16 @@ final class Bodies {
     }
   }
 
+  static final class Plan {
+    static final Plan FREE = new Plan(List.of());
+
+    final List<String> perks;
+
+    Plan(List<String> perks) {
+      this.perks = perks;
+    }
+  }
+
   private final Heap heap;
   private final ScheduledExecutorService later;
   private final Duration holdTime = Duration.ofHours(2);
@@ -153,7 +163,7 @@ final class Bodies {
               basket.step += 100;
               basket.items.add(coach.take(form.customer));
               coach.byReference.put("lost", new Hold("lost", 0));
-              later.execute(new Remind(coach.reminded));
+              coach.expiries.add(later.schedule(new Remind(coach.reminded), 1, HOURS));
               throw new SoldOut(form);
             });
       } catch (SoldOut e) {
@@ -225,6 +235,16 @@ final class Bodies {
       result = new Object[] {one == same, one == other, tariff.service == this, other, tariff};
     }
     return List.of(Arrays.copyOf(result, 3)) + " " + (result[3] == other && result[4] == tariff);
+  }
+
+  Object knowsAStoredConstant(Coach coach) {
+    Plan own = new Plan(new ArrayList<>());
+    Plan free = Plan.FREE;
+    synchronized (coach.basket) {
+      coach.latest = free;
+    }
+    return heap.atomically(
+        List.of(coach), () -> List.of(coach.latest == own, coach.latest == free));
   }
 
   Object readsAClock(Coach coach) {

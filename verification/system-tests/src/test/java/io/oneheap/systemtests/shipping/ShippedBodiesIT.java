@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
+import io.oneheap.junit.Task;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.lang.reflect.Method;
@@ -14,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,7 @@ class ShippedBodiesIT {
   private static Bodies shipping;
   private static Bodies inPlace;
   private static Settings settings;
+  private static Object input;
 
   // On the holder.
   private static final Semaphore KEEPING = new Semaphore(0);
@@ -104,24 +108,53 @@ class ShippedBodiesIT {
   }
 
   @Test
-  void aTaskThatIsDueAtOnceRunsOnce() {
-    holder.run(heap -> remind(heap, "rehearsed reminder"));
-    long before = caller.call(heap -> heap.statistics().sectionsShipped());
+  void aShutdownWaitsForATaskThatABodyHasSubmitted() {
+    holder.run(heap -> remindAndShutDown(heap, "rehearsed reminder"));
+    holder.run(heap -> heap.executor("reminders"));
     int rounds = 0;
-    while (caller.call(heap -> heap.statistics().sectionsShipped()) < before + 3) {
-      assertThat(rounds++).isLessThan(MAX_ROUNDS);
+    for (String causes = ""; !causes.contains("due within"); rounds++) {
+      assertThat(rounds).isLessThan(MAX_ROUNDS);
       moveLocksToHolder("reminder");
-      caller.run(heap -> remind(heap, "reminder"));
+      assertThat(caller.<Integer>call(heap -> remindAndShutDown(heap, "reminder")))
+          .isEqualTo(rounds + 1);
+      causes = caller.call(heap -> ShippingIT.takeCauses());
     }
-
-    assertThat(caller.<Integer>call(heap -> coach(heap, "reminder").reminded.reminders))
-        .isEqualTo(rounds);
   }
 
-  private static void remind(Heap heap, String name) throws Exception {
+  record RemindSlowly(Coach.Basket basket) implements Runnable {
+    @Override
+    public void run() {
+      LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+      new Coach.Remind(basket).run();
+    }
+  }
+
+  private static int remindAndShutDown(Heap heap, String name) throws InterruptedException {
     Coach coach = coach(heap, name);
-    var later = heap.executor("bodies");
-    heap.atomically(List.of(coach), () -> later.submit(new Coach.Remind(coach.reminded))).get();
+    var later = heap.executor("reminders");
+    heap.atomically(List.of(coach), () -> later.execute(new RemindSlowly(coach.reminded)));
+    later.shutdown();
+    assertThat(later.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+    return heap.snapshot(() -> coach.reminded.reminders);
+  }
+
+  @Test
+  void aBodyNeverUsesTheExecutorOfAnotherNamespace() {
+    TestNode freight = cluster.node("-Doneheap.node.namespace=freight");
+    String name = "freight::train";
+    freight.run(heap -> new Bodies(heap).holdsAndSchedules(coach(heap, "train")));
+    String causes = "";
+    for (int round = 0; !causes.contains("has not asked for"); round++) {
+      assertThat(round).isLessThan(MAX_ROUNDS);
+      for (int use = 0; use < 3; use++) {
+        freight.run(heap -> coach(heap, "train").fetchLocks());
+      }
+      long before = caller.call(heap -> heap.statistics().sectionsShipped());
+      caller.run(heap -> new Bodies(heap).holdsAndSchedules(coach(heap, name)));
+
+      assertThat(caller.<Long>call(heap -> heap.statistics().sectionsShipped())).isEqualTo(before);
+      causes = caller.call(heap -> ShippingIT.takeCauses());
+    }
   }
 
   /** One node's own. */
@@ -140,20 +173,81 @@ class ShippedBodiesIT {
       assertThat(round).isLessThan(MAX_ROUNDS);
       caller.run(heap -> settings = new Settings());
       caller.run(heap -> setVersion(coach(heap, name), 0, false));
-      moveLocksToHolder(name);
-      Pending<Void> keeper = holder.start(heap -> keepLock(coach(heap, name)));
-      holder.run(heap -> KEEPING.acquire());
-      long sent = caller.call(heap -> heap.statistics().callsSent());
-      Pending<String> read = caller.submit(heap -> readBoth(heap, coach(heap, name), settings));
-      // After a trap, a site may skip some offers.
-      Await.within(
-          Duration.ofSeconds(1), () -> caller.call(heap -> heap.statistics().callsSent() > sent));
-      caller.run(heap -> setVersion(coach(heap, name), 1, byReflection));
-      holder.run(heap -> LEAVING.release());
-      keeper.get();
+      String read =
+          whileOfferWaits(
+              name,
+              heap -> readBoth(heap, coach(heap, name), settings),
+              heap -> setVersion(coach(heap, name), 1, byReflection));
 
-      assertThat(read.get()).isEqualTo("1 and 1");
+      assertThat(read).isEqualTo("1 and 1");
       causes = caller.call(heap -> ShippingIT.takeCauses());
+    }
+  }
+
+  /** One thread of the caller does something while another's body waits for the holder's lock. */
+  private static <T> T whileOfferWaits(String name, Task<T> body, Task.Action meanwhile) {
+    moveLocksToHolder(name);
+    Pending<Void> keeper = holder.start(heap -> keepLock(coach(heap, name)));
+    holder.run(heap -> KEEPING.acquire());
+    long sent = caller.call(heap -> heap.statistics().callsSent());
+    Pending<T> result = caller.submit(body);
+    // After a trap, a site may skip some offers.
+    Await.within(
+        Duration.ofSeconds(1), () -> caller.call(heap -> heap.statistics().callsSent() > sent));
+    caller.run(meanwhile);
+    holder.run(heap -> LEAVING.release());
+    keeper.get();
+    return result.get();
+  }
+
+  static final class Ticket {
+    final int seat = 1;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mutable", "immutable", "record"})
+  void aBodyKnowsAnInputThatAnotherThreadHasSharedMeanwhile(String kind) {
+    holder.run(heap -> isInBasket(heap, coach(heap, kind), newInput(kind)));
+    String causes = "";
+    for (int round = 0; !causes.matches(".*(has just|with ==).*"); round++) {
+      assertThat(round).isLessThan(MAX_ROUNDS);
+      caller.run(heap -> input = newInput(kind));
+      boolean isFound =
+          whileOfferWaits(
+              kind,
+              heap -> isInBasket(heap, coach(heap, kind), input),
+              heap -> putInBasket(coach(heap, kind).basket));
+
+      assertThat(isFound).isTrue();
+      causes = caller.call(heap -> ShippingIT.takeCauses());
+    }
+  }
+
+  private static Object newInput(String kind) {
+    return switch (kind) {
+      case "mutable" -> new Settings();
+      case "immutable" -> new Ticket();
+      default -> new Coach.Hold("Ada", 1);
+    };
+  }
+
+  private static boolean isInBasket(Heap heap, Coach coach, Object item) {
+    return heap.atomically(
+        List.of(coach),
+        () -> {
+          synchronized (coach.basket) {
+            List<Object> items = coach.basket.items;
+            return item instanceof Record
+                ? items.stream().anyMatch(each -> each == item)
+                : items.contains(item);
+          }
+        });
+  }
+
+  private static void putInBasket(Coach.Basket basket) {
+    synchronized (basket) {
+      basket.items.add(input);
+      Coach.localCount++;
     }
   }
 
