@@ -75,6 +75,14 @@ We took 400 µs, since four realistic sections outlast 100, but did not time tha
 
 The chosen variant's hand-offs come to 9,700, 11,400 and 12,800 sections a second when warm, against 5,800, 6,800 and 7,500 before. After 16 to 34 s of running they come to about 6,300, against 4,200.
 
+Whole runs, on two quiet machines of one kind, gave the following. The later commit has other work on the node and the server too, and only the earlier was traced. Each node got at least 0.97 of its share.
+
+| Requests/s (p99, ms) | 0175f87e | c03655c0 |
+|---|---|---|
+| From 16 to 24 s | 3,780 (126); 4,025 (117); 3,222 (153) | 5,069 (80); 4,743 (89); 4,609 (101) |
+| From 40 to 48 s, still rising | 7,884 (38); 7,615 (38); 8,705 (37) | 11,575 (33); 11,463 (30); 10,883 (36) |
+| Three stripes, from 16 to 24 s | Not run | 3,610 (123); 3,516 (126); 3,417 (120) |
+
 With the save in it, a hand-off costs about 1,100 µs apart from its sections: 200 for the grant's hop, 60 for its patches, 85 to wake a thread, 130 for the return and 600 for the save.
 Free sections would therefore give 23,000 a second, and sections of 20 µs 15,600. **20,000 needs the lock to pass on before its save.** A section now takes about 33 µs with its share of the first two, which are the coldest.
 While the nodes compile, the mean turn is half as long again as the median, whatever the policy. We suspect that a compiler's thread displaces the holder.
