@@ -53,6 +53,22 @@ So neither did harm, the second only by chance. Both still change what is sent, 
 A heap of the real 45bfa442 was then rolled to this code. `--finish` refused while an old server ran, and while an old node did, and then raised the level under a running node.
 After that an old node was refused and an old server stopped, each naming the level. `LevelsTest` and `SavedStateTest` cover what a stripe sends and saves at each level.
 
+## Level 3
+
+Heaps of the real 034860e4 were rolled to a5004a72 under load, with two nodes of each release, on four saturated cores. All nodes called a hot shipped section, whose holder was old and new in turn.
+They also scheduled and cancelled tasks in `atomically`, linked new objects under a moving lock, and read each other's dates, decimals and enums, as fields and as keys.
+
+| Run | Acknowledged calls | Missing, twice or wrong | Threw |
+|---|---|---|---|
+| Three stripes, as the manual says. Mixed servers had an old active, a new one, and an old one again | 32,098 | 0 | 0 |
+| One stripe. Four servers were killed, actives among them, all went back and rolled again, and holders were paused for 1 s. `io.oneheap.back.busy` was 0 | 104,430 | 0 | 0 |
+| The same on three stripes, with node caches of 1 MB | 41,609 | 0 | 0 |
+
+Each task that was not cancelled ran once. In the first run `--finish` refused while old nodes ran, and named them. Web sessions, `heap.cache`, TLS and a killed node were not tried.
+
+**Open:** the lock that `atomically` and the tasks share kept moving, and calls waited over a second for it. With no fault or restart, the slowest call of 14 s took
+1.2 s with only the old release, and 4.6 s on one new node of a mixed heap, and of a wholly new one. That is one run each, and the cause is not known. Two repeats timed out on an overloaded machine.
+
 ## What moving partitions needs of level 1
 
 A saved table of partitions, a saved list of stripes and a saved flag for several stripes only add records and messages. Nothing would write them until
