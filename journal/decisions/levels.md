@@ -66,8 +66,9 @@ They also scheduled and cancelled tasks in `atomically`, linked new objects unde
 
 Each task that was not cancelled ran once. In the first run `--finish` refused while old nodes ran, and named them. Web sessions, `heap.cache`, TLS and a killed node were not tried.
 
-**Open:** the lock that `atomically` and the tasks share kept moving, and calls waited over a second for it. With no fault or restart, the slowest call of 14 s took
-1.2 s with only the old release, and 4.6 s on one new node of a mixed heap, and of a wholly new one. That is one run each, and the cause is not known. Two repeats timed out on an overloaded machine.
+The lock that `atomically` and the tasks share kept moving, and calls waited over a second for it. So the same load ran at level 2 with no restart. The slowest call of 14 s took 1.2 and 2.7 s with only the old release,
+4.6 and 1.4 s with mixed nodes, and 4.6 s with only new ones. With no load but that lock's, it took 0.4 to 0.6 s in every mix. These few runs on shared cores neither show nor rule out a longer tail.
+Two more timed out soon after starting, while other tests had the cores.
 
 ## What moving partitions needs of level 1
 
