@@ -356,3 +356,71 @@ That logic has not changed, so the second control does not show that the gap is 
 
 **Not in the list,** and so only in their own tests: zones, a shipped section's log lines, a `compute` beside an undone `clear`, a Spring cache's outdated loads, freeing cancelled tasks early, a rendering after a remote read-only block,
 a log that nobody reads, `recover` with moved partitions, and a new field that a library may set. The load takes no monitor of a bean, a service or a value, and sends nothing over a WebSocket. It restores with `--highest-token=0`.
+
+## The decks after the active's split
+
+The load gained a service's bodies of `atomically`, time limits, a crowd of 256 callers, a moving lock that links new objects, and bookings with dates and decimals. The judge gained `bodies`, `busy` and `printed`, and each caught its lie.
+The list now has the promises that the last section found missing. Of those, the record tries only that a caller prints its section's lines once. No limit or check was changed.
+
+Each deck had eight cores, which were 84 and 89% busy when measured, and JDK 17. In no run was a saved change lost or doubled, and no lock had two holders.
+
+| Commit | Stripes | Options | Seed | Faults | Calls | Broken |
+|---|---|---|---|---|---|---|
+| 732ea91f | 1 | `TLS=1 PACE=300 HALF=1` | 483206050 | 13 of 37 | 471,598 | None |
+| b5ae58d3 | 1 | `TLS=1 PACE=900 WITHOUT=rendering` | 191187852 | The other 24 | 257,900 | None |
+| 2e766680 | 1 | `TLS=1 PACE=700 HALF=2 WITHOUT=rendering` | 5687590 | All 37 | 406,950 | None |
+| 732ea91f | 4 | `PACE=700 HALF=2` | 359587696 | 5 of 42 | 137,236 | None |
+| c03655c0 | 4 | `PACE=2000 WITHOUT='rendering\|seat1'` | 146190208 | 35 of the other 37 | 633,031 | `resized` 1 |
+
+With the whole load a fault took about 45 s, mostly in waiting for the rendering of busy cells. So the first run of each layout was ended early, and a lighter load played the rest.
+One stripe met all 74 faults. Four met 40 of 85: none of the first half, nor `damaged-active` or `two-failovers`. Only the third row had the fixes of a949653d and 2e766680.
+
+**`resized`.** In `shrink-and-kill-active`, the run killed `stripes remove` at its limit of 90 s for a command. It had repeated the move that the fault called off, and was in the last of its four. A second `stripes remove` ended in 5 s.
+Each move waited for older calls, and took about 18 s, against 11 s in that run's earlier `resize`. The whole load slowed as it went: renderings from 1.5 s to 4 to 9 s, and bystanders' writes from 270 to 350 to 490 ms.
+**Why it slowed is not known, and there was no control.** So the promise counts as broken in that run.
+
+| Reached | One stripe | Four |
+|---|---|---|
+| Shipped bodies, among the quarter that log | 5,453 | 5,699 |
+| Of those: undone, inside a booking's lock, with a time limit | 921, 768, 1,740 | 934, 543, 1,711 |
+| Of those: saved with a task, and with a map's writes | 177, 206 | 170, 156 |
+| Timed bodies that found their lock busy | 3,616 | 3,966 |
+| Delegated calls that began behind 128 others | 10,842 | 12,933 |
+| Writes of the chain on another node than the last | 12,938 | 10,720 |
+| Reads of dates and decimals on a node with a tiny cache | 26,083 | 13,110 |
+| Times that a back took its own thread | 240 | 701 |
+
+The crowd and the chain are counted from the callers' side: no server says that a call stood in its line, or that a grant brought links. Nothing counts shipped runs of tasks, or objects that were cached as bytes.
+The servers lower the share at which the back takes its thread, and on four stripes only two have one.
+
+### Trials and a control
+
+The trials had bookings and the new loops only, on four cores of a machine with three times as many busy threads as cores.
+
+| Run | Calls | Result |
+|---|---|---|
+| Seed 11, one fault | | No check was broken, but the judge stopped, since the list lacked the new checks. No body shipped: each returned an exception, which cannot travel as a result |
+| Seed 12, three faults | 7,551 | `truthful` 1 and `quiet` 1, by one `UnshareableException` |
+| Seed 13 | | The servers refused `-Doneheap.back.busy` as an unknown setting. The switch is now `io.oneheap.back.busy` |
+| Seed 13 again, two stripes, two faults | 5,714 | None |
+| The former load on 0175f87e, `TLS=1 PACE=300`, seed 77, no fault | 75,458 | None. All threads were served after 14, 9 and 19 s |
+| The same on 2e766680 | 101,746 | None. 3.5, 7 and 21 s |
+
+In seed 12, a block wrote its booking, counted its next call in an unshared counter, and then waited 8.9 s for a train. Another thread read that booking unlocked, and threw.
+A counter is a signal, and [the manual](../../docs/guides/tasks.md) gives a signalled reader 5 s. The load now counts ahead of the block. A program that keeps statistics in a block, and then waits that long for a hot lock, can meet the same.
+
+The last two rows suggest that the product did not slow the recoveries. But each is one run, and each shared its cores with the end of another.
+The node with a cache of 300 KB received 4,950 bytes for each lock that it took, against 4,030, and evicted 20 copies against 15. Sending up to 128 objects with a graph is the likely cause.
+
+### A second reading
+
+| Change | As strict as before? |
+|---|---|
+| `WholeBlocksIT`, b88ca95d | Yes. The assertions are the same, and all seven locks must now pass on before the thaw |
+| `HandedCopiesIT`, fa299d39 | Stricter. The former case demands its exact outcome and state. `aLateCallThatThrows…` is expected to fail at any assertion, so a failed set-up would pass too |
+| `ExposedBlocksIT`, 0187efe0 | Stricter: the right text in place of an exception. It no longer renders a second time. `SilentInnerBlocksIT` has the exception's message, but not its class |
+| `RenderingScenariosTest`, 0187efe0 | A different demand. The first run must now throw, and the test itself starts it again, so only the system tests show that the runtime does. The refusal that remains has an expected failure |
+| `CallsTest`, b6cbfe22 | Yes. The call now goes out behind the grant, and the offer must still not become a request |
+| `SeatRush`, b6cbfe22 | Yes for its earlier users. Only `OverloadTest` excuses refused runs and expiries, also in its case with no fault |
+| The simulator, 718f3b65 | Stricter, since backs lag. The census first empties the back's queue, so it would miss a back that is never woken. Three pinned seeds run with no lag, as they did. The sabotage tests cut the same steps in their new places |
+| `LaggingBackTest`, 3d1983c0 | **No.** A case in which an active loses its mirrors demanded that the node hears of its save before its link closes. Its replacement closes the core, and checks only the store |
