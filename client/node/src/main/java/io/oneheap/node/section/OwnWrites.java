@@ -41,5 +41,10 @@ public final class OwnWrites {
       }
       return hasMissedSome || written.contains(id);
     }
+
+    /** Tells whether it is known to be among them, which it may not be once some were missed. */
+    public boolean includes(long id) {
+      return mayInclude(id) && written.contains(id);
+    }
   }
 }

@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,27 @@ class OwnWritesInWalksIT {
               });
           assertThat(handled).hasSize(PAIRS).doesNotHaveDuplicates();
         });
+  }
+
+  @Test
+  void norOnceTheCacheHasDroppedThat() {
+    CLUSTER
+        .node("-Doneheap.cache.size=1m")
+        .run(
+            heap -> {
+              Map<Integer, Integer> trips = pairs(heap);
+              AtomicReference<byte[]> flood = heap.root("flood", AtomicReference::new);
+              List<Integer> handled = new ArrayList<>();
+              trips.forEach(
+                  (key, value) -> {
+                    if (handled.isEmpty()) {
+                      IntStream.range(0, 2 * PAIRS).forEach(trips::remove);
+                      IntStream.range(0, 300).forEach(i -> flood.set(new byte[20_000]));
+                    }
+                    handled.add(key);
+                  });
+              assertThat(handled).hasSize(1);
+            });
   }
 
   @ParameterizedTest

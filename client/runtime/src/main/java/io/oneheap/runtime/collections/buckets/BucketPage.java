@@ -64,10 +64,11 @@ final class BucketPage {
   boolean catchUp(int index) {
     Place place = places.get(index);
     Additions.saveIfOn(place.bucket);
-    // A bucket that is not cached has not just been written here, and would cost a round trip.
+    // After very many writes, any bucket may be one. Fetching each would cost too many round trips.
     boolean mayBeWritten =
         walker.equals(map.contents.node().strand())
             && (place.isReadAgain
+                || writes.includes(place.bucket.id())
                 || (writes.mayInclude(place.bucket.id())
                     && (place.bucket.isCached() || hasDraft(index))));
     Slots latest = mayBeWritten ? Shared.read(place.bucket) : place.version;
