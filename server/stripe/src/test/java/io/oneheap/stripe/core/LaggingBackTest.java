@@ -219,6 +219,21 @@ class LaggingBackTest {
   }
 
   @Test
+  void anActiveThatLosesItsMirrorsTellsOfWhatIsSavedBeforeItsLinksClose() {
+    MemoryServer old = stripe.active();
+    stopBack();
+    a.publish(edits().create(1));
+    stripe.servers.stream().filter(each -> each != old).forEach(MemoryServer::kill);
+    while (old.core.status().isActive()) {
+      a.publish(edits().set(id(1), "never saved"));
+      stripe.pass(5);
+    }
+
+    a.hears("saved 1");
+    assertThat(a.pipe.isClosed()).isTrue();
+  }
+
+  @Test
   void aViewThatTheReplicaEndsAlsoEndsWithAnEmptyQueue() {
     MemoryServer old = stripe.active();
     stopBack();

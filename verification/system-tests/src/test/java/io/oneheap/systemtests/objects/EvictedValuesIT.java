@@ -52,12 +52,15 @@ class EvictedValuesIT extends TwoNodes {
         .on(
             small,
             box -> {
-              Instant time = Instant.ofEpochSecond(99);
-              Map<Object, String> notes = new IdentityHashMap<>(Map.of(time, "noted"));
-              Box holder = new Box(time);
-              box.set(holder);
-              floodTheCache(box);
-              assertThat(notes.get(holder.value)).isEqualTo("noted");
+              // One flood does not always evict the holder.
+              for (int round = 0; round < 10; round++) {
+                Instant time = Instant.ofEpochSecond(99 + round);
+                Map<Object, String> notes = new IdentityHashMap<>(Map.of(time, "noted"));
+                Box holder = new Box(time);
+                box.set(holder);
+                floodTheCache(box);
+                assertThat(notes.get(holder.value)).isEqualTo("noted");
+              }
             });
   }
 
