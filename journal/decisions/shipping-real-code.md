@@ -48,7 +48,7 @@ A request is a hold and its release. The later commit also has other work on que
 | p99, ms | 713; 705; 733 | 99; 157; 385 |
 | Holds that fall due after 5 s | 524; 559; 509 | 1,461; **210**; 1,601 |
 
-The 7,336 began at 14,417 and fell to 3,150 as the lock changed hands, which fits a holder that has not compiled the body. The target of 10,000 is met only while no expiry falls due.
+The 7,336 began at 14,417 and fell to 3,150 as the lock changed hands, which fits a holder that has not compiled the body. So two runs of three reached 10,000, with 24 cores for the nodes and no expiry due. [A later commit on 12 cores](../measurements/hot-locks-and-two-stages.md) gave 6,044, 5,355 and 549, so the target does not count as met.
 
 Each change by itself, in single runs of 3 nodes and the servers on 4 busy cores without C2. Times there vary twofold.
 
