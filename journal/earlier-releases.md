@@ -146,14 +146,14 @@ Each has a file `journal/bugs/NAME.md`. [known-issues.md](../docs/reference/know
   `ConcurrentHashMap` keys with their own `equals`. Quartz's `RAMJobStore` works as it is.
 - `META-INF/oneheap-fields.properties` lists a library's fields as local or shared.
 - Lambdas that are `BiFunction`s or operators can be shared, and an empty `synchronized` block from ecj is no longer refused.
-- A busy node's young collections take about half as long, and half again with [one JVM option](../docs/reference/node.md#the-cache).
+- A busy node's young collections take about half as long, and half again with [one JVM option](../client/node/src/main/java/io/oneheap/node/engine/cache/package-info.java).
 - A node's code is compiled in under half the time, so it reaches full speed sooner.
 - `./oneheap chaos --stripes N` checks a heap of several stripes, with faults between them.
 - A queue may hold more than 32 MB, and its backlog slows nobody. Drain a queue from an earlier release into a new one to get this.
 - `removeIf` on a `ConcurrentHashMap` saves many entries to a batch, and `heap.snapshot` fetches changed objects many at a time.
 - Looking up an object on another node and locking it takes two round trips, where it took three or four.
 - An active with a slow disk, processor or link, or one that loses packets to the nodes, hands its role to a healthier mirror in about 3 seconds.
-- An idle node exchanges fewer and smaller frames with its servers, and a busy one [renews its lease](../docs/reference/node.md#the-lease) in frames that leave anyway.
+- An idle node exchanges fewer and smaller frames with its servers, and a busy one [renews its lease](../client/node/src/main/java/io/oneheap/node/engine/link/package-info.java) in frames that leave anyway.
 - Mirrors of a busy stripe [warm up](../docs/internals/server.md#warming-up) for the active's role, which shortens a failover.
 - `lease.length` and `--lease` set how long a silent node keeps its locks.
 - `oneheap bench` reports the nodes' pauses, and takes `--node-jdk`, `--virtual-threads` and `--survivors`.
@@ -198,11 +198,11 @@ Each has a file `journal/bugs/NAME.md`. [known-issues.md](../docs/reference/know
 - **A task sees the unpublished writes of the thread that handed it over**: in parallel streams, executors,
   `CompletableFuture` and started threads. If it reads them and then writes, it waits up to 2 s for that thread to publish, and
   then throws. Have such a task return its result instead. A parallel stream reads its caller's moment or
-  snapshot. See [tasks.md](../docs/guides/tasks.md).
+  snapshot. See [the Javadoc](../client/node/src/main/java/io/oneheap/node/engine/tasks/package-info.java).
 - A worker that takes an item from an unshared queue is a task of the thread that put it there.
 - A stream or `forEach` over an array or a `List.of` of shared objects reads one moment.
 - **A call on a shared object reads one moment until it locks or waits.** A loop in one that polls plain fields in
-  a way that [calls.md](../docs/reference/calls.md#what-starts-a-new-moment) does not list throws after 30 s: have it sleep, lock or read a
+  a way that [the Javadoc](../client/runtime/src/main/java/io/oneheap/runtime/calls/package-info.java) does not list throws after 30 s: have it sleep, lock or read a
   volatile field. Put a call that computes for that long in `heap.snapshot`. Hold the lock of a getter that writes around its rendering.
 - **An inner release publishes only if the thread has written since it took that lock.** `notify`, `signal` and
   `wait` count as writes. A program that left an empty inner block to save early must write under it instead.
@@ -211,7 +211,7 @@ Each has a file `journal/bugs/NAME.md`. [known-issues.md](../docs/reference/know
 
 ### Fixed
 
-- Timed and interruptible calls [keep their limits in an outage](../docs/reference/lock-rules.md#time-limits-and-interrupts).
+- Timed and interruptible calls [keep their limits in an outage](../client/runtime/src/main/java/io/oneheap/runtime/coordination/package-info.java).
 - `heap.snapshot` no longer misses a saved change when its node has yet to notice a failover. Opening one now waits for one save.
 - A large object on a slow link, or a batch of millions of objects, no longer hangs its node.
 - A batch that a server's Java heap has no room for is refused, and no longer brings the servers down. With `-Xmx` under 1 GB,
@@ -225,9 +225,9 @@ Each has a file `journal/bugs/NAME.md`. [known-issues.md](../docs/reference/know
 - `recover` run as root leaves files that the server can read.
 - A mirror no longer drops a new link with "a message came out of turn".
 - A stack overflow, a lack of memory or an undeclared checked exception no longer loses later writes or leaves a class
-  unwoven. The thread stays sound, or the node leaves the heap and must be restarted: see [docs/reference/memory-errors.md](../docs/reference/memory-errors.md).
+  unwoven. The thread stays sound, or the node leaves the heap and must be restarted: see [the Javadoc](../client/runtime/src/main/java/io/oneheap/runtime/package-info.java).
 - One call on a shared object or collection, and one rendering by Jackson, Gson, serialization or `toString`, never shows part
-  of a batch. See [calls.md](../docs/reference/calls.md).
+  of a batch. See [the Javadoc](../client/runtime/src/main/java/io/oneheap/runtime/calls/package-info.java).
 - A node that resumes after a pause, or after its machine was suspended, serves no stale read. An unlocked read outside
   any call now takes about 50 ns.
 - `heap.snapshot` works under a shared lock, and keeps its moment through a failover. For this each server uses up to

@@ -5,4 +5,4 @@
 - **Cause:** the first addition travels as a draft with that call, and is saved under its lock. `OwnChanges` knew only the locks of the calls that had read the list.
 - **Fix:** the call's lock is noted for each object that its receipt lists as written.
 - **Test:** the case `fixed/read-lock-refuses-carried-write`.
-- **Cost:** one more lock can pass an earlier change off as the section's own, as [conflicts.md](../../docs/reference/conflicts.md#what-counts-as-seen) describes.
+- **Cost:** one more lock can pass an earlier change off as the section's own, as [the Javadoc](../../client/node/src/main/java/io/oneheap/node/engine/conflicts/package-info.java) describes.

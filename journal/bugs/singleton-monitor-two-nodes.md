@@ -85,7 +85,7 @@ It also missed a field that was read by reflection.
 
 **Tests.** `PremisesIT`. Its last two are expected to fail.
 
-An independent, model-run test of that check found three more misses, which [conflicts.md](../../docs/reference/conflicts.md) lists: a test of two fields that have both changed, an increment by a call's result, and a log line that reads the field again. It refused 29 other pairs of a read and a write. It also found [unused-read-breaks-transfer](unused-read-breaks-transfer.md).
+An independent, model-run test of that check found three more misses, which [the Javadoc](../../client/node/src/main/java/io/oneheap/node/engine/conflicts/package-info.java) lists: a test of two fields that have both changed, an increment by a call's result, and a log line that reads the field again. It refused 29 other pairs of a read and a write. It also found [unused-read-breaks-transfer](unused-read-breaks-transfer.md).
 
 **Why it was removed.** The same test found [start-up-log-fails-spring-node](start-up-log-fails-spring-node.md): an ordinary application could not start under traffic, three times of three. That is no rare refusal. Each of the two tests of this check has found right programs that it fails, since nothing shows whether a write rests on a read.
 Left to try: count only the application's own unshared locks, and only reads that reach a branch in the method that took the lock.

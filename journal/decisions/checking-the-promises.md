@@ -407,7 +407,7 @@ The trials had bookings and the new loops only, on four cores of a machine with 
 | The same on 2e766680 | 101,746 | None. 3.5, 7 and 21 s |
 
 In seed 12, a block wrote its booking, counted its next call in an unshared counter, and then waited 8.9 s for a train. Another thread read that booking unlocked, and threw.
-A counter is a signal, and [the manual](../../docs/guides/tasks.md) gives a signalled reader 5 s. The load now counts ahead of the block. A program that keeps statistics in a block, and then waits that long for a hot lock, can meet the same.
+A counter is a signal, and [the manual](../../client/node/src/main/java/io/oneheap/node/engine/tasks/package-info.java) gives a signalled reader 5 s. The load now counts ahead of the block. A program that keeps statistics in a block, and then waits that long for a hot lock, can meet the same.
 
 The last two rows suggest that the product did not slow the recoveries. But each is one run, and each shared its cores with the end of another.
 The node with a cache of 300 KB received 4,950 bytes for each lock that it took, against 4,030, and evicted 20 copies against 15. Sending up to 128 objects with a graph is the likely cause.

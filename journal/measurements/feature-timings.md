@@ -50,7 +50,7 @@ That starts three servers and two nodes, and prints this table for collections o
 one run on JDK 17, on 20 cores of an AMD EPYC machine that had other work, at commit `61f5d626` or earlier.
 
 - A *read* is a `get`, `contains` or `peek` on the writer's node, and includes about 3 ns of the harness.
-  These figures leave out the [check of the lease](../../docs/reference/calls.md#cost), which adds about 45 ns outside a call or a lock.
+  These figures leave out the [check of the lease](../../client/runtime/src/main/java/io/oneheap/runtime/calls/package-info.java), which adds about 45 ns outside a call or a lock.
   They also leave out the save that starts a `ConcurrentHashMap`'s iteration, and the check of a sorted collection's order at a first read.
 - A *change* is a removal and an insertion, in the middle of a list or at the ends of a queue. It is timed
   inside `synchronized`, and then with the release, which waits for the save. The collections that need

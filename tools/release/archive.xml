@@ -42,7 +42,9 @@
         <include>verification/*/*.md</include>
         <include>config/import-control.xml</include>
         <include>examples/*/src/main/**</include>
+        <include>benchmarks/README.md</include>
         <include>benchmarks/*/src/main/**</include>
+        <include>*/*/src/main/**/package-info.java</include>
       </includes>
       <excludes>
         <exclude>examples/*/target/**</exclude>

@@ -10,8 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one phase measured. The names are those of the JSON, which docs/reference/benchmarks.md
- * explains.
+ * What one phase measured. The names are those of the JSON, which benchmarks/README.md explains.
  */
 public record Figures(
     String phase,

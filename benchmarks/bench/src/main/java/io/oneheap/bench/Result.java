@@ -9,10 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a run measured. The names are those of the JSON, which docs/reference/benchmarks.md
- * explains.
- */
+/** What a run measured. The names are those of the JSON, which benchmarks/README.md explains. */
 public record Result(
     String workload,
     @Nullable String peer,

@@ -5,6 +5,66 @@
  * <p>Programs keep the JDK's own classes. When a node first shares one of them, the agent rewrites
  * that class to ask {@link AtomicHooks} about each instance, so no caller can miss the shared
  * value.
+ *
+ * <h2>Additions inside a block</h2>
+ *
+ * <pre>{@code
+ * synchronized (bank) {
+ *   bank.from -= 10;
+ *   bank.transfers.incrementAndGet();   // waits for the closing brace
+ *   bank.receipts.put(id, 10);          // and so does this, in a ConcurrentHashMap
+ *   bank.to += 10;
+ * }
+ * }</pre>
+ *
+ * <p>An <i>addition</i> is a write to a shared atomic, volatile field or concurrent collection
+ * whose result is unused. It does not split the block around it. It waits, holding no lock, and is
+ * saved in one batch with the block's writes and its other additions.
+ *
+ * <table>
+ * <tr><th>Waits, as a statement of its own <th>Is saved at once, with the block's earlier writes
+ * <tr><td>A write to a volatile field, outside a constructor
+ *     <td>Any call whose result is used, such as a ticket number
+ * <tr><td>An atomic's {@code set}, {@code incrementAndGet}, {@code getAndAdd} and their kin. A
+ *         {@code LongAdder}'s {@code add}, {@code increment} and {@code decrement}
+ *     <td>{@code compareAndSet}, {@code getAndSet}, and a call that takes a function, such as
+ *         {@code merge}
+ * <tr><td>{@code add}, {@code offer}, {@code put} or {@code push} on an unbounded concurrent queue
+ *         or deque
+ *     <td>The same on a bounded, priority or delay queue
+ * <tr><td>{@code put}, {@code putIfAbsent}, {@code add} or {@code remove} of one key, in a
+ *         concurrent map or set
+ *     <td>A {@code remove} of a key with its own {@code equals}, if any part of it can change. In a
+ *         skip list, any key but a string, a number or another immutable value of the JDK's, in
+ *         natural or reverse order
+ * <tr><td>{@code add} at the end of a {@code CopyOnWriteArrayList}
+ *     <td>Any other change to a concurrent collection, and any to {@code heap.cache}
+ * <tr><td>
+ *     <td>A write in a library, in a callback from one that the block has called, or under an
+ *         unshared monitor that the block has entered
+ * </table>
+ *
+ * <p>Java's ordering holds, because the thread saves its additions, and the writes that it has made
+ * so far, before anyone could find them missing:
+ *
+ * <ul>
+ *   <li>before it uses a volatile field, an atomic or anything else of {@code
+ *       java.util.concurrent}, apart from a further addition. So it always sees its own;
+ *   <li>before it takes or leaves another lock, hands over a task, or waits;
+ *   <li>before output, or a call into a library, but for a line to {@code System.out} or {@code
+ *       System.err}, and a logger or a meter;
+ *   <li>1 s after the first addition, at its next sleep, look at a clock or round of a loop that
+ *       waits. A sleep that would pass that time saves first;
+ *   <li>once they have 1,024 keys, or about 8 MiB of new values.
+ * </ul>
+ *
+ * <p>A {@code putIfAbsent}, {@code add} or {@code remove} that finds nothing to change locks no key
+ * and shares no value, so many nodes can make it at once. In a skip list that holds only ahead of
+ * the block's first addition.
+ *
+ * <p>So write other output before a block's additions, or after its last write. If a waiting
+ * addition fails, so does the rest of its section, and the release throws. If another thread keeps
+ * one of their keys for 5 s, as a function of {@code compute} can, they are saved one by one.
  */
 @NullMarked
 package io.oneheap.runtime.atomics;
