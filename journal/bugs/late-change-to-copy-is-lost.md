@@ -1,6 +1,6 @@
 # A change to a copy was lost once its request had ended (partly fixed)
 
-[Attributes are shared or refused](../decisions/rule-share-or-refuse.md) has the main fix, and [the last section](#a-hook-after-the-write) has what is left. The others have the earlier attempts, and the tests of that time.
+[Attributes are shared or refused](../decisions/rule-share-or-refuse.md) has the main fix, and [the last section](#a-call-that-throws) has what is left. The others have the earlier attempts, and the tests of that time.
 
 **Found** by a model, in the search for the bugs of `61f5d626`.
 
@@ -151,8 +151,25 @@ A task's change to a copy also costs a small object, two atomic additions and a 
 Seven of their cases fail without the change. The others show that a reading call and a block with a batch still pass.
 A test in which a task counted in a field while its request ended, 20 times, passed both with and without it, and was dropped. No test can stop a thread between a hook and a plain write.
 
-**Left.** In each case the task gets an exception, but only a part of its work is saved. `twoWritesAroundTheRequestsEndShareOneFate` and `aLateCallThatThrowsKeepsWhatItHasChanged` are expected to fail.
+## A call that throws
+
+A call that outlasted the request, changed a part and then threw skipped the second hook, and its change was lost. `formatter.format("%s%d", slow, "no number")` does that, and a program may well catch the exception and go on.
+
+**Fix.** Each hooked call has a handler, which runs that hook and throws again. So has each changing method of a collection that the program made. If the change must be dropped, the refusal takes the exception's place, and has that as a suppressed one.
+
+| Where the handler goes | Verdict |
+|---|---|
+| At the start of each of the method's own handlers | No: a refusal thrown there would skip a `finally` clause or a monitor's exit |
+| Around the whole method only | No: it misses an exception that the method catches |
+| **At the method's end, inside the same ranges as its call** | Chosen. The handlers that settle a lent array already did this, and both now use `CallHandler`. Calls outside every range share one handler |
+
+**Cost.** Seven bytes of code for each handler, and an entry in the exception table for each call. Nothing runs unless the call throws.
+
+**Tests.** The four rows of `HandedCopiesIT.aLateCallThatThrowsKeepsWhatItHasChanged` fail without it. `LibraryWeavingTest` now also has the JVM verify six libraries with these hooks.
+
+**Left.** The task gets an exception, but only a part of its work is saved. `twoWritesAroundTheRequestsEndShareOneFate` is expected to fail.
 
 - Of two writes around the request's end, the first is saved and the second throws. At that end the task looks just like [one that has finished its change](#why-the-last-save-cannot-wait-for-a-change-under-way), so no hook can help.
   The same holds for a call that the last save meets halfway, if the task's own save is then refused.
-- A call that outlasts the request, changes a part and then throws skips the second hook, and its change is lost. A handler around every call would close that. It was not built, since each needs a stack frame's description and about as much code again.
+  Saving each further write of such a task by itself would pass that test. It was not built: it is [the barrier](#a-barrier-was-built-and-undone) again, and another request's change between the writes would still part them.
+- The JVM allows no handler around a constructor's call of `super`. So a library's constructor that is called that way, changes a copy and throws, still skips the hook.

@@ -36,6 +36,7 @@ class LibraryWeavingTest {
   void everyClassVerifiesAndKeepsItsSerialVersion(String packageName, Class<?> member)
       throws Exception {
     verify(new WeavingLoader(packageName), packageName, member);
+    verify(WeavingLoader.withStarter(packageName), packageName, member);
     verify(
         new WeavingLoader(packageName, "org.elsewhere", UnaryOperator.identity()),
         packageName,

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Loads one package's classes afresh, woven. The JVM verifies what such a loader defines. */
 class WeavingLoader extends ClassLoader {
@@ -37,6 +38,17 @@ class WeavingLoader extends ClassLoader {
             new WovenLibraries(),
             new OtherAgents(List.of()));
     this.beforeWeaving = beforeWeaving;
+  }
+
+  /** Also puts in the hooks that only a program with web sessions gets. */
+  static WeavingLoader withStarter(String packageName) {
+    return new WeavingLoader(packageName) {
+      @Override
+      public @Nullable InputStream getResourceAsStream(String name) {
+        boolean isStarters = name.startsWith("io/oneheap/spring/");
+        return super.getResourceAsStream(isStarters ? "org/junit/jupiter/api/Test.class" : name);
+      }
+    };
   }
 
   byte[] wovenClassFile(String name) throws ClassNotFoundException {

@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.V1_7;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
@@ -17,25 +18,32 @@ import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.WatchedWrites;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.Loggers;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /**
  * Has an application with web sessions tell {@link WatchedWrites} of each write to a field or an
  * array, and of each call that changes an object of the JDK or a library. Such a call is known by
  * its name. Any other call of their code may change what it is given, so that is told too, unless
  * it is known only to read. So is its receiver, unless that is of a JDK's type whose changes are
- * all known by name. One more hook follows each such write or call.
+ * all known by name. One more hook follows each such write or call, even one that throws.
  */
 public final class ChangeWeaver {
   /** An application that lacks this class has no copies, and gets no hooks. */
@@ -94,6 +102,9 @@ public final class ChangeWeaver {
   /** Whether the current instruction has a hook yet, which has set {@link #after}. */
   private boolean isHooked;
 
+  /** The hooked calls that may make a change and then throw. */
+  private final Set<MethodInsnNode> mayStopHalfway = new LinkedHashSet<>();
+
   private ChangeWeaver(MethodNode method) {
     this.method = method;
     after = Temporary.in(method, RUNNABLE);
@@ -114,12 +125,16 @@ public final class ChangeWeaver {
 
   /** Comes after the passes that replace writes. Returns whether it changed the method. */
   public static boolean weave(
-      MethodNode method, Set<AbstractInsnNode> variadic, Hierarchy hierarchy) {
+      ClassNode node, MethodNode method, Set<AbstractInsnNode> variadic, Hierarchy hierarchy) {
     if (hierarchy.lineage(SESSIONS).isEmpty()) {
       return false;
     }
     int size = method.instructions.size();
-    new ChangeWeaver(method).weaveAll(variadic, hierarchy);
+    ChangeWeaver weaver = new ChangeWeaver(method);
+    weaver.weaveAll(variadic, hierarchy);
+    if (!weaver.mayStopHalfway.isEmpty()) {
+      weaver.hookThrows(node);
+    }
     return method.instructions.size() != size;
   }
 
@@ -199,7 +214,48 @@ public final class ChangeWeaver {
       MethodInsnNode done = Code.hook(WatchedWrites.class, "done", Type.VOID_TYPE, RUNNABLE);
       method.instructions.insert(change, Code.listOf(after.load(), done));
       isHooked = false;
+      if (change instanceof MethodInsnNode call && !call.name.startsWith(Woven.SETTER_PREFIX)) {
+        mayStopHalfway.add(call);
+      }
     }
+  }
+
+  /** Outside every range, one handler serves all calls, since it needs no other variable. */
+  private void hookThrows(ClassNode node) {
+    boolean hasFrames = (node.version & 0xFFFF) >= V1_7;
+    boolean isConstructor = method.name.equals("<init>");
+    boolean needsTypes = hasFrames && (isConstructor || !method.tryCatchBlocks.isEmpty());
+    StackTypes types =
+        needsTypes ? new StackTypes(node.name, method, mayStopHalfway::contains) : new StackTypes();
+    Map<MethodInsnNode, List<TryCatchBlockNode>> ranges = new HashMap<>();
+    mayStopHalfway.forEach(call -> ranges.put(call, CallHandler.rangesAround(method, call)));
+    CallHandler outermost = null;
+    for (MethodInsnNode call : mayStopHalfway) {
+      List<TryCatchBlockNode> around = Objects.requireNonNull(ranges.get(call));
+      if (!isConstructor && around.isEmpty()) {
+        if (outermost == null) {
+          var frame = hasFrames ? StackTypes.handlerFrame(List.of(), List.of(after)) : null;
+          outermost = handler(around, frame);
+        }
+        outermost.cover(call);
+      } else if (!isConstructor || !mayCallSuper(call, types)) { // No handler may span that call.
+        handler(around, types.handlerFrameAt(call, List.of())).cover(call);
+      }
+    }
+  }
+
+  private static boolean mayCallSuper(MethodInsnNode call, StackTypes types) {
+    int words = (Type.getArgumentsAndReturnSizes(call.desc) >> 2) - 1;
+    return call.name.equals("<init>")
+        && (!types.knowsTypes() || types.isUnconstructedThis(call, words));
+  }
+
+  private CallHandler handler(List<TryCatchBlockNode> ranges, @Nullable FrameNode frame) {
+    MethodInsnNode threw =
+        Code.hook(
+            WatchedWrites.class, "threw", Type.VOID_TYPE, UnwindingWeaver.THROWABLE, RUNNABLE);
+    return new CallHandler(
+        method, ranges, frame, Code.listOf(new InsnNode(DUP), after.load(), threw));
   }
 
   private void hookOperands(MethodInsnNode call, boolean isVariadic) {

@@ -129,7 +129,7 @@ public final class ClassWeaver {
       ClockWeaver.weave(method);
       OutsideWeaver.weave(method, outline.reach() == Reach.INSTANCES);
       if (!tooLargeToShip.contains(method.name + method.desc)) {
-        ChangeWeaver.weave(method, variadic, hierarchy);
+        ChangeWeaver.weave(node, method, variadic, hierarchy);
       }
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
@@ -42,7 +43,7 @@ public final class StackTypes {
   /** The instructions that meet an array which only the operand stack has ever held. */
   private final Set<AbstractInsnNode> onFreshArray = new HashSet<>();
 
-  /** The variables at each call that takes an array, a word each. */
+  /** The variables at each call that may get a handler, a word each. */
   private final IdentityHashMap<AbstractInsnNode, List<Object>> locals = new IdentityHashMap<>();
 
   private boolean knowsTypes;
@@ -54,6 +55,10 @@ public final class StackTypes {
   }
 
   public StackTypes(String owner, MethodNode method) {
+    this(owner, method, call -> ArrayCallees.takesArray(call.desc));
+  }
+
+  StackTypes(String owner, MethodNode method, Predicate<MethodInsnNode> mayGetHandler) {
     knowsTypes = true;
     this.owner = owner;
     AnalyzerAdapter analyzer =
@@ -64,7 +69,7 @@ public final class StackTypes {
         if (isAskedAbout(instruction)) {
           stacks.put(instruction, new ArrayList<>(analyzer.stack));
         }
-        if (instruction instanceof MethodInsnNode call && ArrayCallees.takesArray(call.desc)) {
+        if (instruction instanceof MethodInsnNode call && mayGetHandler.test(call)) {
           locals.put(call, new ArrayList<>(analyzer.locals));
         }
         followFreshArrays(instruction, analyzer.stack.size() - 1, fresh);
@@ -84,22 +89,23 @@ public final class StackTypes {
   }
 
   /**
-   * Returns the frame of a handler for a call that takes an array, or null if there are no frames.
-   * It also knows the variables that have been added since.
+   * Returns the frame of a handler for a call, or null if there are no frames. It also knows the
+   * variables that have been added since.
    */
-  @Nullable FrameNode handlerFrameAt(MethodInsnNode call, List<Temporary> added, String caught) {
+  @Nullable FrameNode handlerFrameAt(MethodInsnNode call, List<Temporary> added) {
     List<Object> words = locals.get(call);
-    if (words == null) {
-      return null;
-    }
+    return words == null ? null : handlerFrame(words, added);
+  }
+
+  static FrameNode handlerFrame(List<Object> words, List<Temporary> added) {
     List<Object> types = new ArrayList<>();
     for (int i = 0; i < words.size(); i++) {
       Object type = words.get(i);
       types.add(type instanceof Label ? Opcodes.TOP : type); // No handler uses a half-made object.
       i += Opcodes.LONG.equals(type) || Opcodes.DOUBLE.equals(type) ? 1 : 0;
     }
-    FrameNode frame =
-        new FrameNode(Opcodes.F_NEW, types.size(), types.toArray(), 1, new Object[] {caught});
+    Object[] caught = {UnwindingWeaver.THROWABLE.getInternalName()};
+    FrameNode frame = new FrameNode(Opcodes.F_NEW, types.size(), types.toArray(), 1, caught);
     added.forEach(variable -> variable.addTo(frame));
     return frame;
   }

@@ -102,13 +102,26 @@ public final class WatchedWrites {
     }
   }
 
+  /** Follows a call that has thrown. That its change is dropped is the graver news. */
+  public static void threw(Throwable thrown, @Nullable Runnable after) {
+    try {
+      done(after);
+    } catch (RuntimeException refusal) {
+      refusal.addSuppressed(thrown);
+      throw refusal;
+    }
+  }
+
   private static @Nullable Runnable both(@Nullable Runnable first, @Nullable Runnable second) {
     if (first == null || second == null) {
       return first == null ? second : first;
     }
     return () -> {
-      first.run();
-      second.run();
+      try {
+        first.run();
+      } finally {
+        second.run();
+      }
     };
   }
 

@@ -66,7 +66,7 @@
  *   <li>before each output, and at the end, of the request that has got it;
  *   <li>with each batch of that request and its tasks, as at the end of a {@code synchronized}
  *       block;
- *   <li>as a task's write or call returns, if its request has ended meanwhile.
+ *   <li>as a task's write or call returns or throws, if its request has ended meanwhile.
  * </ul>
  *
  * <p>If that fails, or would overwrite another request's change, the call throws. No two requests
