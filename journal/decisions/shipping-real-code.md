@@ -31,7 +31,7 @@ The rejected options were reasoned about, and not built.
 | Two listed locks | The caller takes those that come before the hot one, and the holder the later ones, for which it never waits | Taking all others on the caller breaks the order, and a cold offer is a request that waits for ever |
 | How does a service travel? | As a *sketch* that has the fields which the site has been seen to read. A trap teaches the caller each one | Sending all that can travel makes each call large. A static analysis stops at the first call on another bean |
 | What guards a sketch's fields? | A handle with no id, so the accessors take the path that they have for shared objects | A guard on every field, which all code would pay for. Leaving fields null lets `if (x != null)` go wrong silently |
-| Fields that are not final | A writer raises a shared flag and waits for that save. The holder reads the flag last | Making the writer wait for the offer deadlocks if it holds the hot lock. A check after the answer is too late |
+| Fields that are not final | A writer raised a shared flag, which the holder read last. It now [withdraws the offer](../bugs/shipped-input-changes-meanwhile.md) | Making the writer wait for the offer deadlocks if it holds the hot lock. A check after the answer is too late |
 | Where is a task filed? | On the holder's own page, in the run's batch | The caller's page would have to move, or be filed in a second batch |
 | Which lock does a task need? | One that earlier runs of its class took, at most two final fields away | Holding the job's monitor on the caller while it waits deadlocks with a cancel under the train's lock |
 

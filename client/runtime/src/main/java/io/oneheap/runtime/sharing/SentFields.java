@@ -22,7 +22,7 @@ public final class SentFields {
 
   /** An offer that has some values. */
   public interface Carrier {
-    /** Returns once its section has run, or would trap. */
+    /** Returns once its section has run, or never will. */
     void callOff();
   }
 

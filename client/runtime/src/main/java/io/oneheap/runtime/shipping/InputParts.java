@@ -2,12 +2,10 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.fields.Sketch;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.SentFields;
-import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JdkState;
@@ -31,7 +29,6 @@ final class InputParts {
   private static final int COUNTERPART = -10;
   private static final int BODY_LAMBDA = -11;
   private static final int STORABLE_LAMBDA = -12;
-  private static final int WARRANT = -13;
 
   private static final Map<String, Layout> LAYOUTS = new ConcurrentHashMap<>();
 
@@ -41,14 +38,8 @@ final class InputParts {
   /** On the caller, the inputs that travel in this way. */
   final List<Object> originals = new ArrayList<>(2);
 
-  /** On the caller, the lock that the offer is for, unless its holder may know no parts. */
-  @Nullable Handle lock;
-
-  /** On the caller, set once something that another thread could change has been packed. */
-  private @Nullable Warrant warrant;
-
-  /** On the holder, that warrant's flag. */
-  private @Nullable Handle flag;
+  /** On the caller, it covers whatever another thread could change. */
+  final Warrant warrant = new Warrant();
 
   InputParts(Parcel parcel, Site site) {
     this.parcel = parcel;
@@ -141,7 +132,8 @@ final class InputParts {
       }
       Parcel.Mark before = parcel.mark();
       try {
-        if (!layout.isFinal(number) && !(layout.watchWrites(number) && warrants(input, number))) {
+        if (!layout.isFinal(number)
+            && !(layout.watchWrites(number) && warrant.covers((Shareable) input, number))) {
           withhold(number, "other threads change", parts);
         } else {
           Object value = parcel.packInput(layout.realValue(input, number), depth + 1);
@@ -156,38 +148,18 @@ final class InputParts {
   }
 
   /**
-   * Ends a message with its warrant, if it needs one. That covers each sketch and copy, apart from
-   * whole records: only {@code ==} could tell one from the shared record, and that traps.
+   * Has the warrant cover each sketch and copy against being shared. Only {@code ==} could tell a
+   * whole record from the shared one, so that needs none if the holder traps there.
    */
-  void addWarrantTo(List<@Nullable Object> message) throws Parcel.CannotSend {
-    for (Object copy : lock == null ? List.of() : parcel.copies()) {
-      if (copy instanceof Shareable
+  void coverCopies(boolean holderGuardsRecords) throws Parcel.CannotSend {
+    for (Object copy : parcel.copies()) {
+      if (copy instanceof Shareable object
           && Kinds.of(copy.getClass()) instanceof Layout
-          && (!(copy instanceof Record) || includes(copy))
-          && !warrants(copy, SentFields.NO_FIELD)) {
+          && !(holderGuardsRecords && copy instanceof Record && !includes(copy))
+          && !warrant.covers(object, SentFields.NO_FIELD)) {
         throw new Parcel.CannotSend("an object that is being shared");
       }
     }
-    if (warrant != null) {
-      message.add(Parcel.marked(List.of(WARRANT, requireNonNull(parcel.plain(warrant.flag())))));
-    }
-  }
-
-  private boolean warrants(Object input, int number) {
-    warrant = warrant != null ? warrant : new Warrant(requireNonNull(lock));
-    return warrant.covers((Shareable) input, number);
-  }
-
-  /** Follows the offer's outcome, on the caller. */
-  void end() {
-    if (warrant != null) {
-      warrant.end();
-    }
-  }
-
-  /** Tells the holder, after the section, whether an input may have been changed or shared. */
-  boolean areOutdated() {
-    return flag != null && Warrant.isVoid(flag);
   }
 
   private void withhold(int number, String obstacle, List<@Nullable Object> parts)
@@ -196,19 +168,10 @@ final class InputParts {
     parts.add(parcel.plain(obstacle));
   }
 
-  /** Returns the inputs that the rest of a message has, without its warrant. */
-  List<@Nullable Object> unpackInputs(int start, @Nullable Object[] message) {
-    List<@Nullable Object> values = parcel.unpackFrom(start, message);
-    return flag == null ? values : values.subList(0, values.size() - 1);
-  }
-
   Object unpack(int mark, List<@Nullable Object> parts) {
     Object name = requireNonNull(parts.get(1));
     if (mark == SKETCH) {
       return unpackSketch(layoutNamed((String) name), parts);
-    } else if (mark == WARRANT) {
-      flag = Shared.node().walks.resolve(name);
-      return flag;
     }
     @Nullable Object[] captured = parcel.unpackFrom(2, parts.toArray()).toArray();
     Object made =

@@ -8,15 +8,14 @@ import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.TestNode;
 import io.oneheap.protocol.ThisRelease;
+import io.oneheap.systemtests.harness.OtherRelease;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,26 +89,11 @@ class LevelsIT {
   }
 
   private static String installedFirst() {
-    return "-Xbootclasspath/a:" + installed + File.pathSeparator + protocolClasses();
+    return OtherRelease.optionFor(installed);
   }
 
-  private static String protocolClasses() {
-    return Program.ROOT.resolve("common/protocol/target/classes").toString();
-  }
-
-  private static void installLaterRelease() throws IOException {
-    Path source =
-        Files.writeString(
-            installed.resolve("ThisRelease.java"),
-            """
-            package io.oneheap.protocol;
-            public final class ThisRelease {
-              public static final Release RELEASE = new Release("9.0.0", 1, %s);
-            }
-            """
-                .formatted(NEXT));
-    String[] arguments = {"-cp", protocolClasses(), "-d", installed.toString(), source.toString()};
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+  private static void installLaterRelease() {
+    OtherRelease.install(installed, "9.0.0", NEXT);
   }
 
   private static void installThisRelease() throws IOException {
