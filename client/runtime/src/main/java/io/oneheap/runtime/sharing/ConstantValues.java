@@ -195,7 +195,7 @@ public final class ConstantValues implements ValueKind, Catalog {
     }
   }
 
-  private static Object copyOfBox(Object box) {
+  static Object copyOfBox(Object box) {
     return Boxes.like(box, Boxes.bitsOf(box));
   }
 

@@ -5,6 +5,7 @@ import io.oneheap.runtime.jvm.HashHeaders;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * Has a {@code BigDecimal} carry the number that {@link ValueInstances} gives it, so that it needs
@@ -26,6 +27,9 @@ final class DecimalNumbers {
   /** The marks that were used last, by the low bits of their series. It spares most a look-up. */
   private static final int[] RECENT = new int[1 << 10];
 
+  /** By mark, the highest hash of a copy that was not {@linkplain CountedCopies counted}. */
+  private static final AtomicIntegerArray UNCOUNTED = new AtomicIntegerArray(MAX_SERIES);
+
   private DecimalNumbers() {}
 
   static boolean isCarriedBy(Object value) {
@@ -46,6 +50,18 @@ final class DecimalNumbers {
     }
     DecimalMarks.give(value, mark);
     return true;
+  }
+
+  /** Takes any value. Numbers rise, so later decimals are known to have no such copy. */
+  static void noteUncounted(Object copy) {
+    int mark = DecimalMarks.of(copy);
+    if (mark != 0 && UNCOUNTED.get(mark) < System.identityHashCode(copy)) {
+      UNCOUNTED.accumulateAndGet(mark, System.identityHashCode(copy), Math::max);
+    }
+  }
+
+  static boolean mayHaveUncountedCopy(Object value) {
+    return System.identityHashCode(value) <= UNCOUNTED.get(DecimalMarks.of(value));
   }
 
   private static int markOf(long highBits) {

@@ -3,6 +3,7 @@ package io.oneheap.runtime.sharing;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.WeakValueMap;
 import io.oneheap.runtime.types.JdkConstants;
@@ -47,8 +48,8 @@ final class HeapValues {
     Object constant = ConstantValues.contain(made) ? null : JdkConstants.equalTo(made);
     if (constant != null) {
       return constant;
-    } else if (markIfTime(made)) {
-      return made;
+    } else if (isCopiedTime(made)) {
+      return HeapBoxes.mark(made) ? CountedCopies.read(made) : made;
     }
     ValueInstances.leaveUnnumbered(made);
     return INSTANCES.offer(new Encoding(stored), made);
@@ -63,11 +64,16 @@ final class HeapValues {
 
   /** Marks a time, which then needs no entry in the table. */
   static boolean markIfTime(Object value) {
-    boolean isTime = HeapBoxes.isTime(value) && !ConstantValues.contain(value);
-    if (isTime) {
+    boolean isTime = isCopiedTime(value);
+    if (isTime && !HeapBoxes.hasBeenInHeap(value)) {
       HeapBoxes.meet(value);
+      CountedCopies.add(value);
     }
     return isTime;
+  }
+
+  private static boolean isCopiedTime(Object value) {
+    return HeapBoxes.isTime(value) && HashHeaders.canBeWritten() && !ConstantValues.contain(value);
   }
 
   private static boolean hasOwnIdentity(Object value) {

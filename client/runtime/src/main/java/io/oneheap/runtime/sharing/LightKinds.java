@@ -139,6 +139,8 @@ public final class LightKinds implements LightValues.Maker {
     }
     // A constant, the JDK's or the program's, is left to HeapValues.
     Object made = time.parseIfUsual(bytes, start, end);
-    return made != null && JdkConstants.equalTo(made) == null && HeapBoxes.mark(made) ? made : null;
+    return made != null && JdkConstants.equalTo(made) == null && HeapBoxes.mark(made)
+        ? CountedCopies.read(made)
+        : null;
   }
 }

@@ -40,6 +40,9 @@ public final class WatchedValues {
       return value;
     }
     Object standIn = StandIns.lasting(value);
+    if (DecimalNumbers.isCarriedBy(standIn) || HeapBoxes.isTime(standIn)) {
+      CountedCopies.watch(reference, standIn);
+    }
     HELD.put(keyOf(standIn), new Object[] {standIn});
     return standIn;
   }
@@ -72,6 +75,7 @@ public final class WatchedValues {
   }
 
   static void sweep(Node node) {
+    CountedCopies.sweep();
     long start = System.nanoTime();
     if (HELD.isEmpty() || start - nextSweepNanos < 0) {
       return;

@@ -54,14 +54,16 @@
  *     <td>All
  * <tr><td>{@code System.identityHashCode}, {@code IdentityHashMap}, serialization, any
  *         compare-and-set
- *     <td>All. A time whose identity hash was taken before its store keeps that hash, and its
- *         copies have another
+ *     <td>All. A box or a time whose identity hash was taken before its store gets a number, by
+ *         which reads give that very instance. It still counts as one with its equals
  * <tr><td>Monitors
  *     <td>Values
  * <tr><td>Weak, soft and phantom references
  *     <td>Strings, boxes, times and decimals. Such a referent stays alive until a search, at most
- *         once a second, finds no cached object with an equal one. A copy that only the program has
- *         does not count
+ *         once a second, finds no cached object with an equal one. Any copy of a time or a decimal
+ *         keeps it alive too, but not another read of a string or a box. If a node's first such
+ *         reference to a time or a decimal comes after 10,000 reads and stores of them, those to
+ *         times and to the decimals stored by then are never cleared
  * </table>
  *
  * <p>A native method is passed the interned string in place of a copy. Elsewhere, native code and

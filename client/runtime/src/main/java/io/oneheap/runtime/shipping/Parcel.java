@@ -304,7 +304,7 @@ final class Parcel {
       kind = Sentinels.KIND;
     } else if (ConstantValues.contain(value)) {
       kind = ConstantValues.KIND;
-    } else if (HeapStrings.isNumbered(value)) {
+    } else if (ValueInstances.coverWhole(value)) {
       kind = ValueInstances.KIND;
     }
     if (kind != Constants.KIND && StaticConstants.travelsByName(value)) {

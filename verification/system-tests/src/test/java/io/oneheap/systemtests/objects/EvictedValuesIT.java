@@ -9,17 +9,23 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program still has a time or a decimal, and its node has only the bytes, or not even those. */
 class EvictedValuesIT extends TwoNodes {
+  private static final Map<Object, String> NOTES = new IdentityHashMap<>();
   private static TestNode small;
 
   @BeforeAll
@@ -44,9 +50,6 @@ class EvictedValuesIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copy-loses-identity-entry: a copy's hash follows from its content",
-      withExceptions = AssertionError.class)
   void aTimeThatWasHashedBeforeItsStoreKeepsThatHash() {
     share(Box::new)
         .on(
@@ -65,9 +68,6 @@ class EvictedValuesIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copy-loses-identity-entry: a node does not know which copies a program still has",
-      withExceptions = AssertionError.class)
   void aWeakReferenceLastsWhileTheProgramHasItsDecimal() {
     share(Box::new)
         .on(
@@ -86,6 +86,81 @@ class EvictedValuesIT extends TwoNodes {
               }
               assertThat(toKept.get()).isEqualTo(kept);
             });
+  }
+
+  @Test
+  void equalBoxesAndTimesEachKeepTheHashThatTheyHad_whereverTheyAreStoredAgain() {
+    Root<Box> root = share(Box::new);
+    root.on(
+        small,
+        box -> {
+          List<Object> marked = List.of(Instant.ofEpochSecond(5), 5_000L);
+          List<Object> hashed = List.of(Instant.ofEpochSecond(5), 5_000L);
+          box.set(marked.stream().map(Box::new).toList());
+          marked.forEach(value -> NOTES.put(value, "marked"));
+          hashed.forEach(value -> NOTES.put(value, "hashed"));
+          box.set(Stream.concat(marked.stream(), hashed.stream()).map(Box::new).toList());
+        });
+    root.on(
+        bob, box -> box.set(box.<List<Box>>get().stream().map(old -> new Box(old.value)).toList()));
+    root.on(
+        small,
+        box ->
+            assertThat(box.<List<Box>>get().stream().map(holder -> NOTES.get(holder.value)))
+                .containsExactly("marked", "marked", "hashed", "hashed"));
+  }
+
+  @Test
+  void aHashedBoxOrTimeIsFoundByAnEqualOne() {
+    record Holders(List<Collection<Object>> all, AtomicReference<Object> cell) {}
+    for (Maker<Object> key : List.<Maker<Object>>of(() -> Instant.ofEpochSecond(6), () -> 6_000L)) {
+      Root<Holders> root =
+          share(
+              () -> {
+                Object hashed = key.get();
+                NOTES.put(hashed, "hashed");
+                List<Collection<Object>> all =
+                    List.of(
+                        new ArrayList<>(),
+                        new HashSet<>(),
+                        new TreeSet<>(),
+                        ConcurrentHashMap.newKeySet());
+                all.forEach(each -> each.add(hashed));
+                return new Holders(all, new AtomicReference<>(hashed));
+              });
+      root.locked(
+          bob,
+          holders -> {
+            Object equal = key.get();
+            assertThat(holders.all()).allMatch(each -> each.remove(equal) && each.isEmpty());
+            assertThat(holders.cell().compareAndSet(equal, null)).isTrue();
+          });
+    }
+  }
+
+  @Test
+  void aWeakReferenceLastsWhileTheProgramHasItsValue_alsoIfItIsTheFirstAfterManyReads() {
+    share(Box::new)
+        .on(
+            CLUSTER.node(),
+            box -> {
+              box.set(Stream.generate(() -> new BigDecimal("9.5")).limit(20_000).toList());
+              List<Object> kept = List.of(new BigDecimal("49.99"), Instant.ofEpochSecond(8));
+              List<WeakReference<Object>> toKept = new ArrayList<>();
+              kept.forEach(value -> toKept.add(referToACopy(box, value)));
+              WeakReference<Object> toDropped = referToACopy(box, new BigDecimal("59.99"));
+
+              assertThat(Await.within(Duration.ofSeconds(60), () -> isCleared(toDropped))).isTrue();
+              assertThat(toKept).map(WeakReference::get).isEqualTo(kept);
+            });
+  }
+
+  private static WeakReference<Object> referToACopy(Box box, Object value) {
+    Box holder = new Box(value);
+    box.set(holder);
+    WeakReference<Object> reference = new WeakReference<>(holder.value);
+    holder.set(null);
+    return reference;
   }
 
   private static List<Object> listThatShares(Object queue, Box box) {
