@@ -1,4 +1,4 @@
-# A healthy active gave up its role (two causes fixed, one open)
+# A healthy active gave up its role (fixed)
 
 **Found** by a model, in the run at [the customer's size](../measurements/customers-size.md), whose hosts withheld processor time. Each change stalled callers for up to 2 s.
 
@@ -18,12 +18,23 @@
 - **Cost:** an active that loses all its other nodes just then yields up to 1.5 s later.
 - **Test:** `ConnectionsTest.theActiveStaysThoughItsLastNodeLeavesItBeforeTheMirrors`.
 
-## Still open
+## Bursts that slow whichever server is active
 
-Bursts that slow whichever server is active, with no rise in load, move the role once each if 10 s of calm lie between them.
-`SlowActiveTest.burstsThatSlowWhicheverServerIsActiveMoveTheRoleOnlyOnce` is expected to fail. Two remedies were worked through, and not built:
+- **Showed:** with no rise in load, each burst moved the role once, if 10 s of calm lay between them. At 200 nodes the role moved seven times in ten minutes, six of them for answers that were 10 to 30 ms late.
+- **Cause:** a successor forgot, once its trial was over, that it had been just as slow.
+- **Fix:** a successor that was slow for 2 s or more on trial has shown that handing over does not pay. It waits longer next time, by twice that spell, and forgets over minutes.
+- **Cost:** one that sat through 5 s and then falls sick is replaced after about 12 s, and not 2. The first burst still moves the role once.
+- **Tests:** `SlowActiveTest.burstsThatSlowWhicheverServerIsActiveMoveTheRoleOnlyOnce` and `aSuccessorThatSatThroughABurstStillHandsOverIfItFallsSick`. It has not run on many machines.
 
-| Remedy | Why not |
+| Remedy that was not built | Why not |
 |---|---|
 | Wait until the delay has cost callers as much as a switchover would | At 1.5 s for that, a delay of 40 ms would be borne for 28 s. The promise is 2 s |
 | A successor that was slow too keeps the role for minutes | Under load every successor is slow at first, so one that then fell sick would stay |
+
+## Two actives on one machine
+
+- **Showed:** after a failover at 200 nodes, the heap served 120,000 to 150,000 requests a second while two actives shared a machine, and 210,000 otherwise.
+- **Cause:** between equal logs an election took the first server on the list, which is the next stripe's preferred one. A slow active chose in the same way.
+- **Fix:** both take the server whose machine fewer other stripes prefer. The layout of `init` stays: with two servers on a machine, each three machines have one that no stripe prefers.
+- **Left:** the longer log still wins, and the role then stays until the preferred server is back. A second switchover, with one server down, seemed the greater risk.
+- **Test:** `LayoutTest.anElectionPassesOverAMachineThatHasAnotherStripesActive`.

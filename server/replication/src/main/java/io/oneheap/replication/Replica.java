@@ -57,6 +57,7 @@ public final class Replica {
   private Roles roles;
   private boolean hasNodes;
   private int preferred = -1;
+  private List<Integer> ranking = List.of(0, 1, 2);
   private boolean closed;
 
   /**
@@ -207,7 +208,7 @@ public final class Replica {
   public void tick() {
     if (!closed) {
       context.timing().tick();
-      roles.tick(workload, preferred);
+      roles.tick(workload, preferred, ranking);
     }
   }
 
@@ -267,6 +268,11 @@ public final class Replica {
   /** Names the server to which this one hands the role of active back, after a failover. */
   public void prefer(int server) {
     preferred = server;
+  }
+
+  /** Lists the servers from the one that had best be active. It decides between equal logs. */
+  public void rank(List<Integer> servers) {
+    ranking = servers;
   }
 
   /** Returns whether {@link #append} may be called. */

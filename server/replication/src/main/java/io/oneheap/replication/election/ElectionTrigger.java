@@ -32,11 +32,17 @@ public final class ElectionTrigger {
           .thenComparing(state -> state.report().hasNodes());
 
   private final ReplicaContext context;
+  private List<Integer> ranking = List.of(0, 1, 2);
   private long standNanos = NEVER;
   private long electableSinceNanos;
 
   public ElectionTrigger(ReplicaContext context) {
     this.context = context;
+  }
+
+  /** Lists the servers from the best placed, for when all else is equal. */
+  public void rank(List<Integer> servers) {
+    ranking = servers;
   }
 
   /** {@code inTouchNanos} is the time since this server was last paused or cut off. */
@@ -94,7 +100,8 @@ public final class ElectionTrigger {
 
   private boolean outranks(Link link, State own) {
     int order = PREFERENCE.compare(link.state(), own);
-    return order > 0 || (order == 0 && link.peer() < context.self());
+    return order > 0
+        || (order == 0 && ranking.indexOf(link.peer()) < ranking.indexOf(context.self()));
   }
 
   private void checkDisks(Vote own, List<Link> all) {

@@ -43,6 +43,11 @@ public final class SlowActiveDetector {
   private static final long MAX_PAUSE_NANOS = 500_000_000;
   private static final long TRIAL_NANOS = 10_000_000_000L;
 
+  private static final long MAX_FUTILE_NANOS = 30_000_000_000L;
+
+  /** A futile switchover is forgotten over this many times its spell of slowness. */
+  private static final int FUTILE_MEMORY = 60;
+
   private final Timing timing;
   private final AverageDelay disk;
   private long measuredAtNanos;
@@ -62,6 +67,9 @@ public final class SlowActiveDetector {
 
   /** Whether the present spell of slowness has lasted long enough for a switchover. */
   private boolean hasLasted;
+
+  /** For how long this server was slow on trial, which shows that handing over would not help. */
+  private long futileNanos;
 
   private long echoLeftNanos;
   private long promptForNanos;
@@ -95,7 +103,7 @@ public final class SlowActiveDetector {
 
   /**
    * Notes that this server replaces a slow active. If it proves slow too, the load is to blame. So
-   * it keeps the role until it has been prompt for a while.
+   * it keeps the role until it has been prompt for a while, and then waits out like spells.
    */
   public void beginTrial() {
     isOnTrial = true;
@@ -130,6 +138,7 @@ public final class SlowActiveDetector {
     complaintsForNanos = 0;
     promptForNanos = 0;
     isOnTrial = false;
+    futileNanos = 0;
   }
 
   /** Judges the tick just measured, and returns why the active should hand over, if it should. */
@@ -156,14 +165,19 @@ public final class SlowActiveDetector {
     boolean isQueueing = !workload.isLight() && answerNanos < PLAINLY_SLOW_NANOS;
     long lateNanos = workload.isSaturated() || isQueueing ? 0 : answerNanos;
     long delayNanos = Math.max(lateNanos, disk.nanos());
-    boolean slow = mayBlame && delayNanos >= Math.max(SLOW_NANOS, TIMES_SLOWER * mirrorsNanos);
+    boolean isLate = delayNanos >= Math.max(SLOW_NANOS, TIMES_SLOWER * mirrorsNanos);
+    boolean slow = mayBlame && isLate;
     boolean lossy =
         mayBlame && workload.nodesComplain() && !workload.isSaturated() && echoLeftNanos <= 0;
     long slowNanos = delayNanos >= PLAINLY_SLOW_NANOS ? elapsedNanos : elapsedNanos / 2;
-    slowForNanos = bounded(slowForNanos + (slow ? slowNanos : -elapsedNanos));
-    complaintsForNanos = bounded(complaintsForNanos + (lossy ? elapsedNanos : -elapsedNanos));
-    isSuspect = slowForNanos > (isSuspect ? 0 : SUSPECT_NANOS) && slowForNanos < HAND_OVER_NANOS;
-    hasLasted = slowForNanos >= (hasLasted ? 1 : HAND_OVER_NANOS);
+    long moreFutile = isOnTrial && isLate ? slowNanos : -elapsedNanos / FUTILE_MEMORY;
+    futileNanos = within(MAX_FUTILE_NANOS, futileNanos + moreFutile);
+    long patienceNanos = patienceNanos();
+    slowForNanos = within(patienceNanos, slowForNanos + (slow ? slowNanos : -elapsedNanos));
+    complaintsForNanos =
+        within(HAND_OVER_NANOS, complaintsForNanos + (lossy ? elapsedNanos : -elapsedNanos));
+    isSuspect = slowForNanos > (isSuspect ? 0 : SUSPECT_NANOS) && slowForNanos < patienceNanos;
+    hasLasted = slowForNanos >= (hasLasted ? 1 : patienceNanos);
     if (isRenewed(delayNanos) && slow && hasLasted) {
       // A starved process hears of its writes late too, while a slow disk delays no answer.
       String reason =
@@ -190,7 +204,15 @@ public final class SlowActiveDetector {
     return isRenewed;
   }
 
-  private static long bounded(long nanos) {
-    return Math.max(0, Math.min(HAND_OVER_NANOS, nanos));
+  /**
+   * Returns how long slowness must last. A successor that was slow for long enough to hand over
+   * waits twice as long as that on top. Any successor may be slow for a moment at first.
+   */
+  private long patienceNanos() {
+    return HAND_OVER_NANOS + (futileNanos < HAND_OVER_NANOS ? 0 : 2 * futileNanos);
+  }
+
+  private static long within(long most, long nanos) {
+    return Math.max(0, Math.min(most, nanos));
   }
 }

@@ -163,10 +163,11 @@ public final class Roles implements Link.Handler {
     invited |= serving() != null;
   }
 
-  public void tick(Workload workload, int preferred) {
+  public void tick(Workload workload, int preferred, List<Integer> ranking) {
+    trigger.rank(ranking);
     peers.tick();
     storage.tick(active != null);
-    handOverIfSlow(workload);
+    handOverIfSlow(workload, ranking);
     if (handBack.isDue(readyMirror(preferred))) {
       handOver(index -> index == preferred, false);
     }
@@ -182,13 +183,14 @@ public final class Roles implements Link.Handler {
     }
   }
 
-  private void handOverIfSlow(Workload workload) {
+  private void handOverIfSlow(Workload workload, List<Integer> ranking) {
     List<Link> links = peers.up();
     links.removeIf(link -> !link.isTold());
     slowActive.measure(storage.log(), links, context.uptime().get().millis());
     workload.advance(context.timing().clockNanos());
     String reason = serving() == null ? null : slowActive.judge(links, workload);
-    if (reason != null && handOver(any -> true, true).isPresent()) {
+    if (reason != null
+        && ranking.stream().anyMatch(best -> handOver(index -> index == best, true).isPresent())) {
       context.warnings().report("slow", "This server gave up the role of active: " + reason + ".");
     }
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /** Chooses each stripe's preferred active, from the list of servers alone, so that all agree. */
 public final class ActiveSpread {
@@ -23,6 +24,22 @@ public final class ActiveSpread {
               .orElseThrow());
     }
     return chosen;
+  }
+
+  /**
+   * Returns the indexes of a stripe's servers, from the one that had best be active. A machine is
+   * the better, the fewer other stripes prefer it.
+   */
+  public static List<Integer> ranking(Topology topology, int stripe) {
+    List<Address> others = preferred(topology);
+    others.remove(stripe);
+    List<Address> servers = topology.servers(stripe);
+    return IntStream.range(0, servers.size())
+        .boxed()
+        .sorted(
+            Comparator.comparingLong(
+                index -> others.stream().filter(servers.get(index)::sharesHostWith).count()))
+        .toList();
   }
 
   /**

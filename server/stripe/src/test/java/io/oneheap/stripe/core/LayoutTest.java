@@ -45,6 +45,23 @@ class LayoutTest {
   }
 
   @Test
+  void anElectionPassesOverAMachineThatHasAnotherStripesActive() {
+    TestHeap two = new TestHeap(Topology.parse("a:1,b:2,c:3/a:4,b:5,c:6"));
+    for (int index = 0; index < 2; index++) {
+      two.stripes.add(
+          new TestStripe(
+              two, index, 1_000_000, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS));
+    }
+    TestStripe first = two.stripe(0);
+    first.pass(SETTLING_MILLIS);
+    assertThat(first.servers.indexOf(first.active())).isZero();
+
+    first.failOver();
+
+    assertThat(first.servers.indexOf(first.active())).isEqualTo(2);
+  }
+
+  @Test
   void aRoleThatWasHandedOverStaysUntilThePreferredServerHasBeenAway() {
     TestStripe stripe = heap.stripe(1);
     stripe.awaitServing();

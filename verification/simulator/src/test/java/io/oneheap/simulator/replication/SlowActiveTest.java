@@ -10,7 +10,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a slow active hands over, and when it must not. Times are simulated. */
 class SlowActiveTest extends Story {
@@ -128,9 +127,6 @@ class SlowActiveTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "active-changes-with-no-fault: each calm makes a server forget the last burst",
-      withExceptions = AssertionError.class)
   void burstsThatSlowWhicheverServerIsActiveMoveTheRoleOnlyOnce() {
     Set<Long> views = new HashSet<>();
     for (int burst = 0; burst < 3; burst++) {
@@ -145,6 +141,22 @@ class SlowActiveTest extends Story {
     }
 
     assertThat(views).hasSize(1);
+  }
+
+  @Test
+  void aSuccessorThatSatThroughABurstStillHandsOverIfItFallsSick() {
+    inflict(Fault.DELAY, a);
+    awaitSuccessorOf(a);
+    network.repair(a.host());
+    ToyServer successor = active();
+    inflict(Fault.DELAY, successor);
+    assertViewLasts(5 * SECOND);
+    network.repair(successor.host());
+    assertViewLasts(15 * SECOND);
+    inflict(Fault.DISK, successor);
+
+    assertViewLasts(8 * SECOND);
+    assertThat(awaitSuccessorOf(successor)).isLessThan(8 * SECOND);
   }
 
   @Test
