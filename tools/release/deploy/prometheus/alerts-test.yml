@@ -89,7 +89,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="h", instance="a", oneheap="server"}', values: 1x40}
-      - {series: 'oneheap_store_bytes{job="h", instance="a"}', values: 80x11 81x11 96x5}
+      - {series: 'oneheap_store_bytes{job="h", instance="a"}', values: 80x11 81x11 90x5}
       - {series: 'oneheap_store_capacity_bytes{job="h", instance="a"}', values: 100x30}
     promql_expr_test:
       - expr: *firing

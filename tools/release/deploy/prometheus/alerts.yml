@@ -54,15 +54,15 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The store of {{ $labels.instance }} is over 80% full."
+          summary: "The store of {{ $labels.instance }} is over 80% full. From 90%, new web sessions are refused."
           description: "Remove data, raise the capacity or add a stripe."
 
       - alert: OneHeapStoreFull
-        expr: oneheap_store_bytes / oneheap_store_capacity_bytes > 0.95
+        expr: oneheap_store_bytes / oneheap_store_capacity_bytes >= 0.9
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The store of {{ $labels.instance }} is over 95% full. A full one refuses batches."
+          summary: "The store of {{ $labels.instance }} is 90% full, so new web sessions are refused. A full one refuses batches."
           description: "Remove data, or restart the servers one at a time with a larger capacity."
 
       - alert: OneHeapDiskLow

@@ -16,6 +16,9 @@ public interface RequestHooks {
      */
     boolean wasTurnedAway();
 
+    /** Returns whether it has saved nothing, called no library and set off no work so far. */
+    boolean isRepeatable();
+
     void noteWorkSetOff();
 
     /** Takes the calls into libraries so far to have set off nothing. */

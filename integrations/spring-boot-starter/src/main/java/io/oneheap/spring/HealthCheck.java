@@ -1,6 +1,8 @@
 package io.oneheap.spring;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
+import io.oneheap.spring.session.Headroom;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,7 +35,7 @@ final class HealthCheck {
     }
     try {
       ask().get(LIMIT_SECONDS, TimeUnit.SECONDS);
-      return new Result("UP", Map.of("cachedBytes", heap.statistics().cachedBytes()));
+      return served();
     } catch (TimeoutException e) {
       return down("The heap, or one of its stripes, did not answer in " + LIMIT_SECONDS + " s.");
     } catch (ExecutionException e) {
@@ -42,6 +44,22 @@ final class HealthCheck {
       Thread.currentThread().interrupt();
       return down("The check was interrupted.");
     }
+  }
+
+  /**
+   * Spring leaves a status that it does not know out of the application's. So a balancer keeps the
+   * node, which still serves those who have a session.
+   */
+  private Result served() {
+    long cachedBytes = heap.statistics().cachedBytes();
+    int percent = heap instanceof FrameworkHooks hooks ? hooks.percentFull() : 0;
+    if (percent == 0) {
+      return new Result("UP", Map.of("cachedBytes", cachedBytes));
+    }
+    String sessions = percent < Headroom.CLOSED_PERCENT ? "admitted" : "refused";
+    return new Result(
+        "NEARLY_FULL",
+        Map.of("cachedBytes", cachedBytes, "percentFull", percent, "newSessions", sessions));
   }
 
   private static Result down(String error) {

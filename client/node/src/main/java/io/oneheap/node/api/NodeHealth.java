@@ -1,5 +1,6 @@
 package io.oneheap.node.api;
 
+import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.host.CoreRunner;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,15 @@ public final class NodeHealth {
 
   public boolean isServed() {
     return runner.evenIfBroken(() -> runner.core().hasLease());
+  }
+
+  /** Returns how full the fullest stripe's store is, or zero unless that is nearly full. */
+  public int percentFull() {
+    int most = 0;
+    for (Membership stripe : runner.core().memberships().all()) {
+      most = Math.max(most, stripe.percentFull());
+    }
+    return most;
   }
 
   /** Returns whether the node has left the heap for good. */

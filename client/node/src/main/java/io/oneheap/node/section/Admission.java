@@ -87,7 +87,7 @@ public final class Admission implements Request {
     return wasRepeatableWhenBusy && strand.saves() == savesBefore;
   }
 
-  /** Returns whether a client that asks again would have nothing done twice. */
+  @Override
   public boolean isRepeatable() {
     return isInRequest && !hasCalledLibrary && !hasSetOffWork && strand.saves() == savesBefore;
   }

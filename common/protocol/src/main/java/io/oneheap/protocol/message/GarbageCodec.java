@@ -11,6 +11,7 @@ public final class GarbageCodec {
   private static final int UNREACHABLE = Tags.GARBAGE + 3;
   private static final int REVALIDATE = Tags.GARBAGE + 4;
   private static final int COLLECTED = Tags.GARBAGE + 5;
+  private static final int FILLED = Tags.GARBAGE + 6;
 
   private GarbageCodec() {}
 
@@ -51,6 +52,11 @@ public final class GarbageCodec {
     default void collected(long[] ids) {
       Ids.writeAll(begin(COLLECTED), ids);
     }
+
+    @Override
+    default void filled(int percent) {
+      begin(FILLED).writeVar(percent);
+    }
   }
 
   static void readToNode(int tag, Input in, GarbageMessages.ToNode to) {
@@ -58,6 +64,7 @@ public final class GarbageCodec {
       case REPORT -> to.report(in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE), in.readVar());
       case UNREACHABLE -> to.unreachable(Ids.readAll(in));
       case COLLECTED -> to.collected(Ids.readAll(in));
+      case FILLED -> to.filled(in.readInt(100));
       default -> throw Tags.unknown(tag);
     }
   }

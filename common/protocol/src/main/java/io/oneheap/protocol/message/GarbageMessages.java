@@ -29,5 +29,8 @@ public final class GarbageMessages {
 
     /** Answers {@link ToStripe#revalidate} with those of its ids that are gone. */
     void collected(long[] ids);
+
+    /** Precedes the answer to each renewal while the store is nearly full. */
+    void filled(int percent);
   }
 }

@@ -35,6 +35,11 @@ final class Place {
     return Thread.currentThread().equals(dispatcher) ? request : null;
   }
 
+  boolean isRepeatable() {
+    Request own = own();
+    return own != null && own.isRepeatable();
+  }
+
   void noteTask() {
     Request own = own();
     if (own != null) {

@@ -20,6 +20,8 @@ public final class Capacity {
   /** A map's place in the index of maps takes as much Java heap as this many objects do. */
   private static final int OBJECTS_PER_MAP = 4;
 
+  private static final int NEARLY_FULL_PERCENT = 80;
+
   private Capacity() {}
 
   /** Returns the Java heap that is set aside for work in progress, however full the store is. */
@@ -77,16 +79,29 @@ public final class Capacity {
     return Math.min(workingBytes(settings) / 32, MOST_QUEUED_BYTES);
   }
 
+  /** Returns how much of the scarcer of the two is taken, or zero unless that is nearly all. */
+  public static int percentIfNearlyFull(ServerSettings settings, ObjectStore store) {
+    int percent =
+        (int) (100 * Math.max(shareOfBytes(settings, store), shareOfIds(settings, store)));
+    return percent < NEARLY_FULL_PERCENT ? 0 : Math.min(100, percent);
+  }
+
+  private static double shareOfBytes(ServerSettings settings, ObjectStore store) {
+    return (double) store.usedBytes() / settings.capacityBytes();
+  }
+
+  private static double shareOfIds(ServerSettings settings, ObjectStore store) {
+    return (double) indexed(store) / settings.maxObjects();
+  }
+
   public static Optional<String> warning(ServerSettings settings, ObjectStore store) {
-    double ofBytes = (double) store.usedBytes() / settings.capacityBytes();
-    double ofObjects = (double) indexed(store) / settings.maxObjects();
-    double share = Math.max(ofBytes, ofObjects);
-    if (share < 0.9) {
+    int percent = percentIfNearlyFull(settings, store);
+    if (percent == 0) {
       return Optional.empty();
     }
-    String state = share < 1 ? "The store is nearly full" : "The store is full";
+    String state = percent < 100 ? "The store is nearly full" : "The store is full";
     return Optional.of(
-        ofBytes >= ofObjects
+        shareOfBytes(settings, store) >= shareOfIds(settings, store)
             ? state + ". Remove data, or restart with a larger --capacity."
             : ("%s: the Java heap has room for %d objects, and a concurrent map counts as five."
                     + " Remove data, or restart with a larger"
