@@ -1,5 +1,8 @@
 package io.oneheap.node.section;
 
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -22,6 +25,8 @@ public final class ShownStripes {
 
   /** The ids of all that was shown, or null if only its bits are known. */
   private @Nullable LongSet objects;
+
+  private @Nullable Recheck recheck;
 
   ShownStripes(int count) {
     unchangedThrough = new long[count];
@@ -78,11 +83,33 @@ public final class ShownStripes {
    */
   void listObjects() {
     objects = new LongOpenHashSet();
+    recheck = null;
   }
 
   void addObject(long id) {
-    if (objects != null && objects.add(id) && objects.size() > MAX_OBJECTS) {
-      objects = null;
+    if (objects != null && objects.add(id)) {
+      recheck = null;
+      objects = objects.size() > MAX_OBJECTS ? null : objects;
+    }
+  }
+
+  public boolean listsObjects() {
+    return objects != null;
+  }
+
+  /** Returns the check of the listed objects that is under way, or begins one for a stamp. */
+  public Recheck recheck(long stamp) {
+    if (recheck == null) {
+      recheck = new Recheck(stamp, new LongArrayList(requireNonNull(objects)).iterator());
+    }
+    return recheck;
+  }
+
+  /** Notes that all of them are still the same at its stamp. */
+  public void endRecheck(long stamp) {
+    recheck = null;
+    for (long left = stripes; left != 0; left &= left - 1) {
+      extend(Long.numberOfTrailingZeros(left), stamp);
     }
   }
 
@@ -94,6 +121,7 @@ public final class ShownStripes {
   void clear() {
     if (objects != null) {
       objects = null;
+      recheck = null;
     }
     stripes = 0;
     lowest = Long.MAX_VALUE;

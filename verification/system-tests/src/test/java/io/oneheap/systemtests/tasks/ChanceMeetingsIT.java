@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Futures;
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
+import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.tasks.Orderings.Flag;
@@ -39,6 +40,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ChanceMeetingsIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
   private static TestNode node;
+
+  // These are the node's.
+  private static final CountDownLatch READ = new CountDownLatch(1);
+  private static final CountDownLatch SWITCHED = new CountDownLatch(1);
 
   static final class Account {
     int cents;
@@ -241,6 +246,12 @@ class ChanceMeetingsIT {
           };
       return all.mapToInt(account -> account.cents).sum();
     }
+
+    int totalWith(CountDownLatch isAtLast) {
+      int others = accounts.stream().limit(999).mapToInt(account -> account.cents).sum();
+      isAtLast.countDown();
+      return others + accounts.get(999).cents;
+    }
   }
 
   @ParameterizedTest
@@ -259,6 +270,51 @@ class ChanceMeetingsIT {
           }
           assertThat(reader.result.get()).isEqualTo(1);
         });
+  }
+
+  enum Upset {
+    EVICTIONS,
+    OTHER_CHANGES,
+    NEW_CONNECTION
+  }
+
+  /** None of these changes anything that the call has read. */
+  @ParameterizedTest
+  @EnumSource
+  void andAfterTheNodeHasLostTrackOfWhatItRead(Upset upset) {
+    TestNode own = upset == Upset.EVICTIONS ? cluster.node("-Doneheap.cache.size=64k") : node;
+    Pending<Object> total =
+        own.submit(
+            heap -> {
+              Branch branch = heap.root("branch " + upset, Branch::new);
+              List<Account> others =
+                  heap.root(
+                      "others " + upset,
+                      () -> new ArrayList<>(Stream.generate(Account::new).limit(5_000).toList()));
+              Account last = branch.accounts.get(999);
+              CountDownLatch isAtLast = new CountDownLatch(1);
+              Reader reader = new Reader(Place.COUNTER, () -> branch.totalWith(isAtLast));
+              synchronized (last) {
+                last.cents = 1;
+                reader.tellAndWorkOn();
+                isAtLast.await();
+                if (upset == Upset.OTHER_CHANGES) {
+                  others.forEach(other -> other.notes++);
+                } else if (upset == Upset.NEW_CONNECTION) {
+                  READ.countDown();
+                  SWITCHED.await();
+                }
+              }
+              return reader.result.get();
+            });
+    if (upset == Upset.NEW_CONNECTION) {
+      node.run(heap -> READ.await());
+      cluster.servers().active().kill();
+      cluster.servers().startAll();
+      cluster.servers().awaitServing();
+      node.run(heap -> SWITCHED.countDown());
+    }
+    assertThat(total.get()).isEqualTo(1);
   }
 
   /** The call has waited for 1 s, and then read the credit's old value. */

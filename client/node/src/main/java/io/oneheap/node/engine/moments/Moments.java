@@ -44,6 +44,7 @@ public final class Moments {
   private final Copies copies;
   private final SectionChecks checks;
   private final LatestStampQueries latestStampQueries;
+  private final Rechecks rechecks;
 
   /** The moments that wait for an answer, by number. */
   private final Map<Long, Moment> asking = new LinkedHashMap<>();
@@ -57,6 +58,7 @@ public final class Moments {
     this.copies = copies;
     this.checks = checks;
     latestStampQueries = new LatestStampQueries(memberships, () -> ++lastNumber);
+    rechecks = new Rechecks(memberships, cache, copies);
     paused = new PausedMoments(memberships, TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS));
     tick();
   }
@@ -129,6 +131,14 @@ public final class Moments {
         prepare(strand, memberships.of(handle.id()).bit());
         version = known(strand, handle);
       }
+      if (version == null && isKeptFromCopyByDoubt(strand, handle)) {
+        if (!rechecks.settle(strand)) {
+          return null;
+        } else if (isKeptFromCopyByDoubt(strand, handle)) {
+          strand.readView().pin(); // It has changed again, and may do so during every recheck.
+        }
+        version = known(strand, handle);
+      }
       if (version != null) {
         excuseStall(strand);
         limitAge(strand, handle);
@@ -138,6 +148,15 @@ public final class Moments {
       askFor(strand, handle);
     }
     return version;
+  }
+
+  private boolean isKeptFromCopyByDoubt(Strand strand, Handle handle) {
+    ReadView view = strand.readView();
+    return view.shown.listsObjects()
+        && handle.hasGoodCopy()
+        && handle.since > view.shown.lowest()
+        && !moveOnOrDoubt(strand)
+        && !view.isPinned;
   }
 
   /** A read that is repeated keeps its floor, since the node's may rise as fast as it can wait. */
@@ -246,6 +265,15 @@ public final class Moments {
    * what has changed since, this pins it instead.
    */
   public boolean moveOn(Strand strand) {
+    return moveOn(strand, true);
+  }
+
+  /** Like {@link #moveOn}, but one with a signalled write to reach is left to {@link Rechecks}. */
+  public boolean moveOnOrDoubt(Strand strand) {
+    return moveOn(strand, strand.signals.isEmpty() || !strand.readView().shown.listsObjects());
+  }
+
+  private boolean moveOn(Strand strand, boolean pins) {
     ReadView view = strand.readView();
     if (view.isPinned) {
       return false;
@@ -267,7 +295,7 @@ public final class Moments {
     }
     if (unchanged) {
       view.catchUp();
-    } else {
+    } else if (pins) {
       view.pin();
     }
     return unchanged;
@@ -376,7 +404,9 @@ public final class Moments {
     if (!view.isInMoment()) {
       return null;
     }
-    if (moveOn(strand) && view.awaitedStamp != 0 && view.awaitedStamp <= view.shown.lowest()) {
+    if (moveOnOrDoubt(strand)
+        && view.awaitedStamp != 0
+        && view.awaitedStamp <= view.shown.lowest()) {
       view.pin(); // The object changes faster than the other stripes can catch up with it.
     }
     Slots past = view.isPinned ? past(strand, handle) : null;
@@ -406,7 +436,7 @@ public final class Moments {
     } else if (view.admits(owner.stripe, strand.inherited.since(handle), through, good)) {
       return true;
     }
-    moveOn(strand); // Even if that pins the moment, it may be at a later stamp.
+    moveOnOrDoubt(strand); // Even if that pins the moment, it may be at a later stamp.
     if (since > view.seal.ceiling()) {
       view.pin();
     }

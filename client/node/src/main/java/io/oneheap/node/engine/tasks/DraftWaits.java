@@ -322,7 +322,7 @@ public final class DraftWaits {
     reader.readView().raiseFloor(stamp);
     if (reader.readView().isOpen()) {
       reader.readView().raiseCeiling(memberships.stamps.highest());
-      moments.moveOn(reader);
+      moments.moveOnOrDoubt(reader);
     }
   }
 
