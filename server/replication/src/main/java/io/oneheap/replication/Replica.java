@@ -141,14 +141,43 @@ public final class Replica {
 
   /** Copies a record into the log, and returns the position that it will be applied with. */
   public long append(Input record) {
-    ActiveRole active = roles.serving();
-    if (active == null) {
-      throw new IllegalStateException("Only the active appends.");
-    }
+    ActiveRole active = active();
     if (record.remaining() > RECORD_BYTES) {
       throw new IllegalArgumentException("A record has at most " + RECORD_BYTES + " bytes.");
     }
     return active.append(record);
+  }
+
+  /**
+   * Has {@link #held} reach the records so far without waiting for the disks. A flush must follow.
+   * The mirrors must be of a release that knows held records.
+   */
+  public void awaitHeld() {
+    active().awaitHeld();
+  }
+
+  /**
+   * Returns the position up to which records are saved, or <i>held</i>: the active and a mirror in
+   * good standing have them in memory. It takes two crashes to lose one.
+   */
+  public long held() {
+    return active().held();
+  }
+
+  /**
+   * Returns the view in which the active's log ended at its election, and whose held records it
+   * therefore has. It is -1 if the election needed all three servers, since some may then be lost.
+   */
+  public long intactView() {
+    return active().intactView();
+  }
+
+  private ActiveRole active() {
+    ActiveRole active = roles.serving();
+    if (active == null) {
+      throw new IllegalStateException("Only the active appends.");
+    }
+    return active;
   }
 
   /**

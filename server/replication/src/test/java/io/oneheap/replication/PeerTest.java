@@ -13,7 +13,9 @@ import io.oneheap.replication.block.Bytes;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.block.RecordReader;
 import io.oneheap.replication.link.Message;
+import io.oneheap.replication.link.Message.AskHeld;
 import io.oneheap.replication.link.Message.Follow;
+import io.oneheap.replication.link.Message.Held;
 import io.oneheap.replication.link.Message.Hello;
 import io.oneheap.replication.link.Message.Offer;
 import io.oneheap.replication.link.Message.Progress;
@@ -52,6 +54,8 @@ class PeerTest {
           new Start(3, Point.ORIGIN, 0),
           new Start(3, START, 100),
           new Progress(5, 41, true),
+          new AskHeld(5),
+          new Held(5, 43),
           new Message.Busy());
 
   private final SplittableRandom random = new SplittableRandom(1);

@@ -31,12 +31,16 @@ public final class Candidacy {
 
   /** Returns whether two servers in good standing agree, or all do and enough disks are whole. */
   static boolean carries(int servers, Vote own, List<Vote> others) {
-    if (servers == 1 || (own.good() && others.stream().anyMatch(Vote::good))) {
+    if (carriesByStanding(servers, own, others)) {
       return true;
     }
     int weight =
         own.trust().weight() + others.stream().mapToInt(vote -> vote.trust().weight()).sum();
     return others.size() + 1 == servers && weight >= DiskTrust.ENOUGH_WEIGHT;
+  }
+
+  private static boolean carriesByStanding(int servers, Vote own, List<Vote> others) {
+    return servers == 1 || (own.good() && others.stream().anyMatch(Vote::good));
   }
 
   /** Returns the votes to be expected from peers by a server whose log ends at {@code end}. */
@@ -64,6 +68,11 @@ public final class Candidacy {
 
   public boolean isWon() {
     return carries(servers, own, votes);
+  }
+
+  /** Of two voters in good standing, one has each held record, or has caught up from such a log. */
+  public boolean keepsHeldRecords() {
+    return carriesByStanding(servers, own, votes);
   }
 
   public boolean isUnanimous() {

@@ -86,4 +86,10 @@ public sealed interface Message {
 
   /** The mirror has forced the log, or the snapshot that it is being sent, up to here. */
   record Progress(long view, long forced, boolean good) implements Message {}
+
+  /** Asks a mirror how much of the log it has in memory. Only one in good standing answers. */
+  record AskHeld(long view) implements Message {}
+
+  /** Answers {@link AskHeld} at once, ahead of the mirror's disk. */
+  record Held(long view, long end) implements Message {}
 }

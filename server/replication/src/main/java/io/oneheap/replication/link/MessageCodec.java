@@ -8,9 +8,11 @@ import io.oneheap.replication.base.StampDates;
 import io.oneheap.replication.base.Uptime;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.link.Message.AskDates;
+import io.oneheap.replication.link.Message.AskHeld;
 import io.oneheap.replication.link.Message.Busy;
 import io.oneheap.replication.link.Message.Dates;
 import io.oneheap.replication.link.Message.Follow;
+import io.oneheap.replication.link.Message.Held;
 import io.oneheap.replication.link.Message.Hello;
 import io.oneheap.replication.link.Message.Invite;
 import io.oneheap.replication.link.Message.Offer;
@@ -45,6 +47,8 @@ public final class MessageCodec {
   private static final int REPLACED = 27;
   private static final int ASK_DATES = 28;
   private static final int DATES = 29;
+  private static final int ASK_HELD = 30;
+  private static final int HELD = 31;
   private static final int INVITE = 60;
   private static final int WHEREABOUTS = 63;
 
@@ -59,6 +63,10 @@ public final class MessageCodec {
     Output out = new Output();
     if (message instanceof Progress m) {
       out.writeByte(PROGRESS).writeVar(m.view()).writeVar(m.forced()).writeBoolean(m.good());
+    } else if (message instanceof AskHeld m) {
+      out.writeByte(ASK_HELD).writeVar(m.view());
+    } else if (message instanceof Held m) {
+      out.writeByte(HELD).writeVar(m.view()).writeVar(m.end());
     } else if (message instanceof State m) {
       write(out.writeByte(STATE), m.report());
       write(out, m.end()).writeVar(m.saved()).writeVar(m.keepFrom());
@@ -120,6 +128,8 @@ public final class MessageCodec {
           case FOLLOW -> new Follow(number(in), points(in));
           case START -> new Start(number(in), point(in), number(in));
           case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
+          case ASK_HELD -> new AskHeld(number(in));
+          case HELD -> new Held(number(in), number(in));
           case INVITE -> new Invite(number(in), in.readBoolean());
           case PING -> new Ping(number(in), number(in), number(in), in.readSigned());
           case PONG ->

@@ -8,8 +8,10 @@ import io.oneheap.replication.election.VotingRight;
 import io.oneheap.replication.link.Link;
 import io.oneheap.replication.link.Message;
 import io.oneheap.replication.link.Message.AskDates;
+import io.oneheap.replication.link.Message.AskHeld;
 import io.oneheap.replication.link.Message.Dates;
 import io.oneheap.replication.link.Message.Follow;
+import io.oneheap.replication.link.Message.Held;
 import io.oneheap.replication.link.Message.Offer;
 import io.oneheap.replication.link.Message.Progress;
 import io.oneheap.replication.link.Message.Start;
@@ -80,6 +82,15 @@ final class MirrorRole {
       storage.setKeepFrom(state.keepFrom());
     } else if (message instanceof Dates answer && answer.view() == offer.view()) {
       copyDates(answer);
+    } else if (message instanceof AskHeld ask && ask.view() == offer.view()) {
+      tellHeld();
+    }
+  }
+
+  /** A vote ranks this log by the same end, and counts only in good standing. */
+  private void tellHeld() {
+    if (stage == Stage.LOG && votingRight.isGood()) {
+      link.send(new Held(offer.view(), log.end()));
     }
   }
 

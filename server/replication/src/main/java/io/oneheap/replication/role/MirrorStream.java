@@ -8,10 +8,12 @@ import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.BlockReader;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.link.Link;
+import io.oneheap.replication.link.Message.AskHeld;
 import io.oneheap.replication.link.Message.Dates;
 import io.oneheap.replication.link.Message.Follow;
 import io.oneheap.replication.link.Message.Progress;
 import io.oneheap.replication.link.Message.Start;
+import io.oneheap.replication.link.MessageCodec;
 import io.oneheap.replication.log.Log;
 import io.oneheap.replication.snapshot.Snapshots;
 import io.oneheap.replication.storage.ReplicaStorage;
@@ -52,6 +54,10 @@ final class MirrorStream {
   private long forced;
 
   private boolean good;
+
+  /** How much it had been sent when it was last asked what it holds. */
+  private long askedHeld;
+
   private long startNanos;
   private long progressNanos;
 
@@ -161,8 +167,8 @@ final class MirrorStream {
             < (first.isLate() || unsentBytes > GATHER_BYTES ? LATE_NANOS : GATHER_NANOS);
   }
 
-  /** Only the {@code first} stream sends each block at once. */
-  void send(MirrorStream first) {
+  /** Only the {@code first} stream sends each block at once, and asks about an awaited position. */
+  void send(MirrorStream first, long awaitedHeld) {
     sendDates();
     if (isFollowed() && needsFrom() < storage.log().start()) {
       link.drop("the log that it needs is gone");
@@ -182,6 +188,10 @@ final class MirrorStream {
         progressNanos = timing.nowNanos();
       }
       blocks.add(block.bytes());
+    }
+    if (first == this && good && askedHeld < Math.min(awaitedHeld, sent())) {
+      askedHeld = sent();
+      blocks.add(MessageCodec.encode(new AskHeld(view)));
     }
     link.sendAll(blocks);
   }

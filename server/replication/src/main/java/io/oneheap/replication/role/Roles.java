@@ -346,7 +346,7 @@ public final class Roles implements Link.Handler {
     } else if (mirror != null && !leads(mirror.link())) {
       resign(howLost(mirror.link()));
     } else if (candidacy != null && candidacy.isWon()) {
-      becomeActive(candidacy.isUnanimous());
+      becomeActive(candidacy);
     } else if (candidacy != null && candidacy.isHopeless()) {
       resign("its last bid could not get the votes");
     }
@@ -361,7 +361,7 @@ public final class Roles implements Link.Handler {
   }
 
   // A winner's log holds all that is saved, so once that is on its disk it has caught up.
-  private void becomeActive(boolean unanimous) {
+  private void becomeActive(Candidacy won) {
     if (!votingRight.isGood() && storage.log().forced() < storage.log().end()) {
       return;
     }
@@ -369,7 +369,7 @@ public final class Roles implements Link.Handler {
       identity.setTrust(DiskTrust.WHOLE);
     }
     if (identity.isForced()) {
-      active = new ActiveRole(context, storage, unanimous);
+      active = new ActiveRole(context, storage, won);
       candidacy = null;
       votingRight.caughtUp();
     }

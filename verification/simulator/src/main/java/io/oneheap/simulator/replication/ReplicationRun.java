@@ -45,6 +45,7 @@ final class ReplicationRun {
     int servers = world.oneIn(20) ? 1 : 3;
     stripe =
         new ToyStripe(world, servers, ToyStripe.drawSettings(world), (int) world.between(0, 12));
+    stripe.awaitsHeld = seed % 2 == 1;
     meanGapNanos = world.pick(List.of(30L, 100L, 300L, 700L)) * MILLISECOND;
     // Leaving some kinds out lets a run go deep with the others.
     faults = new ArrayList<>(List.of(this::crash));

@@ -18,6 +18,9 @@ final class ToyLedger {
   /** How many records the active of each view has applied, and so may have acknowledged. */
   private final NavigableMap<Long, Integer> acknowledged = new TreeMap<>();
 
+  /** How many records the active of each view has known to be held. */
+  private final Map<Long, Integer> held = new HashMap<>();
+
   int size() {
     return entries.size();
   }
@@ -47,6 +50,17 @@ final class ToyLedger {
 
   void acknowledge(long view, int count) {
     acknowledged.put(view, count);
+  }
+
+  void held(long view, int count) {
+    held.merge(view, count, Math::max);
+  }
+
+  /** Checks a new active's word that it has all the held records of a view. */
+  void checkIntact(String server, long view, int count) {
+    require(
+        count >= held.getOrDefault(view, 0),
+        () -> server + " has lost a held record of view " + view + ", and does not know it");
   }
 
   static void require(boolean holds, Supplier<String> failure) {

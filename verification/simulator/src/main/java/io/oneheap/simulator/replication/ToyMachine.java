@@ -2,6 +2,7 @@ package io.oneheap.simulator.replication;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.replication.Replica;
 import io.oneheap.replication.base.StateMachine;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ final class ToyMachine implements StateMachine {
   private int restoredChunks = -1;
   private boolean snapshotOpen;
   private int restores;
+  private int countAtActivation = -1;
 
   ToyMachine(String server, ToyLedger ledger, int paddingChunks) {
     this.server = server;
@@ -50,6 +52,16 @@ final class ToyMachine implements StateMachine {
     awaited.add(appended);
   }
 
+  /** Follows each of an active's passes. */
+  void checkHeld(Replica replica) {
+    if (countAtActivation >= 0) {
+      ledger.checkIntact(server, replica.intactView(), countAtActivation);
+      countAtActivation = -1;
+    }
+    ledger.held(
+        servedView, count + (int) awaited.stream().filter(at -> at <= replica.held()).count());
+  }
+
   @Override
   public void apply(long position, Input record) {
     require(position > this.position && restoredChunks <= 0, "records come in order");
@@ -68,6 +80,7 @@ final class ToyMachine implements StateMachine {
   public void activated(long view) {
     require(servedView == 0 && restoredChunks <= 0, "only a loaded, idle server is activated");
     servedView = view;
+    countAtActivation = count;
     ledger.activated(server, view, count);
   }
 

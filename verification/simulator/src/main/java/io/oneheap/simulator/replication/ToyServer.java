@@ -97,7 +97,13 @@ final class ToyServer {
     Replica replica = open(process, machine);
     life = new Life(process, replica, machine);
     stripe.network.listen(process, address, new Door(replica));
-    process.afterEachPass(replica::flush);
+    process.afterEachPass(
+        () -> {
+          replica.flush();
+          if (replica.isActive()) {
+            machine.checkHeld(replica);
+          }
+        });
     process.every(
         Replica.TICK_NANOS,
         () -> {
@@ -119,6 +125,9 @@ final class ToyServer {
   private void appendSomething() {
     if (isActive() && replica().unsavedBytes() < MAX_UNSAVED_BYTES) {
       append((int) world.between(0, world.oneIn(20) ? 1000 : 40));
+      if (stripe.awaitsHeld) {
+        replica().awaitHeld();
+      }
     }
   }
 

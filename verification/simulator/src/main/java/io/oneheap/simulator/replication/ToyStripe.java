@@ -26,6 +26,9 @@ final class ToyStripe {
   final List<Address> addresses;
   final List<ToyServer> servers;
 
+  /** Whether the active asks after each record of the load whether it is held. */
+  boolean awaitsHeld;
+
   /** The load: each tick, an active appends up to this many records. */
   int maxAppendsPerTick = 3;
 
