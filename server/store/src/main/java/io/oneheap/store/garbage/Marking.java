@@ -29,6 +29,11 @@ public final class Marking {
   private static final int COPIED_BYTES_PER_STEP = 1024;
   private static final int VALUES_PER_STEP = 16;
 
+  /** So many objects are read together, so that their cache misses overlap. */
+  private static final int MAX_GROUP = 32;
+
+  private static final int STEPS_PER_MEMBER = 16;
+
   /** A body up to this size is read in one go, so no batch can change it meanwhile. */
   private static final int SHORT_BODY_BYTES = 2048;
 
@@ -48,6 +53,8 @@ public final class Marking {
   private final Cells cells;
   private final MapIndex maps;
   private final LongConsumer keep = this::keep;
+  private final Cells.Finding keepFound = this::keep;
+  private final LongArrayList group = new LongArrayList();
   private final Output scratch = new Output();
   private final LongArrayList met = new LongArrayList();
   private final LongConsumer meet = met::add;
@@ -119,8 +126,13 @@ public final class Marking {
 
   /** Takes an object, and all that it reaches, as live. Does nothing between markings. */
   public void keep(long id) {
-    Cell cell = running && !Ids.isWellKnown(id) ? cells.find(id) : null;
-    if (cell != null && cell.mark() < rootedMark) {
+    if (running) {
+      keep(id, cells.find(id));
+    }
+  }
+
+  private void keep(long id, @Nullable Cell cell) {
+    if (cell != null && cell.mark() < rootedMark && !Ids.isWellKnown(id)) {
       cell.setGarbage(mark, cell.isDoubted());
       marked++;
       heldBytes += mark == rootedMark ? 0 : Cells.costBytes(cell.size());
@@ -136,7 +148,9 @@ public final class Marking {
   }
 
   public void keepAll(long[] ids) {
-    cells.withHeadersWarm(ids, keep);
+    if (running) {
+      cells.findMarks(ids, ids.length, keepFound);
+    }
   }
 
   /**
@@ -213,16 +227,16 @@ public final class Marking {
 
   /** Keeps what a node holds. Reports those that are missing, or neither new nor rooted. */
   public void keepHeld(long[] ids, LongConsumer unreachable) {
-    cells.withHeadersWarm(
+    cells.findMarks(
         ids,
-        id -> {
-          Cell cell = cells.find(id);
+        ids.length,
+        (id, cell) -> {
           if (elsewhere != null && elsewhere.has(id)) {
             countMark();
-            keep(id);
+            keep(id, cell);
           } else if (cell == null || cell.mark() != rootedMark) {
             unreachable.accept(id);
-            keep(id);
+            keep(id, cell);
           }
         });
   }
@@ -243,7 +257,7 @@ public final class Marking {
       if (values.hasRemaining()) {
         readSomeValues();
       } else if (stack.size() > 0) {
-        follow(pop());
+        followSome();
       } else if (!oldBodies.isEmpty()) {
         open(oldBodies.remove().duplicate());
       } else if (lastRoot < NO_MORE_ROOTS) {
@@ -307,13 +321,33 @@ public final class Marking {
     }
   }
 
-  private void follow(long top) {
-    if (top < 0) {
-      followBuckets(-top, pop());
-      return;
+  private void followSome() {
+    if (top() < 0) {
+      followBuckets(-pop(), pop());
+    } else {
+      long size = Math.min(MAX_GROUP, 1 + stepsLeft / STEPS_PER_MEMBER);
+      while (group.size() < size && stack.size() > 0 && top() > 0) {
+        group.add(pop());
+      }
+      cells.warm(group);
+      for (int i = 0; i < group.size(); i++) {
+        if (values.hasRemaining() || (i > 0 && met.size() >= stepsLeft)) {
+          push(group.getLong(i));
+        } else {
+          follow(group.getLong(i));
+        }
+      }
+      group.clear();
     }
-    followBuckets(top, 0);
-    Cell cell = cells.find(top);
+    keepMet();
+  }
+
+  private void follow(long id) {
+    if (maps.has(id)) {
+      followBuckets(id, 0);
+    }
+    stepsLeft--;
+    Cell cell = cells.find(id);
     if (cell != null && cell.holdsValues()) {
       body.clear();
       cell.copy(0, cell.size(), body);
@@ -331,11 +365,11 @@ public final class Marking {
     Input whole = body.toInput();
     Body.readWidth(whole);
     int length = Body.readLength(whole);
+    int metBefore = met.size();
     Values.skipMany(whole, length, meet);
-    if (met.isEmpty()) {
+    if (met.size() == metBefore) {
       cell.setLeaf();
     }
-    keepMet();
     stepsLeft -= 2 + length / VALUES_PER_STEP;
   }
 
@@ -346,8 +380,7 @@ public final class Marking {
       push(buckets[PAGE_BUCKETS - 1]);
       push(-map);
     }
-    met.addElements(0, buckets);
-    keepMet();
+    met.addElements(met.size(), buckets);
     stepsLeft--;
   }
 
@@ -368,21 +401,21 @@ public final class Marking {
     stepsLeft--;
   }
 
-  /** Loads their headers together first. */
   private void keepMet() {
-    if (!met.isEmpty()) {
-      cells.warmHeaders(met);
-      met.forEach(keep);
-      met.clear();
-    }
+    cells.findMarks(met.elements(), met.size(), keepFound);
+    met.clear();
   }
 
   private void push(long entry) {
     stack.putLong(stack.grow(Long.BYTES), entry);
   }
 
+  private long top() {
+    return stack.getLong(stack.size() - Long.BYTES);
+  }
+
   private long pop() {
-    long top = stack.getLong(stack.size() - Long.BYTES);
+    long top = top();
     stack.truncate(stack.size() - Long.BYTES);
     return top;
   }

@@ -23,7 +23,7 @@ public final class Cell implements BodySource {
   private static final int LEAF = 1 << 30;
 
   /** The mark, and below it one bit for doubt. */
-  private static final int GARBAGE = 28;
+  static final int GARBAGE = 28;
 
   private static final int LOCKS_SINCE = 32;
   private static final int INNER_LOCK = 40;

@@ -50,11 +50,17 @@ public final class Cells {
 
   private static final int RECENT_IDS = 128;
 
+  /** Hears an id, and its cell if it has one. */
+  public interface Finding {
+    void found(long id, @Nullable Cell cell);
+  }
+
   private final Slabs slabs;
   private final @Nullable Region[] regions = new Region[SIZE_CLASSES];
   private final long[] counts = new long[SIZE_CLASSES];
   private final IdTable table = new IdTable(1, ABSENT);
   private final long[] warming = new long[MAX_WARMED_CELLS];
+  private final long[] addresses = new long[MAX_WARMED_CELLS];
   private final byte[] warmedBytes = new byte[MAX_WARMED_BYTES];
 
   /**
@@ -117,7 +123,10 @@ public final class Cells {
   }
 
   public @Nullable Cell find(long id) {
-    long address = addressOf(id);
+    return cellAt(addressOf(id));
+  }
+
+  private @Nullable Cell cellAt(long address) {
     return address == ABSENT ? null : new Cell(region(classAt(address)), address >>> CLASS_BITS);
   }
 
@@ -157,6 +166,32 @@ public final class Cells {
           LongArrayList.wrap(ids).subList(from, Math.min(ids.length, from + MAX_WARMED_CELLS));
       warmHeaders(some);
       some.forEach(action);
+    }
+  }
+
+  /**
+   * Finds the first {@code count} ids, with their marks in the processor's cache. It looks each up
+   * only once, so {@code action} must not add, resize or remove a cell, or call this again.
+   */
+  public void findMarks(long[] ids, int count, Finding action) {
+    for (int from = 0; from < count; from += MAX_WARMED_CELLS) {
+      int some = Math.min(count - from, MAX_WARMED_CELLS);
+      System.arraycopy(ids, from, addresses, 0, some);
+      long sum = table.warmAll(addresses, some);
+      for (int i = 0; i < some; i++) {
+        addresses[i] = table.get(ids[from + i]);
+      }
+      for (int i = 0; i < some; i++) {
+        if (addresses[i] != ABSENT) {
+          Region region = region(classAt(addresses[i]));
+          long start = addresses[i] >>> CLASS_BITS;
+          sum += region.buffer(start).get(region.index(start) + Cell.GARBAGE);
+        }
+      }
+      warmed = sum;
+      for (int i = 0; i < some; i++) {
+        action.found(ids[from + i], cellAt(addresses[i]));
+      }
     }
   }
 
