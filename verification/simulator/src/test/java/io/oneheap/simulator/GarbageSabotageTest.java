@@ -1,6 +1,7 @@
 package io.oneheap.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.simulator.trace.Promise;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,27 @@ class GarbageSabotageTest {
   void withoutTidyingACachePinsGarbage() throws Exception {
     assertBreaks(
         Promise.FREES_GARBAGE, "node.engine.garbage.GcReporter", "tidy", "pinsGarbage", false);
+  }
+
+  @Test
+  void ifKeptMarksAreNotToldAgainANewActiveCondemnsLiveObjects() throws Exception {
+    Sabotage sabotage =
+        new Sabotage(
+            new Sabotage.Cut("store.garbage.Marking", "resume", "oweAll", Sabotage.NOTHING));
+    Promise promise = Promise.KEEPS_LIVE_OBJECTS;
+    assertThat(sabotage.firstBreach(promise, SEEDS, 2)).contains(promise.name());
+  }
+
+  @Test
+  void soItDoesIfTheyKeepNoListOfWhatTheyTell() throws Exception {
+    Sabotage sabotage =
+        new Sabotage(new Sabotage.Cut("store.garbage.Marking", "tellOnce", "add", true));
+    assertThatThrownBy(
+            () ->
+                sabotage.play(
+                    StripeGarbageScenariosTest.class,
+                    "itAlsoTellsWhatWasLinkedWhileTheOtherWasDown"))
+        .hasMessageContaining("the object's stamp");
   }
 
   private static void assertBreaks(

@@ -16,6 +16,7 @@ import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.workload.TillWorker;
 import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.store.garbage.Marking;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,6 +148,52 @@ class StripeGarbageScenariosTest extends StripesStory {
     }
 
     assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isZero();
+  }
+
+  @Test
+  void aStripeKeepsItsMarksThroughAnothersFailoverAndTellsItAgainWhatIsLive() {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(32, SECOND, 0, 0, 0)));
+    new Keeper(a).put(a.core.create(OBJECT, 1, Slots.of(0)));
+    sim.dismiss(a);
+    aWhile();
+    until("report", b, 0);
+    Faults.Fault lateReport = holdMessagesFrom(b, 0);
+    Marking marking = sim.active().store().marking();
+    long marked = marking.marked();
+    long cycles = sim.active().status().counters().garbageCycles();
+
+    failOver(1);
+    lateReport.heal();
+    sim.poll("a cycle", () -> sim.active().status().counters().garbageCycles() > cycles);
+    aWhile();
+
+    assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isPositive();
+    assertThat(marking.marked()).as("the marks made so far").isEqualTo(marked);
+  }
+
+  @Test
+  void itAlsoTellsWhatWasLinkedWhileTheOtherWasDown() {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(32, SECOND, 0, 0, 0)));
+    Keeper writer = new Keeper(a);
+    Handle held = a.core.create(OBJECT, 1, Slots.of(0));
+    writer.put(held);
+    writer.put(a.handle(HeapLayout.ROOT));
+    a.collector.addRoot(List.of(held));
+    aWhile();
+    until("report", b, 0);
+    Faults.Fault lateReport = holdMessagesFrom(b, 0);
+    Faults.Fault cut = cutStripesApart();
+    failOver(1);
+    lateReport.heal();
+
+    writer.put(held);
+    sim.dismiss(a);
+    long cycles = sim.active().status().counters().garbageCycles();
+    cut.heal();
+    sim.poll("a cycle", () -> sim.active().status().counters().garbageCycles() > cycles);
+    aWhile();
+
+    assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isPositive();
   }
 
   private final class Keeper extends TillWorker {

@@ -3,6 +3,7 @@ package io.oneheap.store.garbage;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import io.oneheap.store.batch.Rewrite;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Finds the live objects, a few at a time, while batches go on. It starts from the well-known ids,
  * and follows references and each map's buckets. Whatever a batch creates, changes, stores or
  * overwrites meanwhile is live too. Nothing here is saved, or changes what the store answers.
+ *
+ * <p>All that a marked object refers to is marked, or still to be read, or in the {@link ToldIds}.
+ * That holds after every batch. So a marking can be {@linkplain #resume resumed} in place of a new
+ * one, and then marks at least what that would have.
  */
 public final class Marking {
   private static final int PAGE_BUCKETS = 64;
@@ -65,6 +70,7 @@ public final class Marking {
    */
   private final Region stack;
 
+  private final ToldIds told;
   private final ArrayDeque<Input> oldBodies = new ArrayDeque<>();
 
   /** A copy of the body being read, since a batch could move slots behind the reader. */
@@ -74,6 +80,7 @@ public final class Marking {
   private @Nullable Elsewhere elsewhere;
   private @Nullable CellWalk crossings;
   private boolean running;
+  private boolean isSuspended;
   private boolean outdated = true;
   private long lastRoot;
 
@@ -89,6 +96,7 @@ public final class Marking {
     this.cells = cells;
     this.maps = maps;
     this.stack = new Region(slabs);
+    this.told = new ToldIds(slabs);
   }
 
   /** Starts afresh, with nothing marked. */
@@ -101,10 +109,31 @@ public final class Marking {
     rootedMark = Math.addExact(rootedMark, 2);
     mark = rootedMark;
     heldBytes = 0;
+    told.begin(cells.usedBytes());
+  }
+
+  /** Tells other stripes nothing for now, but goes on marking what batches touch. */
+  public void suspend() {
+    isSuspended = running;
+  }
+
+  public boolean canResume() {
+    return isSuspended && told.isWhole();
+  }
+
+  /** Does {@link #begin}, but keeps the marks. Other stripes are taken to have heard nothing. */
+  public void resume(Elsewhere others) {
+    Invariants.check(canResume(), "only a marking that has missed nothing is resumed");
+    isSuspended = false;
+    elsewhere = others;
+    mark = rootedMark;
+    told.oweAll();
   }
 
   public void end() {
     running = false;
+    isSuspended = false;
+    told.end();
     elsewhere = null;
     crossings = null;
     stack.truncate(0);
@@ -142,9 +171,15 @@ public final class Marking {
         push(id);
       }
     } else if (cell == null && elsewhere != null && Ids.isMortal(id) && elsewhere.has(id)) {
-      elsewhere.keep(id);
+      tellOnce(elsewhere, id);
     }
     stepsLeft--;
+  }
+
+  private void tellOnce(Elsewhere others, long id) {
+    if (told.add(id) && !isSuspended) {
+      others.keep(id);
+    }
   }
 
   public void keepAll(long[] ids) {
@@ -256,6 +291,9 @@ public final class Marking {
     for (stepsLeft = steps; stepsLeft > 0; ) {
       if (values.hasRemaining()) {
         readSomeValues();
+      } else if (elsewhere != null && told.isAnyOwed()) {
+        elsewhere.keep(told.takeOwed());
+        stepsLeft--;
       } else if (stack.size() > 0) {
         followSome();
       } else if (!oldBodies.isEmpty()) {

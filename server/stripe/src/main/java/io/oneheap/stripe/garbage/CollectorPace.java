@@ -11,6 +11,12 @@ final class CollectorPace {
   private static final int HURRY = 4;
   private static final int MAX_SPEED_UP = 3;
 
+  /**
+   * A rest and a cycle may each take this share of the room. What nodes have used outlasts two or
+   * three of both, so a store levels off with about half of its room free.
+   */
+  private static final int ROOM_SHARE = 8;
+
   /** 20,000 a second. Callers would feel a collector that hurried on such a stripe. */
   private static final int BUSY_BATCHES_PER_TICK = 100;
 
@@ -51,6 +57,12 @@ final class CollectorPace {
   /** The cycles in a row that found much to be held by nodes alone, and freed little. */
   private int fruitless;
 
+  /** What was held when those began. */
+  private long heldInVainBytes;
+
+  /** Whether a cycle has begun since one last ended. One that replaces it takes over its pace. */
+  private boolean isUnfinished;
+
   /** A view's first cycle hurries if it can, or frequent failovers could abandon every one. */
   private boolean hasEndedOne;
 
@@ -89,11 +101,19 @@ final class CollectorPace {
   /** Counts a tick of rest, and returns whether that is enough. */
   boolean isDueAfter(long elapsedNanos, long usedBytes, boolean graphChanged) {
     restedNanos += elapsedNanos;
-    long growthBytes = allowedGrowthBytes();
-    return restedNanos >= restNanos(usedBytes, graphChanged)
+    long growthBytes = plannedGrowthBytes();
+    return isUnfinished
+        || restedNanos >= restNanos(usedBytes, graphChanged)
         || (growthBytes > 0 && usedBytes - bytesAtEnd >= growthBytes);
   }
 
+  /** Returns the growth that starts a cycle, and that brings one to full speed. */
+  private long plannedGrowthBytes() {
+    long share = Math.max(LEAST_GROWTH_BYTES, (capacityBytes - bytesAtEnd) / ROOM_SHARE);
+    return Math.min(share, allowedGrowthBytes());
+  }
+
+  /** Returns the growth in one cycle that leaves the store short of room. */
   private long allowedGrowthBytes() {
     return Math.min(Math.max(LEAST_GROWTH_BYTES, bytesAtEnd / 2), (capacityBytes - bytesAtEnd) / 2);
   }
@@ -114,12 +134,20 @@ final class CollectorPace {
     tick(0, stamp);
     waitLeftNanos = momentsLeftNanos;
     stampAtStart = lastStamp;
-    bytesAtStart = usedBytes;
-    grownBytes = 0;
+    bytesAtStart = isUnfinished ? bytesAtStart : usedBytes;
+    grownBytes = Math.max(isUnfinished ? grownBytes : 0, usedBytes - bytesAtStart);
     workNanos = 0;
+    isUnfinished = true;
     heldUpNanos = 0;
     links = 0;
     isCutShort = false;
+  }
+
+  /**
+   * Returns whether an interrupted cycle's marks would keep more garbage than there is room for.
+   */
+  boolean hasOutgrownMarks() {
+    return grownBytes >= allowedGrowthBytes();
   }
 
   /**
@@ -167,7 +195,7 @@ final class CollectorPace {
     boolean hurries = batches == 0 || (!hasEndedOne && batches < BUSY_BATCHES_PER_TICK);
     batchesAtLastTick = batchCount;
     grownBytes = Math.max(grownBytes, usedBytes - bytesAtStart);
-    long forGrowth = MAX_SPEED_UP * usual * grownBytes / Math.max(1, allowedGrowthBytes());
+    long forGrowth = MAX_SPEED_UP * usual * grownBytes / Math.max(1, plannedGrowthBytes());
     long least = hurries || isPressed(usedBytes) ? usual : 1;
     return (int) Math.min(MAX_SPEED_UP * usual, least + forGrowth);
   }
@@ -179,12 +207,15 @@ final class CollectorPace {
 
   void ended(long usedBytes, long freedBytes, long stillHeldBytes) {
     hasEndedOne = true;
+    isUnfinished = false;
     boolean isVain = isCutShort && freedBytes < Math.max(LEAST_GAIN_BYTES, grownBytes / 2);
     vainShortCuts = isVain && vainShortCuts < MAX_VAIN_SHORT_CUTS ? vainShortCuts + 1 : 0;
     restedNanos = 0;
     bytesAtEnd = usedBytes;
     heldBytes = stillHeldBytes;
-    fruitless = isMuchHeld() && HURRY * freedBytes < heldBytes ? fruitless + 1 : 0;
+    heldInVainBytes = fruitless == 0 ? heldBytes : heldInVainBytes;
+    boolean isKept = HURRY * freedBytes < heldBytes && heldBytes < HURRY * heldInVainBytes;
+    fruitless = isWorthAsking() && isKept ? fruitless + 1 : 0;
   }
 
   /** Returns what to tell nodes they could free. It asks ever less often for what they keep. */
@@ -193,7 +224,12 @@ final class CollectorPace {
       return Long.MAX_VALUE;
     }
     boolean asks = fruitless <= CYCLES_TO_LET_GO || Integer.bitCount(fruitless) == 1;
-    return isMuchHeld() && asks ? heldBytes : 0;
+    return isWorthAsking() && asks ? heldBytes : 0;
+  }
+
+  /** Nodes are asked long before the store is full, so that they can take their time. */
+  private boolean isWorthAsking() {
+    return isMuchHeld() || heldBytes >= Math.max(LEAST_GROWTH_BYTES, plannedGrowthBytes());
   }
 
   private boolean isNearlyFull(long usedBytes) {

@@ -98,8 +98,8 @@ public final class Cycles {
 
   /** Gives up the present cycle, since that now holds. */
   public void pause() {
-    collector.voidDoubts();
     giveUp();
+    collector.voidDoubts();
   }
 
   /** After {@link #pause}, returns whether the stripe has carried out any verdict that binds it. */

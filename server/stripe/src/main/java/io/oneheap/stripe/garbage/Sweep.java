@@ -1,11 +1,16 @@
 package io.oneheap.stripe.garbage;
 
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.garbage.Verdict;
 import io.oneheap.store.memory.CellWalk;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.pipeline.Pipeline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
@@ -35,6 +40,18 @@ final class Sweep {
 
   static Sweep freeing(ObjectStore store, Appender log) {
     return new Sweep(store, log, true, false);
+  }
+
+  /** Any node may wait on a lock at any time. Its batch must find a condemned bucket empty. */
+  static void freeDeadWaiters(Input changes, Verdict verdict, Appender log, Pipeline pipeline) {
+    LongList changed = new LongArrayList();
+    ObjectStore.addChanged(changes, changed);
+    for (long id : changed.longStream().filter(Ids::isWaits).toArray()) {
+      pipeline.drain();
+      if (verdict.isAgainst(id)) {
+        log.append(out -> Records.free(out, new long[] {id}));
+      }
+    }
   }
 
   /** Needs a drain. Returns whether the walk has ended. */

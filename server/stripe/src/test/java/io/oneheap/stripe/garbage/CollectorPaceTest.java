@@ -43,6 +43,32 @@ class CollectorPaceTest {
     assertThat(pace.isDueAfter(9 * restNanos, GIB, false)).isTrue();
   }
 
+  @Test
+  void aCycleThatReplacesAnotherStartsAtOnceAndAtItsSpeed() {
+    beginSecondCycle(GIB);
+    int reached = slicesWhenBusy(GIB + GIB / 8);
+
+    assertThat(pace.isDueAfter(0, GIB + GIB / 8, true)).isTrue();
+    pace.began(GIB + GIB / 8, 0);
+    assertThat(slicesWhenBusy(GIB + GIB / 8)).isEqualTo(reached);
+    assertThat(pace.hasOutgrownMarks()).isFalse();
+    pace.began(2 * GIB, 0);
+    assertThat(pace.hasOutgrownMarks()).isTrue();
+  }
+
+  @Test
+  void aStoreAtTwoThirdsActsOnceAnEighthOfItsRoomIsGone() {
+    long used = 16 * GIB / 3;
+    long eighth = (8 * GIB - used) / 8;
+    pace.ended(used, 0, eighth / 2);
+    assertThat(pace.gainBytes(used)).isZero();
+    assertThat(pace.isDueAfter(0, used + eighth / 2, true)).isFalse();
+
+    pace.ended(used, 0, eighth);
+    assertThat(pace.gainBytes(used)).isEqualTo(eighth);
+    assertThat(pace.isDueAfter(0, used + eighth, true)).isTrue();
+  }
+
   private void beginSecondCycle(long usedBytes) {
     pace.ended(usedBytes, 0, 0);
     pace.began(usedBytes, 0);

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Has G1 clear weak references with no full pause, by turning its periodic cycles on for a while.
  *
  * <p>One cycle is not enough: marking takes a young weak reference for a strong one. So the cycles
- * go on until every object is old, and then until a weak reference of that age is cleared.
+ * go on until a <i>witness</i> is old, and then until a weak reference to it is cleared. The JVM's
+ * own collections age it too, so on a busy JVM one cycle clears all that is older than the last
+ * run.
  */
 final class ConcurrentCycles {
   private static final String INTERVAL = "G1PeriodicGCInterval";
@@ -28,7 +30,10 @@ final class ConcurrentCycles {
 
   /** Keeps the witness while it grows old. A young one would be cleared by any collection. */
   @SuppressWarnings("UnusedVariable")
-  private @Nullable Object witness;
+  private @Nullable Object witness = new Object();
+
+  private WeakReference<Object> weak = new WeakReference<>(witness);
+  private long oldAt = MAX_AGE + 1;
 
   /** Returns whether the JVM uses G1, and these do what {@link System#gc} would not. */
   boolean areNeeded() {
@@ -37,10 +42,14 @@ final class ConcurrentCycles {
         && (isOn("DisableExplicitGC") || !isOn("ExplicitGCInvokesConcurrent"));
   }
 
-  void run() {
-    witness = new Object();
-    WeakReference<Object> weak = new WeakReference<>(witness);
-    long oldAt = collections() + MAX_AGE + 1;
+  /** Clears the weak references that were made until now. */
+  void clearAll() {
+    renewWitness();
+    clearOlder();
+  }
+
+  /** Clears those that were made before the last run ended. */
+  void clearOlder() {
     String usual = jvm().getVMOption(INTERVAL).getValue();
     jvm().setVMOption(INTERVAL, "10");
     long startNanos = System.nanoTime();
@@ -51,6 +60,13 @@ final class ConcurrentCycles {
       LockSupport.parkNanos(POLL_NANOS);
     }
     jvm().setVMOption(INTERVAL, usual);
+    renewWitness();
+  }
+
+  private void renewWitness() {
+    witness = new Object();
+    weak = new WeakReference<>(witness);
+    oldAt = collections() + MAX_AGE + 1;
   }
 
   private static long collections() {
