@@ -13,6 +13,8 @@ import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.world.FakeProcess;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Which copies and covers a node takes over to a new connection. Each group has its own stripe. */
@@ -67,6 +69,52 @@ class KeptCopyScenariosTest extends StripesStory {
   }
 
   @Test
+  void aCopyThatIsYetToBeNamedIsInvalidated() {
+    succeeds(a.thread().increment(one.detail()));
+    var reader = ran(b.thread().read(one.detail()));
+    Runnable names = failOverAheadOfTheNames(0);
+    succeeds(a.thread().increment(one.detail()));
+    names.run();
+    aWhile();
+
+    sees(reader.readLocked(one.detail()), one.detail(), 2);
+  }
+
+  @Test
+  void untilThenItIsReadWithNoFetch() {
+    begin(Setup.PLAIN);
+    succeeds(a.thread().increment(one.detail()));
+    var reader = ran(b.thread().read(one.detail()));
+    failOverAheadOfTheNames(0);
+
+    sees(reader.read(one.detail()), one.detail(), 1);
+  }
+
+  @Test
+  void aCoverThatIsYetToBeNamedDoesNotCount() {
+    coverOn(b);
+    Runnable names = failOverAheadOfTheNames(1);
+    Faults.Fault late = holdMessagesTo(b, 1);
+    succeeds(a.thread().increment(one.detail(), one.neighbour()));
+    var reader = b.thread().read(one.detail()).read(one.neighbour());
+    sim.world.runFor(10 * MILLISECOND);
+    late.heal();
+    names.run();
+
+    succeeds(reader);
+  }
+
+  /** Returns what lets the names of b's copies through. */
+  private Runnable failOverAheadOfTheNames(int stripe) {
+    List<Faults.Fault> held = new ArrayList<>();
+    sim.cues.atNext("welcome", b, stripe, () -> held.add(holdMessagesFrom(b, stripe)));
+    failOver(stripe);
+    aWhile();
+    assertThat(b.core.memberships().get(stripe).isInTouch()).isTrue();
+    return held.get(0)::heal;
+  }
+
+  @Test
   void aKeptCoverIsRecalledByTheNewActive() {
     coverOn(b);
     failOver(1);
@@ -82,21 +130,21 @@ class KeptCopyScenariosTest extends StripesStory {
     assertThat(sim.trace.count("coversReturned")).isOne();
   }
 
+  /** The batch is turned away and never comes again, so no invalidation takes the cover along. */
   @Test
   void aCoverWhoseRecallWasLostIsNotKept() {
     coverOn(b);
     holdMessagesTo(b, 1);
-    var writer = waits(a.thread().increment(one.detail(), one.neighbour()));
-    sim.cues.atNext("welcome", b, 1, () -> holdMessagesFrom(b, 1));
-    b.lastWire(1).lose();
-    until("recallCovers", b, 1);
-    aWhile();
+    waits(a.thread().increment(one.detail(), one.neighbour()));
+    die(a);
+    sim.world.runFor(300 * MILLISECOND);
+    reconnect(b, 1);
+    sim.world.runFor(300 * MILLISECOND);
 
     assertThat(b.handle(two.lock()).followed).isTrue();
     assertThat(b.handle(two.lock()).cover).as("the recalled cover").isNull();
     assertThat(sim.trace.count("coversReturned")).isOne();
     sim.faults.healAll();
-    succeeds(writer);
   }
 
   /** Stripe 0 has voted, and applies the part before the node has heard stripe 1's vote. */

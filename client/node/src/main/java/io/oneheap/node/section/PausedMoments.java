@@ -67,6 +67,16 @@ public final class PausedMoments {
     }
   }
 
+  /** Has the next read in each open moment check its stripe. */
+  public void doubtStripes() {
+    for (Entry entry : entries) {
+      ReadView view = entry.get();
+      if (view != null) {
+        view.noted.doubtStripes();
+      }
+    }
+  }
+
   /** It races with the views' threads, but only those that have stood still for a while matter. */
   private long oldestStamp(long nowNanos) {
     long oldest = Long.MAX_VALUE;
@@ -78,7 +88,8 @@ public final class PausedMoments {
       }
       long stamp = view.stamp;
       long age = nowNanos - view.openedNanos;
-      if (stamp != ReadView.NOT_OPEN && age > PERIOD_NANOS && age < maxAgeNanos) {
+      boolean isUnknown = stamp != ReadView.NOT_OPEN && !view.inSnapshot;
+      if (isUnknown && age > PERIOD_NANOS && age < maxAgeNanos) {
         oldest = Math.min(oldest, stamp);
       }
     }

@@ -3,6 +3,7 @@ package io.oneheap.protocol.message;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.KeptRuns;
+import io.oneheap.protocol.RunFilter;
 
 /** Writes and reads {@link ResumeMessages}. */
 public final class ResumeCodec {
@@ -10,6 +11,9 @@ public final class ResumeCodec {
   private static final int KEEP_SINCE = Tags.RESUME + 2;
   private static final int KEPT = Tags.RESUME + 3;
   private static final int HELD_UP = Tags.RESUME + 4;
+  private static final int KEEP_UNNAMED = Tags.RESUME + 8;
+  private static final int NAMED = Tags.RESUME + 9;
+  private static final int NAME_COPIES = Tags.RESUME + 10;
 
   private ResumeCodec() {}
 
@@ -24,11 +28,23 @@ public final class ResumeCodec {
     default void keepSince(long through) {
       begin(KEEP_SINCE).writeVar(through);
     }
+
+    @Override
+    default void keepUnnamed(long through, RunFilter copies) {
+      copies.write(begin(KEEP_UNNAMED).writeVar(through));
+    }
+
+    @Override
+    default void named(boolean isAll) {
+      begin(NAMED).writeBoolean(isAll);
+    }
   }
 
   static void readToStripe(int tag, Input in, ResumeMessages.ToStripe to) {
     switch (tag) {
       case KEEP -> to.keep(KeptRuns.read(in));
+      case KEEP_UNNAMED -> to.keepUnnamed(in.readVar(), RunFilter.read(in));
+      case NAMED -> to.named(in.readBoolean());
       case KEEP_SINCE -> to.keepSince(in.readVar());
       default -> throw Tags.unknown(tag);
     }
@@ -42,6 +58,11 @@ public final class ResumeCodec {
     }
 
     @Override
+    default void nameCopies() {
+      begin(NAME_COPIES);
+    }
+
+    @Override
     default void heldUp(long lock) {
       begin(HELD_UP).writeVar(lock);
     }
@@ -49,6 +70,7 @@ public final class ResumeCodec {
 
   static void readToNode(int tag, Input in, ResumeMessages.ToNode to) {
     switch (tag) {
+      case NAME_COPIES -> to.nameCopies();
       case KEPT -> to.kept();
       case HELD_UP -> to.heldUp(Ids.read(in));
       default -> throw Tags.unknown(tag);

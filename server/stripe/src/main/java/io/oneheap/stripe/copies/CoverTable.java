@@ -33,13 +33,16 @@ public final class CoverTable {
     return at < 0 ? NO_LOCK : runs.get(at);
   }
 
-  /** Returns a bit for each object of a run that has another lock than this one. */
-  long underOthers(long run, long lock) {
-    long bits = 0;
+  /** Gives a lock to those objects of a run that have these bits and no other. Returns theirs. */
+  long addFree(long run, long bits, long lock) {
+    long free = bits;
     for (int at = runs.seek(run) - 2; at >= 0; at -= 2) {
-      bits |= runs.get(at) == lock ? 0 : runs.get(at + 1);
+      free &= runs.get(at) == lock ? -1 : ~runs.get(at + 1);
     }
-    return bits;
+    if (free != 0) {
+      addAll(run, free, lock);
+    }
+    return free;
   }
 
   void put(long id, long lock) {
@@ -48,7 +51,7 @@ public final class CoverTable {
   }
 
   /** Gives a lock to the objects of a run that have these bits, and no other lock. */
-  void addAll(long inRun, long bits, long lock) {
+  private void addAll(long inRun, long bits, long lock) {
     int at = runs.seek(inRun) - 2;
     while (at >= 0 && runs.get(at) != lock) {
       at -= 2;

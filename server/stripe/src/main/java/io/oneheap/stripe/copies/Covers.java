@@ -1,8 +1,13 @@
 package io.oneheap.stripe.copies;
 
+import static io.oneheap.protocol.KeptRuns.ENTRY_NUMBERS;
+import static io.oneheap.protocol.KeptRuns.LOCK;
+import static io.oneheap.protocol.KeptRuns.OBJECTS;
+import static io.oneheap.protocol.KeptRuns.RUN;
 import static io.oneheap.stripe.copies.CoverTable.NO_LOCK;
 
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.KeptRuns;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.CommonLocks;
 import io.oneheap.stripe.commit.Clock;
@@ -12,7 +17,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +58,9 @@ public final class Covers {
 
   private final LongList telling = new LongArrayList();
 
+  /** The back tells the front. */
+  private volatile boolean hasRoomToAdopt = true;
+
   Covers(ObjectStore store, Clock clock, Pipeline pipeline, LongSupplier budgetBytes) {
     this.store = store;
     this.clock = clock;
@@ -58,7 +68,7 @@ public final class Covers {
     this.budgetBytes = budgetBytes;
   }
 
-  /** Counts both tables. The front's is no larger. */
+  /** Counts both tables. The front's is about as large. */
   long bytes() {
     return 2 * table.bytes();
   }
@@ -88,26 +98,56 @@ public final class Covers {
   }
 
   /**
-   * Covers those objects of a run that it can, given a bit for each. Returns their bits. It needs a
-   * drain.
+   * Has the front check the covers among some {@link KeptRuns}, if their node {@code writes} the
+   * locks. Returns null if there are none. Otherwise the back must run the result, once all that is
+   * logged so far is applied. That ends the node's covers which cannot be kept.
    */
-  long adopt(long run, long objects, long lock) {
+  public @Nullable Runnable adopt(NodeStream stream, long[] entries, LongPredicate writes) {
     pipeline.checkFront();
-    if (Ids.isBucket(run) || lock <= NOT_UNTIL_CHANGED || bytes() >= budgetBytes.getAsLong()) {
-      return 0;
+    LongList runs = new LongArrayList();
+    for (int at = 0; at < entries.length; at += ENTRY_NUMBERS) {
+      if (entries[at + LOCK] != NO_LOCK) {
+        runs.add(entries[at + RUN]);
+      }
     }
-    long free = objects & ~table.underOthers(run, lock);
-    if (free != 0) {
-      table.addAll(run, free, lock);
-      atFront.addAll(run, free, lock);
+    if (runs.isEmpty()) {
+      return null;
     }
-    return free;
+    LOG.debug("A node names covers to keep");
+    atFront.warm(runs);
+    long[] checked = new long[entries.length / ENTRY_NUMBERS];
+    for (int at = 0; at < entries.length && hasRoomToAdopt; at += ENTRY_NUMBERS) {
+      long run = entries[at + RUN];
+      long lock = entries[at + LOCK];
+      if (lock > NOT_UNTIL_CHANGED && !Ids.isBucket(run) && writes.test(lock)) {
+        checked[at / ENTRY_NUMBERS] = atFront.addFree(run, entries[at + OBJECTS], lock);
+      }
+    }
+    return () -> {
+      table.warm(runs);
+      adoptChecked(stream, entries, checked);
+    };
   }
 
-  /** Brings these objects' entries into the processor's cache, so that the misses overlap. */
-  void warm(LongList ids) {
-    table.warm(ids);
-    atFront.warm(ids);
+  private void adoptChecked(NodeStream stream, long[] entries, long[] checked) {
+    for (int at = 0; at < entries.length; at += ENTRY_NUMBERS) {
+      long run = entries[at + RUN];
+      if (entries[at + LOCK] != NO_LOCK) {
+        long covered = table.addFree(run, checked[at / ENTRY_NUMBERS], entries[at + LOCK]);
+        Ids.forEachInRun(run, checked[at / ENTRY_NUMBERS] & ~covered, this::uncheckIfEnded);
+        if (covered != entries[at + OBJECTS] && !stream.isClosed()) {
+          Ids.forEachInRun(run, entries[at + OBJECTS] & ~covered, stream.outbox.soon()::uncovered);
+        }
+      }
+    }
+    hasRoomToAdopt = bytes() < budgetBytes.getAsLong();
+  }
+
+  /** The front does not know which covers have ended, and would recall this one again. */
+  private void uncheckIfEnded(long id) {
+    if (lockOf(id) == NO_LOCK) {
+      pipeline.toFrontQuietly(() -> atFront.remove(id));
+    }
   }
 
   private boolean isFree(long id) {

@@ -79,14 +79,9 @@ final class Followers {
     return true;
   }
 
-  /**
-   * Adds the objects of a run that have these bits, and returns how many pairs are new.
-   *
-   * @param isFirst whether the number is known to have none there, which saves a search
-   */
-  int addAll(long run, long bits, int number, boolean isFirst) {
-    runs.seek(run);
-    int at = isFirst ? -1 : indexOf(run, number);
+  /** Adds the objects of a run that have these bits, and returns how many pairs are new. */
+  int addAll(long run, long bits, int number) {
+    int at = indexOf(run, number);
     int added = Long.bitCount(at < 0 ? bits : bits & ~runs.get(at));
     if (at < 0) {
       runs.add((long) number << Integer.SIZE | bits);

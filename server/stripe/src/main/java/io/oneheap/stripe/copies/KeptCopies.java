@@ -1,63 +1,117 @@
 package io.oneheap.stripe.copies;
 
 import static io.oneheap.protocol.KeptRuns.ENTRY_NUMBERS;
-import static io.oneheap.protocol.KeptRuns.LOCK;
 import static io.oneheap.protocol.KeptRuns.OBJECTS;
 import static io.oneheap.protocol.KeptRuns.RUN;
 
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.KeptRuns;
+import io.oneheap.protocol.RunFilter;
 import io.oneheap.stripe.commit.LatestChanges;
 import io.oneheap.stripe.member.NodeStream;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.BitSet;
-import java.util.function.LongPredicate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes over the copies and covers that nodes keep from their last connections. A new active hears
- * of millions, so it looks up no object: it goes through the {@link LatestChanges} instead.
+ * Takes over the copies that nodes keep from their last connections. A new active hears of
+ * millions, so it looks up no object: it goes through the {@link LatestChanges} instead.
+ *
+ * <p>A check-in has only a filter of its node's {@link UnnamedCopies}. Their names are asked for
+ * after the welcome, a few at each tick. Below the third level, the check-in has the names.
+ *
+ * <p>It is the back's.
  */
 public final class KeptCopies {
   private static final Logger LOG = LoggerFactory.getLogger(KeptCopies.class);
-  private static final int FILTER_BITS = 1 << 19;
+
+  /** About a fifth of the time. */
+  private static final int ENTRIES_PER_TICK = 4096;
+
+  /** Asking for a slice and reading it takes as long as this many entries do. */
+  private static final int ENTRIES_FOR_ASKING = 64;
+
+  private static final int RUNS_IN_CHECK_IN = 1 << 14;
 
   private final CopyTracker tracker;
   private final Followers followers;
-  private final Covers covers;
   private final LongList warming = new LongArrayList();
 
-  KeptCopies(CopyTracker tracker, Followers followers, Covers covers) {
+  /** In order of check-in. The first are served first, so that there are ever fewer. */
+  private final List<UnnamedCopies> unnamed = new ArrayList<>();
+
+  KeptCopies(CopyTracker tracker, Followers followers) {
     this.tracker = tracker;
     this.followers = followers;
-    this.covers = covers;
+  }
+
+  /** Begins to count a node as a follower of all that passes a filter. */
+  public void presume(NodeStream stream, RunFilter filter) {
+    NodeCopies node = tracker.of(stream);
+    node.keptRuns = filter;
+    node.unnamed = new UnnamedCopies(node, filter);
+    unnamed.add(node.unnamed);
   }
 
   /**
-   * Follows some {@link KeptRuns}. A batch that was logged before a cover began is applied before
-   * the welcome, and until then no other node can have a lock that this one {@code writes}.
+   * Invalidates those of the copies that were outdated after a stamp. Returns false if some may
+   * have been missed.
    */
-  public void follow(NodeStream stream, long[] entries, LongPredicate writes) {
+  public boolean catchUp(NodeStream stream, LatestChanges changes, long through) {
     NodeCopies node = tracker.of(stream);
-    if (node.keptRuns == null) {
-      node.keptRuns = new BitSet(FILTER_BITS);
+    RunFilter runs = node.keptRuns;
+    node.keptRuns = null;
+    boolean isComplete =
+        runs != null
+            && changes.forEachSince(
+                through,
+                id -> {
+                  if (runs.mayHave(RunFilter.hashOf(id))) {
+                    tracker.invalidateIfFollowed(node, id);
+                  }
+                });
+    LOG.debug(isComplete ? "A node keeps its copies" : "A node cannot keep its copies");
+    return isComplete;
+  }
+
+  /** Asks for as many names as one tick has time for. */
+  void askForNames() {
+    int left = ENTRIES_PER_TICK;
+    for (int i = 0; i < unnamed.size() && left > 0; i++) {
+      UnnamedCopies copies = unnamed.get(i);
+      if (!copies.isAsked && copies.node.stream.isWelcomed()) {
+        left -= ENTRIES_FOR_ASKING + copies.sliceEntries;
+        copies.isAsked = true;
+        copies.sliceEntries = 0;
+        copies.node.stream.outbox.now().nameCopies();
+      }
+    }
+  }
+
+  /** Follows some {@link KeptRuns}. */
+  public void follow(NodeStream stream, long[] entries) {
+    NodeCopies node = tracker.of(stream);
+    UnnamedCopies presumed = node.unnamed;
+    if (presumed != null) {
+      presumed.sliceEntries += entries.length / ENTRY_NUMBERS;
+    } else if (node.keptRuns == null) {
+      node.keptRuns = new RunFilter(RUNS_IN_CHECK_IN);
     }
     warm(entries);
     for (int at = 0; at < entries.length; at += ENTRY_NUMBERS) {
       long run = entries[at + RUN];
       long objects = entries[at + OBJECTS];
-      long lock = entries[at + LOCK];
-      boolean isNew = !node.keptRuns.get(placeOf(run));
-      node.keptRuns.set(placeOf(run));
-      tracker.count(node, followers.addAll(run, objects, stream.number, isNew));
-      if (lock != KeptRuns.NO_LOCK) {
-        long covered = writes.test(lock) ? covers.adopt(run, objects, lock) : 0;
-        if (covered != objects) {
-          Ids.forEachInRun(run, objects & ~covered, stream.outbox.soon()::uncovered);
-        }
+      if (presumed != null) {
+        objects = presumed.stillGood(run, objects);
+      } else {
+        Objects.requireNonNull(node.keptRuns).add(run);
+      }
+      if (objects != 0) {
+        tracker.count(node, followers.addAll(run, objects, stream.number));
       }
     }
   }
@@ -68,47 +122,45 @@ public final class KeptCopies {
     }
     followers.warm(warming);
     warming.clear();
-    for (int at = 0; at < entries.length; at += ENTRY_NUMBERS) {
-      if (entries[at + LOCK] != KeptRuns.NO_LOCK) {
-        warming.add(entries[at + RUN]);
+  }
+
+  /** Ends a slice of names. After the last, the node follows only what it has named. */
+  public void endSlice(NodeStream stream, boolean isLast) {
+    NodeCopies node = tracker.of(stream);
+    Objects.requireNonNull(node.unnamed).isAsked = false;
+    if (isLast) {
+      LOG.debug("A node has named its copies");
+      forget(node);
+    }
+  }
+
+  void forget(NodeCopies node) {
+    unnamed.remove(node.unnamed);
+    node.unnamed = null;
+  }
+
+  /** Invalidates the unnamed copies of all but one connection. Returns whether there may be any. */
+  boolean outdate(long id, int kept) {
+    boolean any = false;
+    long hash = RunFilter.hashOf(id);
+    for (int i = 0; i < unnamed.size(); i++) {
+      UnnamedCopies copies = unnamed.get(i);
+      if (copies.node.stream.number != kept && copies.remove(id, hash)) {
+        LOG.debug("A copy that is yet to be named is invalidated");
+        tracker.tellOutdated(copies.node, id);
+        any = true;
       }
     }
-    if (!warming.isEmpty()) {
-      LOG.debug("A node names covers to keep");
-      covers.warm(warming);
-    }
-    warming.clear();
+    return any;
   }
 
-  /**
-   * Invalidates those of the copies that were outdated after a stamp. Returns false if some may
-   * have been missed.
-   */
-  public boolean catchUp(NodeStream stream, LatestChanges changes, long through) {
-    NodeCopies node = tracker.of(stream);
-    BitSet runs = node.keptRuns;
-    node.keptRuns = null;
-    long named = node.followed;
-    boolean isComplete =
-        runs != null
-            && changes.forEachSince(
-                through,
-                id -> {
-                  if (runs.get(placeOf(Ids.run(id)))) {
-                    tracker.invalidateIfFollowed(node, id);
-                  }
-                });
-    if (!isComplete) {
-      LOG.debug("A node cannot keep its copies");
-    } else if (node.followed < named) {
-      LOG.debug("A node keeps its copies, but for some that it missed changes to");
-    } else {
-      LOG.debug("A node keeps all its copies");
+  /** Reports the nodes that may have an unnamed copy of an object. */
+  void forEachHolder(long id, Consumer<NodeCopies> action) {
+    long hash = RunFilter.hashOf(id);
+    for (UnnamedCopies copies : unnamed) {
+      if (copies.mayInclude(id, hash)) {
+        action.accept(copies.node);
+      }
     }
-    return isComplete;
-  }
-
-  private static int placeOf(long run) {
-    return (int) HashCommon.mix(run) & (FILTER_BITS - 1);
   }
 }

@@ -1,11 +1,11 @@
 package io.oneheap.stripe.copies;
 
+import io.oneheap.protocol.RunFilter;
 import io.oneheap.protocol.Want;
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** What the active knows of the copies at the far end of one connection. */
@@ -24,8 +24,11 @@ public final class NodeCopies {
   /** How many copies are followed for this connection. */
   long followed;
 
-  /** While the node names the copies that it keeps: a bit for the hash of each of their runs. */
-  @Nullable BitSet keptRuns;
+  /** While the node checks in, the copies that it keeps. */
+  @Nullable RunFilter keptRuns;
+
+  /** Is set until the node has named those. */
+  @Nullable UnnamedCopies unnamed;
 
   NodeCopies(NodeStream stream) {
     this.stream = stream;

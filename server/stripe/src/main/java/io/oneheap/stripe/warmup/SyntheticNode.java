@@ -17,6 +17,7 @@ import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.RunFilter;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.Want;
@@ -269,13 +270,20 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
 
   private void keepCopies() {
     areCopiesKept = false;
+    RunFilter filter = new RunFilter(followed.size());
+    followed.forEach(filter::add);
+    stripe().keepUnnamed(through, filter);
+  }
+
+  @Override
+  public void nameCopies() {
     KeptRuns runs = new KeptRuns(stripe()::keep);
     for (long id : followed.longStream().sorted().toArray()) {
       long lock = Ids.isBucket(id) ? KeptRuns.NO_LOCK : head(SampleData.itemOf(id));
       runs.add(id, sendsParts && tokens.containsKey(lock) ? lock : KeptRuns.NO_LOCK);
     }
     runs.flush();
-    stripe().keepSince(through);
+    stripe().named(true);
   }
 
   @Override

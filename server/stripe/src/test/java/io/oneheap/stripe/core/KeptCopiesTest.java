@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.protocol.KeptRuns;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.RunFilter;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.copies.CalmObjects;
@@ -38,6 +39,27 @@ class KeptCopiesTest {
 
     writer.hears("saved 2");
     keeper.hears("invalidate #1");
+  }
+
+  @Test
+  void anUnnamedCopyIsInvalidatedOnceAndOnlyANamedOneAfterTheLastSlice() {
+    writer.save(edits().create(1, "a").create(2, "b").create(3, "c").create(4, "d"));
+    RunFilter copies = new RunFilter(1);
+    copies.add(id(1));
+    keeper.checkIn(to -> to.keepUnnamed(Long.MAX_VALUE - 1, copies));
+    stripe.pass(10);
+    keeper.hears("kept", "welcome 0", "nameCopies");
+
+    writer.save(edits().set(id(1), "changed"));
+    writer.save(edits().set(id(1), "changed again"));
+    keeper.say(to -> to.drop(new long[] {id(2)})); // A moment may have shown it.
+    keeper.say(to -> keep(to, id(1)));
+    keeper.say(to -> keep(to, id(3)));
+    keeper.say(to -> to.named(true));
+    writer.save(edits().set(id(1), "x").set(id(3), "y").set(id(4), "z"));
+    stripe.pass(10);
+
+    keeper.hears("invalidate #1", "invalidate #2", "invalidate #3");
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import io.oneheap.protocol.Ids;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * Maps ids to numbers. The ids of one {@linkplain Ids#run run} lie side by side, so objects that
@@ -66,6 +67,17 @@ public final class IdNumbers {
       }
     }
     ids[gap] = FREE;
+  }
+
+  /** Reports an id of each run, and seldom more. It reads one array, from start to end. */
+  void forEachRun(LongConsumer action) {
+    long last = FREE;
+    for (long id : ids) {
+      if (id != FREE && (last == FREE || Ids.run(id) != Ids.run(last))) {
+        last = id;
+        action.accept(id);
+      }
+    }
   }
 
   void clear() {

@@ -281,7 +281,7 @@ final class NodeAssembly {
       for (Membership membership : memberships.all()) {
         membership.tick();
         hideCopiesIfLapsed(membership);
-        hideCopiesWhileSilent(membership);
+        hideCopiesWhileAway(membership);
       }
       memberships.tick();
       spanning.tick();
@@ -340,13 +340,26 @@ final class NodeAssembly {
     }
   }
 
-  private void hideCopiesWhileSilent(Membership membership) {
-    if (membership.noticeChangeOfSilence()) {
-      if (membership.keepsCopiesCurrent()) {
-        stalls.wakeAll();
-      } else if (membership.isInTouch()) { // Losing the active hides them too.
-        copies.hideAll(membership);
-      }
+  private void hideCopiesWhileAway(Membership membership) {
+    if (membership.noticeChangeOfSilence() && membership.keepsCopiesCurrent()) {
+      stalls.wakeAll();
+    }
+    showOrHideCopies(membership);
+  }
+
+  /**
+   * Stops reads while invalidations may be lost, with no walk over the cache. A thread that is in a
+   * section or a moment may have noted the stripe as good, even just now, so each tick repeats
+   * this. Once the lease has lapsed, every handle is closed.
+   */
+  void showOrHideCopies(Membership membership) {
+    boolean shows = membership.keepsCopiesCurrent();
+    if (membership.showsCopies != shows) {
+      membership.showsCopies = shows;
+    }
+    if (!shows && !membership.lease.isSuspended()) {
+      occupants.strands().forEach(strand -> strand.reads.noted.doubtStripes());
+      moments.paused.doubtStripes();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.node.engine.core;
 
+import io.oneheap.node.engine.link.Membership;
 import io.oneheap.node.engine.link.Memberships;
 import io.oneheap.node.engine.locks.KeptGrants;
 import io.oneheap.node.object.Handle;
@@ -86,7 +87,8 @@ public final class QuietReads {
    */
   public @Nullable Slots peek(Strand strand, long id) {
     Handle lock = node.cache.quietLocks.find(id);
-    return lock != null && strand.isUntroubled() && memberships.of(id).lease.isValid()
+    Membership owner = memberships.of(id);
+    return lock != null && strand.isUntroubled() && owner.showsCopies && owner.lease.isValid()
         ? lock.clean()
         : null;
   }

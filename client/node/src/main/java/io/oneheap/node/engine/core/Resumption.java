@@ -6,21 +6,40 @@ import io.oneheap.node.object.Cover;
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.KeptRuns;
+import io.oneheap.protocol.Release;
+import io.oneheap.protocol.RunFilter;
 import io.oneheap.protocol.message.ToStripe;
+import java.util.Collections;
+import java.util.Iterator;
 
 /**
- * Takes the node's copies of one stripe's objects over to a new connection. The check-in names
- * those that were followed, and the active invalidates any that have changed before it welcomes the
- * node.
+ * Takes the node's copies of one stripe's objects over to a new connection. The check-in has a
+ * filter of them, and the active invalidates any that have changed before it welcomes the node.
+ * They may be read from then on. The node names them in slices as the active asks, and its covers
+ * count again after the last.
  */
 final class Resumption {
-  /** Bounds the time that one node's check-in takes of a new active. */
-  private static final int MAX_ENTRIES = 1 << 17;
+  /** Slices start small and double, so that the work which has waited goes first. */
+  private static final int FIRST_SLICE_HANDLES = 4;
+
+  /** A slice holds the node's mutex for about a millisecond. */
+  private static final int MAX_SLICE_HANDLES = 1 << 13;
+
+  private static final int MAX_SLICE_ENTRIES = 1 << 10;
+
+  /** Below the third level, this bounds the time that one check-in takes of a new active. */
+  private static final int MAX_CHECK_IN_ENTRIES = 1 << 17;
 
   private final NodeAssembly node;
   private final Membership owner;
   private final Window window;
   private boolean areKept;
+
+  /** What is left to look at, of all stripes' handles. */
+  private Iterator<Handle> unnamed = Collections.emptyIterator();
+
+  /** Is 0 until the first slice. */
+  private int sliceHandles;
 
   Resumption(NodeAssembly node, Membership owner, Window window) {
     this.node = node;
@@ -28,20 +47,68 @@ final class Resumption {
     this.window = window;
   }
 
-  void nameCopies(ToStripe stripe) {
+  void onConnectionLost() {
     areKept = false;
+    unnamed = Collections.emptyIterator();
+    sliceHandles = 0;
+  }
+
+  void checkIn(ToStripe stripe) {
+    if (owner.level() < Release.THIRD_LEVEL) {
+      nameAll(stripe);
+      return;
+    }
+    owner.limitCovers(0);
+    RunFilter copies = node.cache.handles.filterOf(id -> node.memberships.of(id) == owner);
+    if (copies.shrink()) {
+      stripe.keepUnnamed(owner.timeline.through(), copies);
+    }
+  }
+
+  private void nameAll(ToStripe stripe) {
     KeptRuns runs = new KeptRuns(stripe::keep);
-    node.copies.forEachOf(owner, handle -> name(handle, runs));
+    int most = owner.link.sparesAllowed(MAX_CHECK_IN_ENTRIES);
+    node.copies.forEachOf(
+        owner,
+        handle -> {
+          if (runs.count() < most) {
+            name(handle, runs);
+          } else {
+            giveUp(handle);
+          }
+        });
     runs.flush();
     if (runs.count() > 0) {
       stripe.keepSince(owner.timeline.through());
     }
   }
 
-  private void name(Handle handle, KeptRuns runs) {
-    if (runs.count() == owner.link.sparesAllowed(MAX_ENTRIES)) {
-      giveUp(handle);
-    } else if (handle.followed) {
+  /** A copy that has come on this connection may be named too, which does no harm. */
+  void nameSlice() {
+    if (sliceHandles == 0) {
+      unnamed = node.cache.list().iterator();
+    }
+    sliceHandles = Math.max(FIRST_SLICE_HANDLES, Math.min(MAX_SLICE_HANDLES, 2 * sliceHandles));
+    node.copies.sendDrops(); // After the last slice, that of an unnamed copy would get no answer.
+    KeptRuns runs = new KeptRuns(entries -> owner.link.send(stripe -> stripe.keep(entries)));
+    for (int left = sliceHandles;
+        left > 0 && runs.count() < MAX_SLICE_ENTRIES && unnamed.hasNext();
+        left--) {
+      Handle handle = unnamed.next();
+      if (node.memberships.of(handle.id()) == owner) {
+        name(handle, runs);
+      }
+    }
+    runs.flush();
+    boolean isAll = !unnamed.hasNext();
+    if (isAll) {
+      unnamed = Collections.emptyIterator();
+    }
+    owner.link.send(stripe -> stripe.named(isAll));
+  }
+
+  private static void name(Handle handle, KeptRuns runs) {
+    if (handle.followed) {
       if (handle.awaited) { // Any store would dirty an old handle for the processor's cache.
         handle.awaited = false;
       }
@@ -79,13 +146,6 @@ final class Resumption {
     node.recent.onConnectionReplaced();
     node.changes.advance();
     node.copies.wakeAllWatchers();
-  }
-
-  /** Ends a welcome. Otherwise each copy's next read would take the node's mutex. */
-  void showCopies() {
-    if (areKept) {
-      node.copies.forEachOf(owner, node.copies::refresh);
-    }
   }
 
   private void giveUp(Handle handle) {
