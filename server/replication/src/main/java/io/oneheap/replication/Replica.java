@@ -25,6 +25,7 @@ import io.oneheap.replication.link.MessageCodec;
 import io.oneheap.replication.role.ActiveRole;
 import io.oneheap.replication.role.Roles;
 import io.oneheap.replication.storage.DirectoryContents;
+import io.oneheap.replication.storage.FileWipe;
 import io.oneheap.replication.storage.Holds;
 import io.oneheap.replication.storage.ReplicaStorage;
 import java.io.IOException;
@@ -208,6 +209,12 @@ public final class Replica {
   /** Begins to hand out a snapshot at exactly {@code position}. The caller closes it. */
   public Export export(long position) {
     return new Export(roles.storage(), position);
+  }
+
+  /** Begins to erase from the files all that the state no longer has. */
+  public FileWipe wipe() {
+    ReplicaStorage storage = roles.storage();
+    return storage.wipe(() -> storage.equals(roles.storage()));
   }
 
   public LogExport exportLog() {

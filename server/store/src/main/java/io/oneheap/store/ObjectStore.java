@@ -29,6 +29,7 @@ import io.oneheap.store.memory.BatchLocks;
 import io.oneheap.store.memory.Cell;
 import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.CommonLocks;
+import io.oneheap.store.memory.SlabWipe;
 import io.oneheap.store.memory.Slabs;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.store.past.Past;
@@ -56,6 +57,7 @@ public final class ObjectStore {
    */
   private static final LongList NO_MAP = LongList.of(Ids.of(0, Ids.PARTITIONS - 1));
 
+  private final Slabs slabs;
   private final Cells cells;
   private final ObjectSnapshot snapshot;
   private final Planner planner;
@@ -95,7 +97,7 @@ public final class ObjectStore {
    * @param pastBytes the room for the {@link Past}, which has a megabyte at least
    */
   public ObjectStore(IntFunction<ByteBuffer> allocator, long pastBytes) {
-    Slabs slabs = new Slabs(allocator);
+    slabs = new Slabs(allocator);
     cells = new Cells(slabs);
     snapshot = new ObjectSnapshot(cells, slabs);
     planner = new Planner(cells, slotOffsets, slabs);
@@ -128,6 +130,11 @@ public final class ObjectStore {
 
   public Past past() {
     return past;
+  }
+
+  /** Begins to overwrite the memory that holds no object. The caller closes it. */
+  public MemoryWipe wipe() {
+    return new MemoryWipe(past, new SlabWipe(cells, slabs));
   }
 
   public Census census() {

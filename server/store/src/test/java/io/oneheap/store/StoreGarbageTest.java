@@ -126,6 +126,25 @@ class StoreGarbageTest {
     return new LongArrayList(ids).toLongArray();
   }
 
+  @Test
+  void anExactMarkingTakesNothingForRootedOnlyBecauseItIsInUse() {
+    TestBatch batch = new TestBatch().on(ROOT).create(1, values(new Ref(mortal(0))));
+    batch.on(mortal(0)).create(1, values(new Ref(mortal(1)))).on(mortal(1)).create(1, values());
+    batch.on(mortal(2)).create(1, values(new Ref(mortal(3)))).on(mortal(3)).create(1, values());
+    apply(batch.on(mortal(4)).create(1, values()));
+    Set<Long> held = new TreeSet<>();
+
+    store.marking().begin(null);
+    store.marking().makeExact(held::add);
+    apply(new TestBatch().on(mortal(0)).set(0, "dropped").on(mortal(2)).set(0, "dropped"));
+    assertThat(store.marking().advance(Integer.MAX_VALUE)).isTrue();
+    store.marking().endOfRooted();
+    assertThat(store.marking().advance(Integer.MAX_VALUE)).isTrue();
+
+    assertThat(held).containsExactly(mortal(2), mortal(3));
+    assertThat(doubtUnmarked()).containsExactly(mortal(4));
+  }
+
   private void apply(TestBatch batch) {
     assertThat(store.apply(batch.changes(), ++stamp, List.of(), Room.FREE).refusal()).isNull();
   }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * says why not. The small results are here; {@link ServerStatus} and {@link Vitals} are the others.
  */
 public final class Reply {
+  /** The refusal of an order from anyone else. Asking again will not help. */
+  public static final String NEEDS_OPERATOR = "That takes an operator's credentials.";
+
   private Reply() {}
 
   /** An object as the store has it. */

@@ -35,6 +35,7 @@ public final class Log {
   private long writingEnd;
   private long progressNanos;
   private long lastWriteNanos;
+  private long drops;
 
   public Log(
       DiskQueue disk,
@@ -103,6 +104,7 @@ public final class Log {
    * them again, which is as if the point had never been heard of.
    */
   public void truncate(Point point) {
+    drops += point.position() < end() ? 1 : 0;
     history.endAt(point);
     forced = Math.min(forced, end());
     writingEnd = Math.min(writingEnd, end());
@@ -113,6 +115,7 @@ public final class Log {
 
   /** Drops every block, to go on from a snapshot that was fetched. */
   public void restartAt(Point point) {
+    drops++;
     history = new ViewHistory(point);
     start = point.position();
     forced = start;
@@ -125,6 +128,20 @@ public final class Log {
   public void cut(long position) {
     start = Math.max(start, position);
     history.forgetBefore(start);
+  }
+
+  /** Returns how often blocks were dropped from the end, or all of them for a snapshot. */
+  public long drops() {
+    return drops;
+  }
+
+  public SegmentMap files() {
+    return segments.map();
+  }
+
+  /** Has the files before the start deleted. Returns whether none is left, or being renamed. */
+  public boolean dropSpareFiles() {
+    return segments.dropSpares(start);
   }
 
   public BlockReader reader(long position) {

@@ -28,6 +28,7 @@ final class Segments {
   private SegmentMap map;
   private long spareBytes;
   private boolean preparing;
+  private boolean dropsSpares;
 
   Segments(DiskQueue disk, int segmentBytes, SegmentMap map) {
     this.disk = disk;
@@ -52,6 +53,7 @@ final class Segments {
     if (preparing) {
       return;
     }
+    dropsSpares &= !spares.isEmpty();
     if (next - end < newBytes) {
       preparing = true;
       if (spares.isEmpty()) {
@@ -61,11 +63,17 @@ final class Segments {
         Segment spare = takeSpare();
         rename(spare.file(), new Segment(next, next + spare.bytes()));
       }
-    } else if (spareBytes > maxSpareBytes) {
+    } else if (spareBytes > (dropsSpares ? 0 : maxSpareBytes)) {
       String file = takeSpare().file();
       preparing = true;
       disk.insist(Disk.Lane.SEGMENTS, directory -> directory.delete(file), () -> preparing = false);
     }
+  }
+
+  boolean dropSpares(long start) {
+    boolean isAnyCut = map.list().stream().anyMatch(segment -> segment.end() <= start);
+    dropsSpares = isAnyCut || !spares.isEmpty() || preparing;
+    return !dropsSpares;
   }
 
   private Segment takeSpare() {

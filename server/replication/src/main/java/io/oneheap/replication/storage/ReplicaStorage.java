@@ -13,6 +13,7 @@ import io.oneheap.replication.log.Log;
 import io.oneheap.replication.snapshot.Checkpoint;
 import io.oneheap.replication.snapshot.SnapshotDraft;
 import io.oneheap.replication.snapshot.Snapshots;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -231,6 +232,13 @@ public final class ReplicaStorage {
     }
     forBackup = beginCheckpoint(committed);
     return forBackup;
+  }
+
+  /** It is void once this storage is not in use, or its log is cut back or replaced. */
+  public FileWipe wipe(BooleanSupplier isInUse) {
+    long drops = log.drops();
+    BooleanSupplier stands = () -> isInUse.getAsBoolean() && log.drops() == drops;
+    return new FileWipe(this, stands, disk, context.timing());
   }
 
   public void tick(boolean leading) {

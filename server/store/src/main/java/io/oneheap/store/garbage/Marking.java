@@ -58,6 +58,7 @@ public final class Marking {
   private final Cells cells;
   private final MapIndex maps;
   private final LongConsumer keep = this::keep;
+  private final LongConsumer keepNow = this::keepNow;
   private final Cells.Finding keepFound = this::keep;
   private final LongArrayList group = new LongArrayList();
   private final Output scratch = new Output();
@@ -79,6 +80,11 @@ public final class Marking {
   private Input values = body.toInput();
   private @Nullable Elsewhere elsewhere;
   private @Nullable CellWalk crossings;
+
+  /** Null unless the marking is {@linkplain #makeExact exact}. */
+  private @Nullable Postponed postponed;
+
+  private LongConsumer onHeld = id -> {};
   private boolean running;
   private boolean isSuspended;
   private boolean outdated = true;
@@ -112,13 +118,22 @@ public final class Marking {
     told.begin(cells.usedBytes());
   }
 
+  /**
+   * Has the marking that has just begun take nothing for rooted only because it is in use, and
+   * report each object that it then marks though no root reaches it. This costs Java heap.
+   */
+  public void makeExact(LongConsumer held) {
+    postponed = new Postponed();
+    onHeld = held;
+  }
+
   /** Tells other stripes nothing for now, but goes on marking what batches touch. */
   public void suspend() {
     isSuspended = running;
   }
 
   public boolean canResume() {
-    return isSuspended && told.isWhole();
+    return isSuspended && told.isWhole() && postponed == null;
   }
 
   /** Does {@link #begin}, but keeps the marks. Other stripes are taken to have heard nothing. */
@@ -134,6 +149,8 @@ public final class Marking {
     running = false;
     isSuspended = false;
     told.end();
+    postponed = null;
+    onHeld = id -> {};
     elsewhere = null;
     crossings = null;
     stack.truncate(0);
@@ -155,16 +172,25 @@ public final class Marking {
 
   /** Takes an object, and all that it reaches, as live. Does nothing between markings. */
   public void keep(long id) {
-    if (running) {
-      keep(id, cells.find(id));
+    if (postponed != null && mark == rootedMark) {
+      postponed.add(id);
+    } else if (running) {
+      keepNow(id);
     }
+  }
+
+  private void keepNow(long id) {
+    keep(id, cells.find(id));
   }
 
   private void keep(long id, @Nullable Cell cell) {
     if (cell != null && cell.mark() < rootedMark && !Ids.isWellKnown(id)) {
       cell.setGarbage(mark, cell.isDoubted());
       marked++;
-      heldBytes += mark == rootedMark ? 0 : Cells.costBytes(cell.size());
+      if (mark != rootedMark) {
+        heldBytes += Cells.costBytes(cell.size());
+        onHeld.accept(id);
+      }
       if (cell.isLeaf() && !maps.has(id)) {
         stepsLeft--; // A batch that gives it a reference keeps what that leads to.
       } else {
@@ -202,7 +228,9 @@ public final class Marking {
    * twice. Buckets are left out, since most refer to a map elsewhere.
    */
   public void keepCrossings(Elsewhere others) {
-    crossings = new CellWalk(cells, cell -> keepIfCrossing(cell, others));
+    if (postponed == null) {
+      crossings = new CellWalk(cells, cell -> keepIfCrossing(cell, others));
+    }
   }
 
   private boolean keepIfCrossing(Cell cell, Elsewhere others) {
@@ -296,18 +324,22 @@ public final class Marking {
         stepsLeft--;
       } else if (stack.size() > 0) {
         followSome();
-      } else if (!oldBodies.isEmpty()) {
+      } else if (!oldBodies.isEmpty() && (postponed == null || mark != rootedMark)) {
         open(oldBodies.remove().duplicate());
       } else if (lastRoot < NO_MORE_ROOTS) {
         nextRoot();
       } else if (crossings != null) {
         crossings = crossings.advance((int) stepsLeft) ? null : crossings;
         stepsLeft = 0;
-      } else {
+      } else if (postponed == null || !release(postponed)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean release(Postponed ids) {
+    return mark == rootedMark ? ids.releaseDrops(this::isMarked, keepNow) : ids.releaseAny(keepNow);
   }
 
   /** Returns how many steps the last {@link #advance} has left unused, or minus its excess. */
@@ -338,8 +370,12 @@ public final class Marking {
   }
 
   public void beforeChange(Cell old, Rewrite rewrite) {
-    if (running) {
-      rewrite.droppedReferences(old, scratch, keep);
+    Postponed later = postponed;
+    // A well-known object is never marked, and nor is a bucket that has been emptied.
+    if (later != null && mark == rootedMark && Ids.isMortal(old.id())) {
+      rewrite.droppedReferences(old, scratch, id -> later.dropped(old.id(), id));
+    } else if (running) {
+      rewrite.droppedReferences(old, scratch, keepNow);
     }
     if (!outdated) {
       rewrite.droppedReferences(old, scratch, id -> outdated = true);

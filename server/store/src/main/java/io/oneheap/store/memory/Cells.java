@@ -283,6 +283,13 @@ public final class Cells {
     region(sizeClass).truncate(last.start());
   }
 
+  /** Overwrites what lies between a body and the next cell, and returns how much that is. */
+  long zeroSlack(int sizeClass, long index) {
+    Cell cell = at(sizeClass, index);
+    long bodyEnd = cell.start() + Cell.HEADER_BYTES + cell.size();
+    return region(sizeClass).zero(bodyEnd, startOf(sizeClass, index + 1));
+  }
+
   public long countIn(int sizeClass) {
     return counts[sizeClass];
   }

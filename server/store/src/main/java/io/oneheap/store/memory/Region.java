@@ -23,6 +23,7 @@ public final class Region {
 
   public Region(Slabs pool) {
     this.pool = pool;
+    pool.regions.add(this);
   }
 
   public long size() {
@@ -44,7 +45,20 @@ public final class Region {
       setSlab(slabCount, pool.take());
       slabCount++;
     }
+    if (pool.wipes > 0) {
+      zero(start, size);
+    }
     return start;
+  }
+
+  /** Overwrites as much of a range as lies in the slabs, and returns how much that is. */
+  public long zero(long from, long to) {
+    long room = slabCount == 0 ? 0 : (long) slabCount * Math.min(BYTES, buffers[0].capacity());
+    long end = Math.min(to, room);
+    for (long at = from; at < end; at += leftInSlab(at)) {
+      Slabs.zero(buffer(at), index(at), (int) Math.min(end - at, leftInSlab(at)));
+    }
+    return Math.max(0, end - from);
   }
 
   private void growFirstSlab() {
@@ -54,6 +68,7 @@ public final class Region {
       slabCount = 1;
     } else {
       grown.buffer().put(grown.start(), buffers[0], 0, buffers[0].capacity());
+      zero(0, BYTES); // No wipe would find it again.
     }
     setSlab(0, grown);
   }

@@ -14,6 +14,14 @@ public final class Slabs {
   /** Slabs share their buffer, since a slice for each would add a cache miss to every access. */
   record Slab(ByteBuffer buffer, int start) {}
 
+  private static final byte[] ZEROS = new byte[BYTES];
+
+  /** Every region that borrows from here. Each lasts as long as its store. */
+  final List<Region> regions = new ArrayList<>();
+
+  /** How many {@link SlabWipe}s are under way. */
+  int wipes;
+
   private final IntFunction<ByteBuffer> allocator;
   private final List<Slab> spare = new ArrayList<>();
   private Runnable makeRoom = () -> {};
@@ -35,7 +43,23 @@ public final class Slabs {
     if (spare.isEmpty()) {
       refill();
     }
+    if (wipes > 0) {
+      zeroSpareBelow(spare.size());
+    }
     return spare.remove(spare.size() - 1);
+  }
+
+  /** Overwrites the last spare slab before this index, and returns its index, or 0 if none. */
+  int zeroSpareBelow(int end) {
+    int index = Math.min(end, spare.size()) - 1;
+    if (index >= 0) {
+      zero(spare.get(index).buffer(), spare.get(index).start(), BYTES);
+    }
+    return Math.max(0, index);
+  }
+
+  static void zero(ByteBuffer buffer, int from, int count) {
+    buffer.put(from, ZEROS, 0, count);
   }
 
   private void refill() {

@@ -9,6 +9,7 @@ import io.oneheap.store.memory.Slabs;
 import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +130,11 @@ public final class Past {
       noteEntries(bucket, before, -1);
       noteEntries(bucket, after, 1);
     }
+  }
+
+  /** See {@link UndoRing#wiper}. */
+  public BooleanSupplier wiper() {
+    return ring.wiper();
   }
 
   /** Forgets every change so far. */

@@ -7,6 +7,7 @@ import io.oneheap.store.memory.Slabs;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -57,6 +58,27 @@ final class UndoRing {
     forgottenThrough = stamp;
     highest = stamp;
     lastStamps.replaceAll((long old) -> 0);
+  }
+
+  /**
+   * Returns what forgets the notes so far when it is first called, and then overwrites them a slab
+   * at a time. It returns whether it has ended.
+   */
+  BooleanSupplier wiper() {
+    long keptFrom = end;
+    long highestThen = highest;
+    long[] next = {0};
+    return () -> {
+      if (start < keptFrom) {
+        start = keptFrom;
+        forgottenThrough = Math.max(forgottenThrough, highestThen);
+      }
+      // From the newest note, once round the ring to the first that is kept.
+      long from = Math.max(next[0], end);
+      next[0] = Math.min(keptFrom + capacity, from + Slabs.BYTES - from % Slabs.BYTES);
+      region.zero(from % capacity, from % capacity + next[0] - from);
+      return next[0] == keptFrom + capacity;
+    };
   }
 
   void warm(LongList keys) {

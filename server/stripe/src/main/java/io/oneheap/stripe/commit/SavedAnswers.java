@@ -227,6 +227,12 @@ public final class SavedAnswers {
         .anyMatch(account -> !account.unconfirmed.isEmpty() || !account.claimed.isEmpty());
   }
 
+  /** Returns whether an answer is still kept that was saved by this stamp. */
+  public boolean keepsAnyThrough(long stamp) {
+    return accounts.values().stream()
+        .anyMatch(account -> account.stamps.values().longStream().anyMatch(at -> at <= stamp));
+  }
+
   public long[] expiredCallers() {
     return accounts.keySet().longStream().filter(id -> !roster.isLive(id)).toArray();
   }

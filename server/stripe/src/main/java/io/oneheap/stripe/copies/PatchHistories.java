@@ -7,6 +7,7 @@ import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,11 @@ public final class PatchHistories {
       Changes.read(in, new Recorder(in, outcome));
       chosen.clear();
     }
+  }
+
+  void clear() {
+    Arrays.fill(small.histories, null);
+    Arrays.stream(large.byId.keySet().toLongArray()).forEach(large::remove);
   }
 
   /** Returns what takes a copy of one version to the current one, if that is known. */

@@ -2,6 +2,7 @@ package io.oneheap.stripe.garbage;
 
 import io.oneheap.stripe.settings.GarbageSettings;
 import io.oneheap.stripe.settings.ServerSettings;
+import java.util.function.BooleanSupplier;
 
 /** Decides when the next cycle of garbage collection starts, and how fast it goes. */
 final class CollectorPace {
@@ -31,6 +32,7 @@ final class CollectorPace {
 
   private final GarbageSettings settings;
   private final long capacityBytes;
+  private final BooleanSupplier isAwaited;
   private long restedNanos;
   private long workNanos;
   private long batchesAtLastTick;
@@ -66,7 +68,10 @@ final class CollectorPace {
   /** A view's first cycle hurries if it can, or frequent failovers could abandon every one. */
   private boolean hasEndedOne;
 
-  CollectorPace(GarbageSettings settings, long capacityBytes, long usedBytes) {
+  /** While {@code isAwaited}, an operator waits for the garbage to go. */
+  CollectorPace(
+      GarbageSettings settings, long capacityBytes, long usedBytes, BooleanSupplier isAwaited) {
+    this.isAwaited = isAwaited;
     this.settings = settings;
     this.capacityBytes = capacityBytes;
     this.bytesAtStart = usedBytes;
@@ -127,7 +132,9 @@ final class CollectorPace {
   }
 
   private boolean isPressed(long usedBytes) {
-    return isNearlyFull(usedBytes) || (isMuchHeld() && fruitless <= CYCLES_TO_LET_GO);
+    return isAwaited.getAsBoolean()
+        || isNearlyFull(usedBytes)
+        || (isMuchHeld() && fruitless <= CYCLES_TO_LET_GO);
   }
 
   void began(long usedBytes, long stamp) {
@@ -220,7 +227,7 @@ final class CollectorPace {
 
   /** Returns what to tell nodes they could free. It asks ever less often for what they keep. */
   long gainBytes(long usedBytes) {
-    if (isNearlyFull(usedBytes) && heldBytes > 0) {
+    if (isAwaited.getAsBoolean() || (isNearlyFull(usedBytes) && heldBytes > 0)) {
       return Long.MAX_VALUE;
     }
     boolean asks = fruitless <= CYCLES_TO_LET_GO || Integer.bitCount(fruitless) == 1;

@@ -27,6 +27,7 @@ public final class Cycles {
   private static final int TICKS_BETWEEN_REQUESTS = 20;
 
   public final GarbageCollector collector;
+  final Purges purges = new Purges();
   private final SavedState saved;
   private final Appender log;
   private final OtherStripes others;
@@ -100,11 +101,27 @@ public final class Cycles {
   public void pause() {
     giveUp();
     collector.voidDoubts();
+    purges.voidAll();
+  }
+
+  /** Begins to wait for what is unreachable now to be freed. Earlier marks would keep some. */
+  public Purges.Purge purge() {
+    giveUp();
+    saved.store().marking().abandon();
+    return purges.add();
   }
 
   /** After {@link #pause}, returns whether the stripe has carried out any verdict that binds it. */
   public boolean isPaused() {
     return collector.isIdle();
+  }
+
+  boolean isLeader() {
+    return self == LEADER;
+  }
+
+  boolean isAlone() {
+    return saved.stripes().count() == 1;
   }
 
   boolean mayJoin() {

@@ -21,6 +21,7 @@ final class HeldIdReports {
   private final Collection<MemberNode> members;
   private final Marking marking;
   private final RejoinGrace grace;
+  private final Purges purges;
   private final LongPredicate isUndecided;
   private final int pieceIds;
 
@@ -41,11 +42,13 @@ final class HeldIdReports {
       Collection<MemberNode> members,
       Marking marking,
       RejoinGrace grace,
+      Purges purges,
       LongPredicate isUndecided,
       int pieceIds) {
     this.members = members;
     this.marking = marking;
     this.grace = grace;
+    this.purges = purges;
     this.isUndecided = isUndecided;
     this.pieceIds = pieceIds;
   }
@@ -124,6 +127,7 @@ final class HeldIdReports {
       LongArrayList unreachable = new LongArrayList();
       marking.keepHeld(piece.ids, unreachable::add);
       unreachable.removeIf(isUndecided);
+      purges.reported(piece.member, unreachable);
       stream.outbox.now().unreachable(unreachable.toLongArray());
       if (!piece.more) {
         complete.add(piece.member.number);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps what the open {@code heap.snapshot} bodies may read, for as long as they are open. The
@@ -91,6 +92,12 @@ public final class OpenSnapshots {
   public void close(NodeStream stream, long moment) {
     open.remove(new Key(stream, moment));
     openChanged();
+  }
+
+  /** Returns whether a node has a snapshot open that may show what was replaced by this stamp. */
+  public boolean hasOneBefore(@Nullable NodeStream stream, long stamp) {
+    return open.entrySet().stream()
+        .anyMatch(one -> one.getKey().stream().equals(stream) && one.getValue().from() < stamp);
   }
 
   public void closeAll(NodeStream stream) {

@@ -9,7 +9,8 @@ class CollectorPaceTest {
   private static final long GIB = 1L << 30;
   private static final int USUAL = GarbageSettings.DEFAULTS.slicesPerTick();
 
-  private final CollectorPace pace = new CollectorPace(GarbageSettings.DEFAULTS, 8 * GIB, GIB);
+  private final CollectorPace pace =
+      new CollectorPace(GarbageSettings.DEFAULTS, 8 * GIB, GIB, () -> false);
   private long stamp;
 
   @Test
