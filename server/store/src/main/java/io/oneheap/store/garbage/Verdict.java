@@ -25,6 +25,7 @@ public final class Verdict {
   private boolean passed;
   private boolean expected;
   private long passes;
+  private long bytesAfterFreeing = Long.MAX_VALUE;
 
   public Verdict(Cells cells, ObjectSnapshot snapshot, Consumer<Cell> remove) {
     this.cells = cells;
@@ -76,6 +77,11 @@ public final class Verdict {
     return passes;
   }
 
+  /** Returns the store's size when it last freed garbage, or the greatest number if unknown. */
+  public long bytesAfterFreeing() {
+    return bytesAfterFreeing;
+  }
+
   /** Returns whether condemned objects remain to be freed. */
   public boolean isPassed() {
     return passed;
@@ -115,6 +121,7 @@ public final class Verdict {
             remove.accept(cell);
             freed.add(id);
             passed = --doubted > 0;
+            bytesAfterFreeing = cells.usedBytes();
           }
         });
     return freed;

@@ -49,6 +49,15 @@ final class CollectorPace {
   private long grownBytes;
   private long bytesAtEnd;
   private long heldBytes;
+
+  /**
+   * What the store had grown beyond its plan as this view began, since earlier cycles were lost.
+   */
+  private long overdueBytes;
+
+  /** Until this has passed, a new view has callers to catch up with first. */
+  private long settlingNanos;
+
   private long heldUpNanos;
   private long links;
   private boolean isCutShort;
@@ -78,7 +87,15 @@ final class CollectorPace {
     this.bytesAtEnd = usedBytes;
   }
 
+  /** Has a new view go on from where the stripe's last cycle left the store. */
+  void takeOver(long bytesAfterFreeing) {
+    bytesAtEnd = Math.min(bytesAtStart, bytesAfterFreeing);
+    overdueBytes = Math.max(0, bytesAtStart - bytesAtEnd - plannedGrowthBytes());
+    settlingNanos = settings.restNanos();
+  }
+
   void tick(long elapsedNanos, long stamp) {
+    settlingNanos = Math.max(0, settlingNanos - elapsedNanos);
     momentsLeftNanos =
         stamp == lastStamp ? momentsLeftNanos - elapsedNanos : settings.momentNanos();
     lastStamp = stamp;
@@ -202,7 +219,8 @@ final class CollectorPace {
     boolean hurries = batches == 0 || (!hasEndedOne && batches < BUSY_BATCHES_PER_TICK);
     batchesAtLastTick = batchCount;
     grownBytes = Math.max(grownBytes, usedBytes - bytesAtStart);
-    long forGrowth = MAX_SPEED_UP * usual * grownBytes / Math.max(1, plannedGrowthBytes());
+    long lateBytes = grownBytes + (settlingNanos > 0 ? 0 : overdueBytes);
+    long forGrowth = MAX_SPEED_UP * usual * lateBytes / Math.max(1, plannedGrowthBytes());
     long least = hurries || isPressed(usedBytes) ? usual : 1;
     return (int) Math.min(MAX_SPEED_UP * usual, least + forGrowth);
   }
@@ -215,6 +233,7 @@ final class CollectorPace {
   void ended(long usedBytes, long freedBytes, long stillHeldBytes) {
     hasEndedOne = true;
     isUnfinished = false;
+    overdueBytes = 0;
     boolean isVain = isCutShort && freedBytes < Math.max(LEAST_GAIN_BYTES, grownBytes / 2);
     vainShortCuts = isVain && vainShortCuts < MAX_VAIN_SHORT_CUTS ? vainShortCuts + 1 : 0;
     restedNanos = 0;

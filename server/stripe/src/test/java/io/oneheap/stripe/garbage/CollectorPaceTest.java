@@ -70,6 +70,19 @@ class CollectorPaceTest {
     assertThat(pace.isDueAfter(0, used + eighth, true)).isTrue();
   }
 
+  @Test
+  void aNewActiveMakesUpForLostCyclesOnceItHasSettled() {
+    pace.takeOver(GIB / 4);
+    assertThat(pace.isDueAfter(0, GIB, true)).isTrue();
+    pace.began(GIB, 0);
+    assertThat(pace.slices(GIB, 500)).isOne();
+
+    pace.tick(GarbageSettings.DEFAULTS.restNanos(), 0);
+    assertThat(pace.slices(GIB, 1_000)).isEqualTo(3 * USUAL);
+    beginSecondCycle(GIB);
+    assertThat(pace.slices(GIB, 1_500)).isOne();
+  }
+
   private void beginSecondCycle(long usedBytes) {
     pace.ended(usedBytes, 0, 0);
     pace.began(usedBytes, 0);
