@@ -184,16 +184,19 @@
       <allow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
     </subpackage>
     <subpackage name="pipeline">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|log|listing|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="settings">
-      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|listing|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="metrics">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|log|listing|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="log">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|listing|link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
+    </subpackage>
+    <subpackage name="listing">
+      <disallow regex="true" pkg=".*\.stripe\.(link|member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>
     </subpackage>
     <subpackage name="link">
       <disallow regex="true" pkg=".*\.stripe\.(member|commit|copies|locks|resolver|delegation|moments|garbage|moves|session|core)"/>

@@ -90,6 +90,8 @@ final class RandomFaults {
             (node, server) -> stopTwoServers(server),
             (node, server) -> cutPower(world.oneIn(2) ? simulation.servers : server.stripe.servers),
             (node, server) -> killWithTheActive(node, server.stripe),
+            (node, server) -> missFailover(node, server.stripe),
+            (node, server) -> aim(Cues.INSIDE_A_LOCK, (in, any) -> missFailover(in, server.stripe)),
             (node, server) -> kill(node),
             (node, server) -> leave(node),
             (node, server) -> healLater(standStill(node)),
@@ -359,6 +361,19 @@ final class RandomFaults {
     simulation.trace.note(node, "fault: node dies with the active");
     failOver(stripe);
     kill(node);
+  }
+
+  /** Keeps a node and its grants from the next active, while the others go on. */
+  private void missFailover(SimulatedNode node, SimulatedStripe stripe) {
+    simulation.trace.note(node, "fault: node misses a failover");
+    healWithin(
+        3000, world.oneIn(2) ? standStill(node) : faults.cut(node, stripe.mirrors(), true, true));
+    switch ((int) world.between(0, 3)) {
+      case 0 -> healLater(faults.cut(stripe.active(), stripe.mirrors(), true, true));
+      case 1 -> SimulatedOperator.switchOver(simulation, stripe, -1);
+      default -> failOverRepeatedly(stripe, world.between(1, 2));
+    }
+    later(world.between(0, World.SECOND), () -> workload.rush(rushNanos));
   }
 
   private void kill(SimulatedNode node) {

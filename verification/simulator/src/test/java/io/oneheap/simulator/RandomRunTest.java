@@ -48,6 +48,8 @@ class RandomRunTest {
           "thread gives up on a lock",
           "thread hears of a change",
           "snapshots loaded",
+          "grants ahead of the last check-in",
+          "fault: node misses a failover",
           "lent",
           "guess",
           "recallIfIdle",

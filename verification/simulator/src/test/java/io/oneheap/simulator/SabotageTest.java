@@ -47,7 +47,7 @@ class SabotageTest {
   void withoutTheWaitForMissingNodesALockIsGrantedTwice() throws Exception {
     assertBreaks(
         Promise.ONE_WRITER,
-        new Sabotage.Cut("stripe.locks.LockTable", "mayGrant", "mayBeUndeclared", false));
+        new Sabotage.Cut("stripe.locks.LockTable", "mayGrant", "holdUp", false));
   }
 
   @Test
@@ -94,7 +94,8 @@ class SabotageTest {
   @Test
   void withoutReclaimingAnExpiredNodeStaysInMemory() throws Exception {
     assertBreaks(
-        Promise.DRAINS, new Sabotage.Cut("stripe.locks.LockTable", "reclaim", "add", true));
+        Promise.DRAINS,
+        new Sabotage.Cut("stripe.locks.LockTable", "reclaim", "add", Sabotage.NOTHING));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.oneheap.stripe.commit;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
+import io.oneheap.stripe.listing.HolderList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Objects;
@@ -18,6 +19,8 @@ public final class Roster {
       new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Incarnation> expired =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  public final HolderList holders = new HolderList(live::containsKey);
 
   public Collection<Incarnation> live() {
     return live.values();
@@ -52,6 +55,7 @@ public final class Roster {
   Incarnation expire(long id) {
     Incarnation incarnation = live(id);
     live.remove(id);
+    holders.expired(id);
     incarnation.trail.keepOnlyStamps();
     expired.put(id, incarnation);
     if (expired.size() > EXPIRED_KEPT) {

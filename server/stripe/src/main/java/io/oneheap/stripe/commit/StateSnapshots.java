@@ -46,6 +46,7 @@ final class StateSnapshots {
     state.parts().write(chunks);
     state.roster().writeTrails(chunks.beginMany(SnapshotChunks.TRAILS));
     state.lockHistory().chunks().forEach(chunk -> chunks.later(SnapshotChunks.LOCK_HISTORY, chunk));
+    state.roster().holders.chunks().forEach(chunk -> chunks.later(SnapshotChunks.LISTING, chunk));
     state.store().beginSnapshot();
     return chunks;
   }
@@ -92,6 +93,7 @@ final class StateSnapshots {
       case SnapshotChunks.PARTS -> state.parts().restore(chunk);
       case SnapshotChunks.TRAILS -> state.roster().restoreTrails(chunk);
       case SnapshotChunks.LOCK_HISTORY -> state.lockHistory().restore(chunk);
+      case SnapshotChunks.LISTING -> state.roster().holders.apply(chunk);
       case SnapshotChunks.OBJECTS -> state.store().restore(chunk);
       default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);
     }

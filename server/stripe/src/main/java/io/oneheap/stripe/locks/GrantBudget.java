@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
  * cache its object, so past the share it asks those with the most to return some that are idle.
  */
 public final class GrantBudget {
-  /** Its entries in its node's table and in the index, when those are at their emptiest. */
-  private static final int GRANT_BYTES = 100;
+  /** Its entries in its node's table, the index and the log's list, at their emptiest. */
+  private static final int GRANT_BYTES = 120;
 
   /** A node has this long to answer before it is asked for more. */
   private static final long ANSWER_NANOS = 250_000_000;

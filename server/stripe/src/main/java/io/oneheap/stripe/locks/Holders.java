@@ -1,10 +1,7 @@
 package io.oneheap.stripe.locks;
 
 import io.oneheap.protocol.Mode;
-import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.member.IdIndex;
-import io.oneheap.stripe.member.MemberNode;
-import io.oneheap.stripe.pipeline.Pipeline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -37,9 +34,8 @@ public final class Holders {
     return Arrays.stream(index.numbers(lock)).mapToObj(this::node).toList();
   }
 
-  NodeLocks add(MemberNode member, BatchWindow batches, Pipeline pipeline) {
-    NodeLocks node = new NodeLocks(member, batches, pipeline);
-    nodes.put(member.number, node);
+  NodeLocks add(NodeLocks node) {
+    nodes.put(node.number(), node);
     return node;
   }
 

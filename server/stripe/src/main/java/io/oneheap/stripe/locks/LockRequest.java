@@ -26,6 +26,9 @@ final class LockRequest {
   boolean recallsSent;
   long queuedNanos;
 
+  /** Whether it was queued only until its node is listed for the lock. */
+  boolean foundFree;
+
   /** The number of the node's unanswered probe, or 0. */
   int probe;
 

@@ -95,6 +95,7 @@ final class TenureExchange {
   void take(Partitions partitions, Tenures table) {
     active.clock().seen(table.stamp());
     active.tokens().riseAbove(partitions.stream().mapToLong(table::of).max().orElseThrow());
+    active.locks().reservations.doubt(active.locks().holders);
     handOver(stamp -> logged.merge(table, partitions), () -> {});
   }
 

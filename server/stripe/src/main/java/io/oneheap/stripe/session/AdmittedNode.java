@@ -18,9 +18,6 @@ final class AdmittedNode {
   /** Counts only time in which the active could have renewed the lease. */
   final SilenceTimer silence = new SilenceTimer();
 
-  /** Whether it was live when the view began, and has neither checked in nor expired since. */
-  boolean awaited;
-
   /** Whether an operator has had it shut out, so that its lease runs out. */
   boolean evicted;
 

@@ -54,7 +54,7 @@ class FailoverTest {
   }
 
   @Test
-  void anUnclaimedLockWaitsUntilEveryNodeHasCheckedIn() {
+  void anUnclaimedLockWaitsForEveryNodeThatHadJustJoined() {
     stripe.failOver();
     a.checkIn(s -> {});
     b.checkIn(s -> {});
@@ -67,6 +67,7 @@ class FailoverTest {
 
   @Test
   void aMissingNodeGetsAWholeLeaseFromTheStartOfTheView() {
+    c.take(1, WRITE);
     c.frozen = true;
     stripe.pass(LEASE_MILLIS - 1_500);
     stripe.failOver();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Mode;
 import io.oneheap.stripe.commit.BatchWindow;
+import io.oneheap.stripe.listing.Blanket;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.pipeline.Pipeline;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,11 @@ class HoldersTest {
   }
 
   private NodeLocks node(int number) {
-    return holders.add(new MemberNode(number, "", number), new BatchWindow(0), new Pipeline(0));
+    return holders.add(
+        new NodeLocks(
+            new MemberNode(number, "", number),
+            new BatchWindow(0),
+            new NodeReservations(Blanket.ALL, 0),
+            new Pipeline(0)));
   }
 }

@@ -1,11 +1,15 @@
 package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.File;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +21,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What goes on while a new active waits for a node that was lost with the last one. */
 class MissingNodeIT {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int KEYS = 100;
   private static final CountDownLatch LOADING = new CountDownLatch(1);
   private static final CountDownLatch MAY_END = new CountDownLatch(1);
@@ -24,6 +29,40 @@ class MissingNodeIT {
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(spec -> spec.withStripes(1).withArguments(any -> List.of("--lease", "60s")));
+
+  @Test
+  void itHoldsUpOnlyTheLockThatItHas() {
+    TestNode lost = cluster.node();
+    TestNode other = cluster.node();
+    other.run(heap -> map(heap).put(0, 0));
+    lost.run(heap -> take(heap, "its own"));
+    File log = cluster.servers().active().log().toFile();
+    assertThat(Await.within(PATIENCE, () -> contentOf(log).contains("each of 2 nodes may hold")))
+        .isTrue();
+
+    lost.process().freeze();
+    cluster.servers().active().kill();
+    Pending<Boolean> rival = other.submit(heap -> take(heap, "its own"));
+    other.run(
+        heap -> {
+          take(heap, "a free one");
+          IntStream.range(1, KEYS).forEach(key -> map(heap).put(key, key));
+        });
+
+    assertThat(cluster.servers().active().awaitStatus().warnings())
+        .anyMatch(warning -> warning.contains("1 nodes to check in"));
+    assertThat(rival.isDone()).isFalse();
+    lost.process().thaw();
+    assertThat(rival.get()).isTrue();
+    assertThat(lost.<Integer>call(heap -> map(heap).size())).isEqualTo(KEYS);
+  }
+
+  private static boolean take(Heap heap, String name) {
+    Lock lock = heap.lock(name);
+    lock.lock();
+    lock.unlock();
+    return true;
+  }
 
   @Test
   void lookUpsAreAnsweredBeforeItsLeaseHasRunOut() {

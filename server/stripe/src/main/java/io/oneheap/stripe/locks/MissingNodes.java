@@ -1,0 +1,97 @@
+package io.oneheap.stripe.locks;
+
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Partitions;
+import io.oneheap.stripe.listing.Listing;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The nodes that have yet to check in or expire, after a failover or a move, and the locks that
+ * must wait for them. It is the front's.
+ */
+public final class MissingNodes {
+  private static final Logger LOG = LoggerFactory.getLogger(MissingNodes.class);
+
+  /** What a node may hold, and the locks that were found to wait for it. */
+  private record Missing(Listing listing, LongSet holdsUp) {}
+
+  private final Map<NodeLocks, Missing> nodes = new LinkedHashMap<>();
+
+  /** The locks that none can have, because another node gave up a write grant of them since. */
+  private LongSet vouchedFor = new LongOpenHashSet();
+
+  /** The partitions whose locks they may have. */
+  private Partitions undeclared = Partitions.ALL;
+
+  private long grantsAhead;
+
+  MissingNodes() {}
+
+  public int count() {
+    return nodes.size();
+  }
+
+  public boolean contains(NodeLocks node) {
+    return nodes.containsKey(node);
+  }
+
+  /** This view has begun to serve some partitions, and none of the nodes has checked in since. */
+  void await(Collection<NodeLocks> all, Partitions gained, Function<NodeLocks, Listing> listings) {
+    undeclared = nodes.isEmpty() ? gained : undeclared.plus(gained);
+    vouchedFor.clear();
+    for (NodeLocks node : all) {
+      if (!node.member.hasExpired()) {
+        nodes.put(node, new Missing(listings.apply(node), new LongOpenHashSet(0)));
+      }
+    }
+  }
+
+  /** Returns the locks that have waited for the node. */
+  LongSet remove(NodeLocks node) {
+    LongSet heldUp = Objects.requireNonNull(nodes.remove(node)).holdsUp;
+    if (nodes.isEmpty()) {
+      LOG.info(
+          "Every node has checked in or expired. {} free locks were granted before that",
+          grantsAhead);
+      vouchedFor = new LongOpenHashSet();
+      grantsAhead = 0;
+    }
+    return heldUp;
+  }
+
+  /** Returns whether one may have a grant in the way. Its {@link #remove} then names the lock. */
+  boolean holdUp(long lock, Mode mode) {
+    if (isInQuestion(lock)) {
+      for (Missing node : nodes.values()) {
+        if (node.listing.conflictsWith(lock, mode)) {
+          node.holdsUp.add(lock);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isInQuestion(long lock) {
+    return !nodes.isEmpty() && !vouchedFor.contains(lock) && undeclared.hold(lock);
+  }
+
+  void granted(long lock) {
+    grantsAhead += isInQuestion(lock) ? 1 : 0;
+  }
+
+  /** A node gives up some of a grant that it had in this mode. */
+  void lowered(long lock, Mode had) {
+    if (had == Mode.WRITE && !nodes.isEmpty()) {
+      vouchedFor.add(lock);
+    }
+  }
+}
