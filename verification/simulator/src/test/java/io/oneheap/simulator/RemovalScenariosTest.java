@@ -144,6 +144,12 @@ class RemovalScenariosTest extends Story {
   private void callWithALateSave(CounterThread caller) {
     Faults.Fault late = sim.faults.stall(a, 1, true, false);
     sim.world.after(5 * World.MILLISECOND, late::heal);
+    // Or the holder might hand the call back before the move is saved.
+    sim.cues.atNext(
+        "serve",
+        b,
+        1,
+        () -> sim.world.after(50 * World.MILLISECOND, sim.faults.stall(b, 1, true, false)::heal));
     caller.callAtOnce();
   }
 
