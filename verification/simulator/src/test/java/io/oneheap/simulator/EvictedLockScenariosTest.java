@@ -12,6 +12,9 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +33,37 @@ class EvictedLockScenariosTest extends Story {
   @Test
   void theNextHolderSeesTheWriteInAFullCache() {
     nextHolderSeesTheWrite(1);
+  }
+
+  @Test
+  void theEvictedPartsOfALockedObjectComeBackInOneFetch() {
+    SimulatedNode c = sim.node("c", 10_000);
+    sim.await("the lease", c::hasLease);
+    List<Handle> parts =
+        LongStream.rangeClosed(1, 8).mapToObj(n -> create(c, n, Slots.of("part"))).toList();
+    Handle whole = create(c, 0, Slots.of(Stream.concat(Stream.of(""), parts.stream()).toArray()));
+    Clerk clerk = new Clerk(c);
+    clerk.write(whole, whole, "saved");
+    clerk.steps.add(() -> c.core.acquire(clerk.strand, whole, Mode.WRITE));
+    clerk.finish();
+    var crowding = new Random(1);
+    sim.poll(
+        "the evictions",
+        () -> {
+          c.execute(() -> c.core.prefetch(List.of(c.handle(Ids.named(crowding.nextLong())))));
+          return parts.stream().noneMatch(Handle::hasCopy);
+        });
+    long faults = c.core.statistics().faults();
+
+    parts.forEach(part -> clerk.read(whole, part, new ArrayList<>()));
+    clerk.steps.add(() -> c.core.release(clerk.strand, whole));
+    clerk.finish();
+
+    assertThat(c.core.statistics().faults() - faults).isOne();
+  }
+
+  private static Handle create(SimulatedNode node, long number, Slots image) {
+    return node.core.create(Ids.of(Ids.WELL_KNOWN_SERIALS + number, 0), 1, image);
   }
 
   private void nextHolderSeesTheWrite(long cacheBytes) {

@@ -3,6 +3,7 @@ package io.oneheap.node.engine.cache;
 import io.oneheap.node.object.Creation;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Want;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,32 @@ public final class Wants {
       }
     }
     return likely;
+  }
+
+  /**
+   * Adds the evicted parts of a locked object, once a thread has missed one. The stripe would send
+   * only what that one leads to, so the others would take a round trip each. A <i>part</i> was made
+   * together with the object, which spares the elements of a collection that it has.
+   */
+  static void addEvictedParts(Handle locked, Handle missed, List<Handle> likely) {
+    if (missed.hasCopy() || !isPartOf(locked, missed)) {
+      return;
+    }
+    for (Handle cached : around(locked)) {
+      Slots slots = cached.shape();
+      for (Handle part : slots == null ? List.<Handle>of() : slots.references()) {
+        if (!part.hasCopy() && isPartOf(locked, part) && !likely.contains(part)) {
+          likely.add(part);
+        }
+      }
+    }
+  }
+
+  private static boolean isPartOf(Handle whole, Handle part) {
+    return Ids.isMortal(whole.id())
+        && Ids.isMortal(part.id())
+        && Ids.partition(part.id()) == Ids.partition(whole.id())
+        && Math.abs(Ids.serial(part.id()) - Ids.serial(whole.id())) < Ids.RUN_LENGTH;
   }
 
   /** Returns {@code start} and then the nearest objects that have copies, good or not. */
