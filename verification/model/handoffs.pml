@@ -5,7 +5,8 @@
  *
  * The lock guards one value. A batch sets it to the batch's own number, and remembers the value
  * that its section read. The log is kept as the states that it leads to: states[0] is saved, those
- * up to states[held] are held, and the rest, up to states[end], only the active has.
+ * up to states[held] are held, and the rest, up to states[end], only the active has. Copies show the
+ * saved state, and a grant brings the held batches. With -DSTRIPED, a batch may be turned away.
  */
 
 #ifndef NODES
@@ -121,6 +122,18 @@ bool knowsHolder = true;
 #define DOUBT_AFTER_TWO_VOTES last.doubt
 #endif
 
+#ifndef STRIPED
+#define MAY_RETURN true
+#define MAY_TURN_AWAY false
+#else
+#define MAY_TURN_AWAY true
+#ifdef RETURN_WHEN_LOGGED
+#define MAY_RETURN (me.batch == NONE || (IS_SERVED && HAS(last.batches, me.batch)))
+#else
+#define MAY_RETURN (me.batch == NONE || (IS_SERVED && HAS(applied.batches, me.batch)))
+#endif
+#endif
+
 hidden byte i;
 byte listedThroughTail; /* in mayHold from the held state to the last */
 
@@ -157,13 +170,6 @@ inline append() {
 
 inline holdNext() {
   held++;
-  for (i : 0 .. NODES - 1) {
-    if
-    :: nodes[i].linked && applied.value != states[held - 1].value && nodes[i].batch != applied.value &&
-       nodes[i].copy != last.value && !nodes[i].granted -> nodes[i].copy = NONE /* an invalidation */
-    :: else
-    fi
-  }
   tidy()
 }
 
@@ -181,6 +187,14 @@ inline forget(who) {
 }
 
 inline saveNext() {
+  for (i : 0 .. NODES - 1) {
+    if
+    :: nodes[i].linked && states[1].value != saved.value && nodes[i].seen == 0 &&
+       (nodes[i].batch == NONE || HAS(saved.batches, nodes[i].batch)) ->
+       nodes[i].copy = NONE /* an invalidation, which spares the batch's writer and its heirs */
+    :: else
+    fi
+  }
   for (i : 1 .. end) {
     copyState(states[i - 1], states[i])
   }
@@ -238,10 +252,10 @@ inline noteSeen() {
   me.seen = (i > me.seen -> i : me.seen)
 }
 
-inline checkIn() {
+inline checkIn(isTurnedAway) {
   append();
   if
-  :: HAS_UNLOGGED_BATCH -> logBatch()
+  :: HAS_UNLOGGED_BATCH && !isTurnedAway -> logBatch()
   :: else
   fi;
   if
@@ -259,7 +273,7 @@ inline checkIn() {
 }
 
 #define MAY_GRANT \
-  (IS_SERVED && knowsHolder && (holder == NONE || HAS(GONE, holder)) && IS_ON_RECORD(self) && \
+  (IS_SERVED && me.batch == NONE && knowsHolder && (holder == NONE || HAS(GONE, holder)) && IS_ON_RECORD(self) && \
    states[SHOWN].value == last.value)
 
 inline grant() {
@@ -268,6 +282,9 @@ inline grant() {
 #endif
   holder = self;
   me.granted = true;
+#ifndef GRANT_BRINGS_NOTHING
+  me.copy = (states[SHOWN].value != saved.value -> states[SHOWN].value : me.copy);
+#endif
 #ifndef GRANT_SHOWS_NOTHING
   noteSeen();
 #endif
@@ -297,6 +314,17 @@ inline write() {
   me.copy = me.batch
 }
 
+inline giveBack() {
+  me.granted = false;
+  me.returning = me.linked;
+#if defined(STRIPED) && !defined(RETURNER_SAW_NOTHING)
+  if
+  :: me.batch != NONE -> noteSeen() /* It has been told that its batch is held. */
+  :: else
+  fi
+#endif
+}
+
 #define IS_CONFIRMED \
   (me.linked && me.read != NONE && IS_SAFE(me.seen) && \
    (me.batch == NONE || HAS(states[(IS_SAFE(held) -> held : 0)].batches, me.batch)))
@@ -315,12 +343,12 @@ proctype node(byte self) {
   :: d_step { MAY_ENTER -> enter() }
   :: d_step { MAY_ENTER && batchCount < BATCHES -> enter(); write() }
   :: d_step { IS_CONFIRMED -> acknowledge() }
-  :: d_step { me.granted -> me.granted = false; me.returning = me.linked }
+  :: d_step { me.granted && MAY_RETURN -> giveBack() }
   :: d_step { me.linked -> me.linked = false; me.returning = false }
   :: d_step { me.leased -> me.leased = false }
 
   :: d_step { IS_SERVED && !me.leased -> me.leased = true; checkOneHolder() }
-  :: d_step { IS_SERVED && me.copy == NONE && me.batch == NONE -> me.copy = states[SHOWN].value; noteSeen() }
+  :: d_step { IS_SERVED && me.copy == NONE && me.batch == NONE -> me.copy = states[me.seen].value }
   :: d_step { IS_SERVED && HAS_UNLOGGED_BATCH && ROOM -> append(); logBatch(); tidy() }
   :: d_step { IS_SERVED && me.returning && BATCH_IS_IN -> me.returning = false; holder = NONE }
   :: d_step { IS_SERVED && !HAS(last.mayHold, self) && ROOM ->
@@ -329,7 +357,8 @@ proctype node(byte self) {
        append(); last.mayHold = last.mayHold & ~BIT(self); tidy() }
   :: d_step { MAY_GRANT -> grant() }
   :: d_step { MAY_GRANT -> holder = self; me.linked = false } /* the grant is lost on its way */
-  :: d_step { !me.linked && IS_MEMBER && MAY_CHECK_IN && ROOM -> checkIn() }
+  :: d_step { !me.linked && IS_MEMBER && MAY_CHECK_IN && ROOM -> checkIn(false) }
+  :: d_step { !me.linked && IS_MEMBER && MAY_CHECK_IN && ROOM && MAY_TURN_AWAY -> checkIn(true) }
   :: d_step { IS_MEMBER && MAY_EXPIRE && ROOM -> append(); last.expired = last.expired | BIT(self); tidy() }
   od
 }

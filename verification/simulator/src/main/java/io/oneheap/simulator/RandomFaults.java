@@ -31,7 +31,7 @@ final class RandomFaults {
       List.of(
           ("batch saved refused grant recall giveBack claim acquire copy invalidate checkIn welcome"
                   + " expired leave report holds call serve answered decline lend lent patch subscribe"
-                  + " offer serveShipped reply queued")
+                  + " offer serveShipped reply queued inherited inheritedSaved")
               .split(" ", -1));
   private static final List<String> PART_CUES =
       List.of(
@@ -89,6 +89,7 @@ final class RandomFaults {
             (node, server) -> failOverRepeatedly(server.stripe, world.between(2, 4)),
             (node, server) -> stopTwoServers(server),
             (node, server) -> cutPower(world.oneIn(2) ? simulation.servers : server.stripe.servers),
+            (node, server) -> cutPowerAtHandOff(),
             (node, server) -> killWithTheActive(node, server.stripe),
             (node, server) -> missFailover(node, server.stripe),
             (node, server) -> aim(Cues.INSIDE_A_LOCK, (in, any) -> missFailover(in, server.stripe)),
@@ -174,7 +175,7 @@ final class RandomFaults {
 
   /** An eviction cannot be healed. It takes a lease, of time in which the stripe can save. */
   void outlastEvictions() {
-    if (evicted) {
+    if (evicted || simulation.trace.count("reliedOn") > 0) {
       simulation.awaitAllInStep();
       world.runFor(ServerSettings.LEASE_NANOS + World.SECOND);
     }
@@ -355,6 +356,21 @@ final class RandomFaults {
     for (SimulatedServer server : servers) {
       healLater(faults.stop(server, FakeProcess.Death.POWER_LOSS));
     }
+  }
+
+  /** Strikes while a node acts on a batch that the disks may lack. */
+  private void cutPowerAtHandOff() {
+    aim(
+        "passEarly",
+        (node, any) -> {
+          List<Faults.Fault> jams = simulation.servers.stream().map(faults::jamDisk).toList();
+          later(
+              world.between(0, 30 * World.MILLISECOND),
+              () -> {
+                cutPower(simulation.servers);
+                jams.forEach(Faults.Fault::heal);
+              });
+        });
   }
 
   private void killWithTheActive(SimulatedNode node, SimulatedStripe stripe) {

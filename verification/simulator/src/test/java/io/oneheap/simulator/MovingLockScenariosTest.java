@@ -132,7 +132,8 @@ class MovingLockScenariosTest extends Story {
   void aPatchDoesNotRepeatTheNodesOwnSplice() {
     var writer = ran(a.thread().lock(two.lock()).write(two.list()));
     succeeds(b.thread().read(two.field()).read(two.list()));
-    var rival = waits(b.thread().increment(two.list()));
+    var rival =
+        waits(b.thread().lock(two.lock()).write(two.list()).saveInPlace().unlock(two.lock()));
     // It asks for the lock again while its copy still lacks its own batch.
     var follower = waits(a.thread().increment(two.list()));
     startCounting();

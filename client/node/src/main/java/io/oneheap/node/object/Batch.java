@@ -3,6 +3,7 @@ package io.oneheap.node.object;
 import io.oneheap.HeapException;
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.OutOfLine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class Batch {
 
   /** Once it is known to be saved: its stamp, or a later one if that was lost with a connection. */
   public long stamp;
+
+  /** If it is another node's, which has come with a grant: the stamp that it will have. Else 0. */
+  public long heldStamp;
 
   /** Stands for its strand, which sees it whatever it has read. */
   public @Nullable Object author;
@@ -98,6 +102,10 @@ public final class Batch {
     return strand.equals(author) || parents.contains(strand);
   }
 
+  public boolean isInherited() {
+    return heldStamp != 0;
+  }
+
   public boolean isSettled() {
     return settled;
   }
@@ -121,6 +129,17 @@ public final class Batch {
     lock.closeLane();
     lock.pins++;
     lock.handle.disturb();
+  }
+
+  /** Takes back a {@link #pin}, and returns whether there was one. */
+  public boolean unpin(Lock lock) {
+    boolean wasPinned = pinned.contains(lock);
+    if (wasPinned) {
+      pinned = new ArrayList<>(pinned);
+      pinned.remove(lock);
+      lock.pins--;
+    }
+    return wasPinned;
   }
 
   /** Notes that this may write under a lock, in objects that have no overlay to show it. */

@@ -135,7 +135,8 @@ public final class Dependencies {
 
   /**
    * Returns the numbers of enough unsettled batches that one of them is refused if any is. The rest
-   * are those that they depend on in turn. They must all lie on one stripe.
+   * are those that they depend on in turn. They must all lie on one stripe. An inherited batch is
+   * never refused.
    */
   public List<Long> frontier() {
     Batch newest = newestUnsettled();
@@ -146,7 +147,7 @@ public final class Dependencies {
     int from = 0;
     for (Batch batch : batches) {
       from = newest.dependencies.skipTo(batch, from);
-      if (!batch.isSettled() && !newest.dependencies.isAt(from, batch)) {
+      if (!batch.isSettled() && !batch.isInherited() && !newest.dependencies.isAt(from, batch)) {
         numbers.add(batch.number);
       }
     }

@@ -56,6 +56,20 @@ public final class Overlays {
     return batchOf(requireNonNull(newest));
   }
 
+  /** Returns what the newest edit last made. */
+  public Slots newestResult() {
+    return requireNonNull(newest).result();
+  }
+
+  /** Returns the stamp of the last inherited batch, or 0. They lie beneath the node's own. */
+  public long lastHeldStamp() {
+    long stamp = 0;
+    for (Edit edit = oldest; edit != null && batchOf(edit).isInherited(); edit = edit.newer) {
+      stamp = batchOf(edit).heldStamp;
+    }
+    return stamp;
+  }
+
   public boolean anyBatch(Predicate<Batch> test) {
     Edit edit = oldest;
     while (edit != null && !test.test(batchOf(edit))) {

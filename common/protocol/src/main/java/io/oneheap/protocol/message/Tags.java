@@ -12,6 +12,7 @@ final class Tags {
   static final int MOMENT = 0x50;
   static final int GARBAGE = 0x60;
   static final int WATCH = 0x90;
+  static final int HAND_OFF = 0xA0;
   static final int HOLDER = 0xC0;
   static final int MOVE = 0xD0;
   static final int COVER = 0xE0;

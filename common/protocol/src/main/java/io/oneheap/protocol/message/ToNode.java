@@ -7,12 +7,13 @@ package io.oneheap.protocol.message;
  * {@link #welcome} or {@link #expired}. From the welcome on, the stream shows saved state only, in
  * stamp order. A copy contains exactly those batches of the node's whose results came before it.
  * And every invalidation that a batch causes comes before any grant, copy or result that is as late
- * as that batch.
+ * as that batch. Only {@link #inherit} shows a batch ahead of its save.
  */
 public interface ToNode
     extends SessionMessages.ToNode,
         CommitMessages.ToNode,
         LockMessages.ToNode,
+        HandOffMessages.ToNode,
         HolderMessages.ToNode,
         CopyMessages.ToNode,
         CoverMessages.ToNode,

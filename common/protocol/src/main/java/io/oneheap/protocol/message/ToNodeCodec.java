@@ -9,6 +9,7 @@ public final class ToNodeCodec extends FrameWriter
         SessionCodec.ToNodeWriter,
         CommitCodec.ToNodeWriter,
         LockCodec.ToNodeWriter,
+        HandOffCodec.ToNodeWriter,
         HolderCodec.ToNodeWriter,
         CopyCodec.ToNodeWriter,
         CoverCodec.ToNodeWriter,
@@ -29,6 +30,7 @@ public final class ToNodeCodec extends FrameWriter
       case Tags.SESSION -> SessionCodec.readToNode(tag, in, to);
       case Tags.COMMIT -> CommitCodec.readToNode(tag, in, to);
       case Tags.LOCK -> LockCodec.readToNode(tag, in, to);
+      case Tags.HAND_OFF -> HandOffCodec.readToNode(tag, in, to);
       case Tags.HOLDER -> HolderCodec.readToNode(tag, in, to);
       case Tags.COPY -> CopyCodec.readToNode(tag, in, to);
       case Tags.COVER -> CoverCodec.readToNode(tag, in, to);

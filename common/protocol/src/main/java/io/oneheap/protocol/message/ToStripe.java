@@ -11,6 +11,7 @@ public interface ToStripe
     extends SessionMessages.ToStripe,
         CommitMessages.ToStripe,
         LockMessages.ToStripe,
+        HandOffMessages.ToStripe,
         HolderMessages.ToStripe,
         CopyMessages.ToStripe,
         CoverMessages.ToStripe,

@@ -9,6 +9,7 @@ public final class ToStripeCodec extends FrameWriter
         SessionCodec.ToStripeWriter,
         CommitCodec.ToStripeWriter,
         LockCodec.ToStripeWriter,
+        HandOffCodec.ToStripeWriter,
         HolderCodec.ToStripeWriter,
         CopyCodec.ToStripeWriter,
         CoverCodec.ToStripeWriter,
@@ -29,6 +30,7 @@ public final class ToStripeCodec extends FrameWriter
       case Tags.SESSION -> SessionCodec.readToStripe(tag, in, to);
       case Tags.COMMIT -> CommitCodec.readToStripe(tag, in, to);
       case Tags.LOCK -> LockCodec.readToStripe(tag, in, to);
+      case Tags.HAND_OFF -> HandOffCodec.readToStripe(tag, in, to);
       case Tags.HOLDER -> HolderCodec.readToStripe(tag, in, to);
       case Tags.COPY -> CopyCodec.readToStripe(tag, in, to);
       case Tags.COVER -> CoverCodec.readToStripe(tag, in, to);

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +131,11 @@ final class OpenParts {
     return part == null ? 0 : part.vote();
   }
 
+  /** Returns the objects of a part that is open. */
+  LongList objectsOf(PartId id) {
+    return Objects.requireNonNull(open.get(id)).ids();
+  }
+
   /** A part's outcome is logged, or it was refused. This logs all that can now go on. */
   void close(PartId id) {
     Open part = open.remove(id);
@@ -187,7 +193,7 @@ final class OpenParts {
     }
   }
 
-  private static boolean meet(LongList ids, LongSet others) {
+  static boolean meet(LongList ids, LongSet others) {
     for (int i = 0; i < ids.size(); i++) {
       if (others.contains(ids.getLong(i))) {
         return true;

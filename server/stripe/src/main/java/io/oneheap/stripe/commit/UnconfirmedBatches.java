@@ -62,6 +62,21 @@ final class UnconfirmedBatches {
     }
   }
 
+  /**
+   * Returns whether a later batch will pass {@link #add} by its stamps, if no other node changes an
+   * object before it.
+   *
+   * @param stamp the object's now
+   * @param unconfirmed how many of the batches so far it leaves unconfirmed
+   */
+  boolean willKnowOf(Base base, long stamp, long unconfirmed) {
+    int first = (int) Math.max(0, stamps.size() - unconfirmed);
+    return stamp <= base.stamp()
+        || (first < stamps.size()
+            && stamp >= stamps.getLong(first)
+            && lastChangeByOthers(base.id(), stamp) <= base.stamp());
+  }
+
   private long lastChangeByOthers(long id, long stamp) {
     if (stamps.isEmpty()
         || stamp < stamps.getLong(0)

@@ -56,7 +56,7 @@ final class Results implements StateObserver {
     MemberNode writer = active.admissions.get(batch.incarnation()).member;
     NodeStream stream = writer.stream();
     Refusal refusal = outcome.refusal();
-    copies.changed(batch.changes(), outcome, stream);
+    copies.heirs.changed(batch, outcome, stream);
     active.moves.changed(batch.stamp(), batch.premises(), batch.changes(), outcome);
     if (refusal != null) {
       refused(writer, batch, refusal);

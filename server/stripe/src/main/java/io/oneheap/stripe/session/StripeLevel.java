@@ -21,6 +21,11 @@ final class StripeLevel {
     this.logged = saved;
   }
 
+  /** Returns a level that every node and server speaks. */
+  int logged() {
+    return logged;
+  }
+
   /** Says why a node of this release may not check in, if so. */
   Optional<String> objectionTo(Release node) {
     return node.speaks(logged)

@@ -37,6 +37,11 @@ public final class Excuses {
     /** Whether a stripe has ever lacked two servers at once. */
     boolean hasBeenDown;
 
+    // On a route: the stripe's deaths before the last welcome, and whether a held batch may be
+    // lost.
+    long deathsBeforeWelcome;
+    boolean mayLackHeldBatch;
+
     Runnable begin() {
       faults++;
       nanos += RECOVERY_NANOS;
@@ -64,6 +69,7 @@ public final class Excuses {
     this.cluster = cluster;
     this.stripes = cluster.stripes.stream().map(stripe -> new Trouble()).toList();
     this.views = new long[stripes.size()];
+    cluster.trace.serverLog = this::readLog;
     sample();
   }
 
@@ -94,7 +100,10 @@ public final class Excuses {
 
   /** Counts a whole lease without service. */
   public void excuseExpiry(SimulatedNode node, SimulatedStripe stripe) {
-    Trouble trouble = troubleOf(node.host(), stripe.index);
+    excuseExpiry(troubleOf(node.host(), stripe.index));
+  }
+
+  private void excuseExpiry(Trouble trouble) {
     trouble.nanos += ServerSettings.LEASE_NANOS + RECOVERY_NANOS;
     trouble.untilNanos = cluster.world.nowNanos() + ServerSettings.LEASE_NANOS;
   }
@@ -116,6 +125,32 @@ public final class Excuses {
   public boolean hasHadTrouble(SimulatedNode node, int stripe, long sinceNanos) {
     return stripes.get(stripe).lastedPast(sinceNanos)
         || troubleOf(node.host(), stripe).lastedPast(sinceNanos);
+  }
+
+  void welcomed(SimulatedNode node, Wire wire) {
+    Trouble route = troubleOf(node.host(), wire.stripe);
+    route.deathsBeforeWelcome = wire.deathsAtCheckIn;
+    route.mayLackHeldBatch = false;
+  }
+
+  /** It takes the deaths of two servers to lose a batch that a node has relied on. */
+  void namesHeldBatch(SimulatedNode node, int stripe) {
+    Trouble route = troubleOf(node.host(), stripe);
+    route.mayLackHeldBatch = cluster.stripes.get(stripe).deaths - route.deathsBeforeWelcome >= 2;
+  }
+
+  /** A stripe lets a node expire if that has relied on a lost batch. */
+  private void readLog(String line) {
+    if (line.contains("a batch that no disk had")) {
+      cluster.trace.add("nodes that saw a lost batch", 1);
+      List<Route> justified =
+          routes.keySet().stream()
+              .filter(route -> line.startsWith("Node " + route.node + " "))
+              .filter(route -> troubleOf(route.node, route.stripe).mayLackHeldBatch)
+              .toList();
+      Promise.NO_FAILURE_WITHOUT_CAUSE.check(!justified.isEmpty(), "%s", line);
+      justified.forEach(route -> excuseExpiry(troubleOf(route.node, route.stripe)));
+    }
   }
 
   void checkExpiry(SimulatedNode node, int stripe) {

@@ -1,10 +1,13 @@
 package io.oneheap.simulator.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.oneheap.node.engine.core.Environment;
 import io.oneheap.node.engine.core.NodeCore;
 import io.oneheap.node.engine.core.NodeSettings;
 import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.Slots;
+import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.Refusal;
@@ -44,7 +47,10 @@ public final class SimulatedNode {
   /** The new objects that this node's threads have made or come across. */
   public final List<LockedCell> newObjects = new ArrayList<>();
 
-  /** For each lock, the unsaved batches of this node that its next holder is ordered after. */
+  /**
+   * For each lock, the unsaved batches, made or inherited here, that its next holder is ordered
+   * after.
+   */
   final Map<Long, List<KnownBatch>> behindLocks = new HashMap<>();
 
   /** Hears the arguments of each batch that the node sends. */
@@ -70,6 +76,9 @@ public final class SimulatedNode {
   private final int[] incarnations;
   private final long[] views;
   private final long[] lapsedAtNanos;
+
+  /** The batches that have come for the next grant. */
+  private final List<KnownBatch> inherited = new ArrayList<>();
 
   final GrantLosses losses;
   private int dials;
@@ -280,11 +289,13 @@ public final class SimulatedNode {
     switch (message.kind()) {
       case "checkIn" -> {
         checkedInOn[wire.stripe] = wire;
+        wire.deathsAtCheckIn = cluster.stripes.get(wire.stripe).deaths;
         long view = ((CheckIn) message.arguments().get(0)).view();
         cluster.excuses.checksIn(wire.stripe, view, views[wire.stripe]);
         views[wire.stripe] = view;
         forgetGrants(wire.stripe);
       }
+      case "reliedOn" -> cluster.excuses.namesHeldBatch(this, wire.stripe);
       case "batchesEnded" -> losses.agreedTo(wire.stripe, message.id());
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
       case "batch" -> batchListener.accept(message.arguments());
@@ -296,8 +307,13 @@ public final class SimulatedNode {
   void hears(Wire wire, Wire.Message message) {
     switch (message.kind()) {
       case "refused" -> storedGarbage |= message.arguments().contains(Refusal.COLLECTED);
-      case "welcome" -> losses.welcomed(wire.stripe);
+      case "welcome" -> {
+        losses.welcomed(wire.stripe);
+        cluster.excuses.welcomed(this, wire);
+      }
       case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
+      case "inherit" -> inherited.addAll(batchesIn((Input) message.arguments().get(2)));
+      case "inherited" -> inherit(message.id());
       case "renewed" -> {
         if (!hasLease(wire.stripe)) {
           lapsedAtNanos[wire.stripe] = cluster.world.nowNanos();
@@ -316,6 +332,21 @@ public final class SimulatedNode {
           Promise.NO_FAILURE_WITHOUT_CAUSE.check(
               false, "%s was rejected: %s", this, message.arguments());
       default -> {}
+    }
+  }
+
+  private List<KnownBatch> batchesIn(Input changes) {
+    return cluster.history.batchesIn(
+        new String(changes.array(), changes.position(), changes.remaining(), ISO_8859_1));
+  }
+
+  private void inherit(long lock) {
+    if (!inherited.isEmpty()) {
+      cluster.trace.note(this, "lock passes on early", lock, inherited);
+      inherited.forEach(batch -> batch.isInherited = true);
+      inherited.addAll(behindLocks.getOrDefault(lock, List.of()));
+      behindLocks.put(lock, List.copyOf(inherited));
+      inherited.clear();
     }
   }
 

@@ -20,6 +20,9 @@ public final class SimulatedStripe {
   /** What a server that starts from now on is told. */
   public long capacityBytes = Setup.ROOMY;
 
+  /** How often its servers have died. */
+  long deaths;
+
   /** Its servers' file. That lists no later spare, and no move in another stripe. */
   Topology file;
 

@@ -110,6 +110,10 @@ public final class Wire implements Connection, Connection.Listener {
       Set.of("ping", "pong", "role", "tenures", "renew", "renewed", "coverLimit");
 
   final int stripe;
+
+  /** How many of the stripe's servers had died when the node last began a check-in here. */
+  long deathsAtCheckIn;
+
   public final Valve toServer = new Valve();
   public final Valve toNode = new Valve();
 

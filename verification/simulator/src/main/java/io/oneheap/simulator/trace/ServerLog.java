@@ -57,6 +57,7 @@ public final class ServerLog implements SLF4JServiceProvider {
       if (trace != null) {
         String line = MessageFormatter.basicArrayFormat(pattern, arguments);
         trace.note("", "server logs", line);
+        trace.serverLog.accept(line);
         if (line.startsWith("Serving view")) {
           trace.add("views served", 1);
         } else if (line.startsWith("Loaded a snapshot")) {

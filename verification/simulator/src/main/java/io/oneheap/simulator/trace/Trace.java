@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a run did: always in counts, and in words if asked. Asking changes nothing in the run. */
 public final class Trace {
+  /** Hears each line that a server logs. */
+  public Consumer<String> serverLog = line -> {};
+
   private final World world;
   private final @Nullable Consumer<String> lines;
   private final Object2LongOpenHashMap<String> counts = new Object2LongOpenHashMap<>();

@@ -56,6 +56,15 @@ public final class Results {
     share.edited.forEach(handle -> timeline.invalidated(handle.id()));
   }
 
+  /** Takes all those steps for a batch that lies wholly on one stripe. */
+  void saved(Batch batch, Share share, long stamp, boolean followed) {
+    batch.stamp = stamp;
+    create(batch, share, followed);
+    date(batch);
+    fold(batch, share);
+    settle(batch, null);
+  }
+
   void create(Batch batch, Share share, boolean followed) {
     if (!share.created.isEmpty()) {
       mayHaveCreated(batch, share, followed);

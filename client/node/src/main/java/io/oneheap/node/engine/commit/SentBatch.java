@@ -43,11 +43,7 @@ final class SentBatch extends Sent {
 
   /** With {@code followed}, the stripe now follows this node's copies of what it created. */
   void onSaved(long stamp, boolean followed) {
-    batch.stamp = stamp;
-    results.create(batch, share, followed);
-    results.date(batch);
-    results.fold(batch, share);
-    results.settle(batch, null);
+    results.saved(batch, share, stamp, followed);
     onSettled();
   }
 

@@ -29,8 +29,8 @@ import java.util.function.Supplier;
  * node's other batches pass it.
  *
  * <p>A refusal is saved before it is told, so the earlier sending never takes effect. And with
- * several stripes no lock leaves the node ahead of a batch's result, so the next sending has the
- * same locks, unless the node expires. That fails the batch.
+ * several stripes no lock leaves the node ahead of a batch that could be turned away, so the next
+ * sending has the same locks, unless the node expires. That fails the batch.
  */
 public final class TurnedAwayBatches {
   private static final int PAUSE_TICKS = 4;

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,13 @@ public final class Window {
   final Membership membership;
 
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
+
+  /** Other nodes' batches that have come with grants, and are not known to be saved. */
+  private final List<HeldBatch> inherited = new ArrayList<>();
+
+  // The last held batch that the node has relied on since its welcome.
+  private long reliedEra;
+  private long reliedStamp;
 
   /** The parts that some stripe may yet be asked about, by number. */
   private final Long2ObjectLinkedOpenHashMap<SentPart> parts = new Long2ObjectLinkedOpenHashMap<>();
@@ -111,7 +119,38 @@ public final class Window {
   }
 
   boolean isEmpty() {
-    return unanswered.isEmpty() && parts.isEmpty() && formerParts.isEmpty();
+    return unanswered.isEmpty() && parts.isEmpty() && formerParts.isEmpty() && !hasInherited();
+  }
+
+  boolean hasInherited() {
+    return !inherited.isEmpty();
+  }
+
+  void inherit(HeldBatch held) {
+    inherited.add(held);
+    relyOn(held.batch.heldStamp);
+  }
+
+  /** Notes that the node acts on a batch which only a power cut could still undo. */
+  public void relyOn(long stamp) {
+    reliedEra = membership.era();
+    reliedStamp = Math.max(reliedStamp, stamp);
+  }
+
+  /** Begins a check-in. The stripe welcomes the node only if it still has all such batches. */
+  public void nameReliedOn(ToStripe stripe) {
+    if (reliedStamp != 0) {
+      stripe.reliedOn(reliedEra, reliedStamp);
+    }
+  }
+
+  /** Returns the inherited batch that is now saved. Those of two locks may have crossed. */
+  public HeldBatch takeInherited(long stamp) {
+    int index = 0;
+    while (inherited.get(index).batch.heldStamp != stamp) {
+      index++;
+    }
+    return inherited.remove(index);
   }
 
   boolean isBusy() {
@@ -205,6 +244,10 @@ public final class Window {
 
   /** Reports the objects of all that {@link #onWelcome} will settle, or leave undecided. */
   public void forEachUnsettled(long lastBatch, Consumer<Handle> action) {
+    for (HeldBatch held : inherited) {
+      held.share.created.forEach(action);
+      held.share.edited.forEach(action);
+    }
     for (Sent sent : open()) {
       if (sent.number <= lastBatch) {
         sent.share.created.forEach(action);
@@ -215,6 +258,7 @@ public final class Window {
 
   /** Settles what lost its answer with a connection. None of its objects is followed now. */
   public void onWelcome(long lastBatch, long through) {
+    settleInherited(held -> true);
     for (Sent sent : open()) {
       if (sent.number <= lastBatch) {
         answered(sent.number);
@@ -224,12 +268,37 @@ public final class Window {
     retold.clear();
   }
 
+  /** These lie beneath the node's own batches, so they go first. */
+  private void settleInherited(Predicate<Batch> isSaved) {
+    reliedStamp = 0;
+    List<HeldBatch> all = List.copyOf(inherited);
+    inherited.clear();
+    for (HeldBatch held : all) {
+      if (isSaved.test(held.batch)) {
+        held.onSaved(false);
+      } else {
+        held.onUnknown();
+      }
+    }
+  }
+
+  /** Returns whether a batch that reached the log was sent behind an inherited one. */
+  private boolean isLoggedBehind(Batch held, long lastBatch) {
+    return unanswered.stream()
+        .anyMatch(
+            later ->
+                later.number <= lastBatch
+                    && later instanceof SentBatch sent
+                    && sent.batch.dependencies.contains(held));
+  }
+
   /**
    * A part that is undecided outlives the incarnation. Until this stripe has its outcome, the node
    * lets no other stripe forget that.
    */
   public void onExpired(long lastBatch, long through) {
     parts.values().forEach(part -> part.hasExpired = true);
+    settleInherited(held -> isLoggedBehind(held, lastBatch));
     onWelcome(lastBatch, through);
     for (Sent sent : open()) {
       if (sent.number <= lastBatch) {
@@ -245,6 +314,7 @@ public final class Window {
 
   /** The stripe is gone, and will never say what became of the parts of earlier incarnations. */
   public void onRemoved() {
+    settleInherited(held -> false);
     List.copyOf(formerParts)
         .forEach(part -> onDecidedLate(part.incarnation, part.number, ToNode.FORGOTTEN));
   }

@@ -41,4 +41,16 @@ public final class Windows {
     }
     return -1;
   }
+
+  /**
+   * Returns whether any of a set of stripes has yet to save a batch that the node has inherited.
+   */
+  boolean haveInherited(long stripes) {
+    for (long left = stripes; left != 0; left &= left - 1) {
+      if (get(Long.numberOfTrailingZeros(left)).hasInherited()) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

@@ -194,6 +194,25 @@ public final class Conflicts {
         .toArray();
   }
 
+  /** Returns whether another node's unsaved batch changes a slot, or any. */
+  boolean hasInherited(Handle handle, int slot) {
+    return handle.hasOverlays
+        && copies.overlays(handle).unseen(slot, change -> !change.isElsewhere()) != null;
+  }
+
+  /** Returns a base that also vouches for the inherited batches, since they were checked here. */
+  public Base pastInherited(Base base) {
+    Handle handle = cache.peek(base.id());
+    if (handle == null || base.stamp() == Premises.OUTDATED) {
+      return base;
+    }
+    long stamp =
+        Math.max(
+            handle.hasOverlays ? copies.overlays(handle).lastHeldStamp() : 0,
+            handle.carrier == null ? 0 : handle.carrier.heldStamp);
+    return stamp > base.stamp() ? new Base(base.id(), stamp, base.scope(), base.digest()) : base;
+  }
+
   /** Returns the write locks of a strand, and of those whose task it runs. */
   public static @Nullable HeldLock writeLocksOf(Strand strand) {
     HeldLock all = strand.holds.writeLocks();

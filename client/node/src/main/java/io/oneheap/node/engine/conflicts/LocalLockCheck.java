@@ -104,9 +104,9 @@ public final class LocalLockCheck {
         seen == null
             ? early.values.hasDropped(handle.id())
                 && slot != Edit.ANY_SLOT
-                && recent.isChangedElsewhere(handle, slot, early.start())
+                && isChangedElsewhere(handle, slot, early.start())
             : !seen.admits(present)
-                && (recent.isChangedElsewhere(handle, slot, seen.time())
+                && (isChangedElsewhere(handle, slot, seen.time())
                     || (seen.mayBeOld() && !recent.isChangedHere(handle, slot)));
     if (seen != null) {
       early.values.writes(handle.id(), place, seen);
@@ -121,6 +121,10 @@ public final class LocalLockCheck {
             ? "a key of a concurrent map"
             : conflicts.names.ofSlot(handle, slot);
     return () -> seen == null ? presumed(what) : missed(what);
+  }
+
+  private boolean isChangedElsewhere(Handle handle, int slot, long after) {
+    return recent.isChangedElsewhere(handle, slot, after) || conflicts.hasInherited(handle, slot);
   }
 
   public static HeapException missed(String what) {

@@ -47,7 +47,8 @@ final class ObjectCheck implements Edit.Finder {
     boolean saw(Change change) {
       Batch batch = change.batch();
       return read.seen().covers(change)
-          || (batch != null && (isEarly || (team != null && batch.isFrom(team))));
+          || (batch != null
+              && ((isEarly && !batch.isInherited()) || (team != null && batch.isFrom(team))));
     }
   }
 
@@ -246,7 +247,9 @@ final class ObjectCheck implements Edit.Finder {
     if (answered == null) {
       return false;
     } else if (batch != null) {
-      return batch.publishedAt <= answered.time();
+      return batch.isInherited()
+          ? batch.heldStamp <= answered.stamp()
+          : batch.publishedAt <= answered.time();
     }
     // One invalidation may stand for that write and for later ones.
     askIfChanged(slot, answered.stamp(), HeldLock.ids(basis.locks(), lock -> true));

@@ -127,6 +127,7 @@ public final class RecentChanges {
     }
     evicted.passOn(handle.id());
     ObjectChanges entry = touch(handle.id(), change);
+    entry.changedElsewhereAt = change.isElsewhere() ? change.time() : entry.changedElsewhereAt;
     if (edit.isResizing()) {
       entry.resized(change);
     } else {
@@ -302,13 +303,13 @@ public final class RecentChanges {
     long time =
         slot == Edit.ANY_SLOT
             ? entry.changedElsewhereAt
-            : last != null && last.batch() == null ? last.time() : 0;
+            : last != null && last.isElsewhere() ? last.time() : 0;
     return time > after || gaps(handle, slot).stream().anyMatch(gap -> gap.time() > after);
   }
 
   /** Returns whether this node has made the last dated change to a slot, or to any. */
   boolean isChangedHere(Handle handle, int slot) {
-    return handle.hasOverlays || unseen(handle, slot, change -> change.batch() == null) != null;
+    return handle.hasOverlays || unseen(handle, slot, Change::isElsewhere) != null;
   }
 
   /**

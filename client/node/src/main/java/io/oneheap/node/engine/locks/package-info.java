@@ -14,10 +14,11 @@
  * <p>After a recall the node gets one turn: it serves the threads that were already waiting, up to
  * 256 of them or 5 ms, and keeps the next four awake. At the monitor of a service or a value,
  * threads that come meanwhile may join the turn. Their batches leave together, after 1 ms at most.
- * The return travels behind them, and the stripe passes the lock on when they are saved. With
- * several stripes it leaves only once they are saved, which takes a round trip more. So a moving
- * lock serves one node's waiting threads for each save; <code>&#64;Delegated</code> methods serve
- * far more. The lock of a new object needs no round trip until a batch has revealed its id.
+ * The return travels behind them, and the stripe passes the lock on when they are saved. If the
+ * grant was recalled as it came, it is enough that two servers hold them in memory: the next holder
+ * then inherits them, and depends on them. With several stripes the return leaves only once they
+ * are saved or held, which takes a round trip more. <code>&#64;Delegated</code> methods serve far
+ * more. The lock of a new object needs no round trip until a batch has revealed its id.
  *
  * <p>A node scores each write lock by whether keeping the grant has paid, and follows a change in
  * the traffic within a hand-off or two:

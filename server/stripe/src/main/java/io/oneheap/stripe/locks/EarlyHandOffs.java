@@ -1,0 +1,172 @@
+package io.oneheap.stripe.locks;
+
+import io.oneheap.protocol.Exposures;
+import io.oneheap.protocol.Mode;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.commit.SureBatches;
+import io.oneheap.stripe.commit.UnsavedBatches;
+import io.oneheap.stripe.commit.UnsavedBatches.Entry;
+import io.oneheap.stripe.copies.Heirs;
+import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.pipeline.Pipeline;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Lets a write lock pass on while its return still rides behind unsaved batches. Those must be
+ * held, and sure to be accepted. The next holder inherits them with its grant, so the store and
+ * every other message still show saved changes only. It is the front's.
+ *
+ * <p>An offer speaks for all the returns of its lock that ride, since its node has inherited the
+ * batches of the earlier ones. So a later ride, or a grant, ends it.
+ */
+public final class EarlyHandOffs {
+  private static final class Offer {
+    final NodeLocks node;
+    final NodeStream stream;
+    final long lock;
+    final long lastBatch;
+    final List<Entry> chain;
+    boolean isSure;
+    boolean isHeld;
+    boolean isReturned;
+    Exposures exposed = Exposures.NONE;
+
+    Offer(NodeLocks node, long lock, long lastBatch, List<Entry> chain) {
+      this.node = node;
+      this.stream = node.stream();
+      this.lock = lock;
+      this.lastBatch = lastBatch;
+      this.chain = chain;
+    }
+
+    Entry last() {
+      return chain.get(chain.size() - 1);
+    }
+
+    boolean isReady() {
+      return isSure && isHeld;
+    }
+  }
+
+  /** Hears of a lock that may now pass on. */
+  LongConsumer onReady = lock -> {};
+
+  private final SavedState saved;
+  private final Appender log;
+  private final Pipeline pipeline;
+  private final UnsavedBatches unsaved;
+  private final Heirs heirs;
+  private final boolean isStriped;
+  private final Long2ObjectMap<Offer> offers = new Long2ObjectOpenHashMap<>();
+
+  public EarlyHandOffs(
+      SavedState saved, Appender log, Pipeline pipeline, UnsavedBatches unsaved, Heirs heirs) {
+    this.saved = saved;
+    this.log = log;
+    this.pipeline = pipeline;
+    this.unsaved = unsaved;
+    this.heirs = heirs;
+    this.isStriped = saved.stripes().isStriped();
+  }
+
+  /** Takes a holder's offer. The back judges the batches while a mirror is asked to hold them. */
+  public void offer(NodeLocks node, long lock, long[] batches) {
+    long incarnation = node.member.incarnation;
+    List<Entry> chain =
+        node.mode(lock) == Mode.WRITE
+            ? unsaved.chainOf(incarnation, batches, node.batches)
+            : List.of();
+    if (chain.isEmpty()) {
+      return;
+    }
+    Offer offer = new Offer(node, lock, batches[batches.length - 1], chain);
+    offers.put(lock, offer);
+    log.afterHeld(
+        () -> {
+          offer.isHeld = true;
+          advance(offer);
+        });
+    pipeline.ask(() -> judge(offer));
+  }
+
+  /** It runs at the back. */
+  private void judge(Offer offer) {
+    if (SureBatches.are(offer.chain, offer.node.member.incarnation, saved)) {
+      heirs.expect(offer.chain);
+      pipeline.toFront(
+          () -> {
+            offer.isSure = true;
+            advance(offer);
+          });
+    }
+  }
+
+  private void advance(Offer offer) {
+    if (!offer.isReady() || offer.last().isSaved()) {
+      return;
+    } else if (offer.isReturned) {
+      onReady.accept(offer.lock);
+    } else if (isStriped && offer.stream.equals(offer.node.member.stream())) {
+      // The node has kept the lock, in case a batch were turned away.
+      offer.node.sendHeld(offer.lock, offer.lastBatch, offer.last().batch().stamp());
+    }
+  }
+
+  /** Hears of a return that rides, before the node's grant is lowered. */
+  void returned(NodeLocks node, NodeLocks.RidingReturn ride, Mode keep) {
+    Offer offer = offers.get(ride.lock());
+    if (offer != null
+        && offer.node.equals(node)
+        && offer.lastBatch == ride.afterBatch()
+        && node.mode(ride.lock()) == Mode.WRITE
+        && keep == Mode.NONE) {
+      offer.isReturned = true;
+      offer.exposed = ride.exposed();
+    } else {
+      forget(ride.lock());
+    }
+  }
+
+  void forget(long lock) {
+    if (!offers.isEmpty()) {
+      offers.remove(lock);
+    }
+  }
+
+  /** Returns whether a node may have a lock, though returns of it still ride. */
+  boolean mayPass(NodeLocks node, long lock, Mode mode) {
+    Offer offer = offers.get(lock);
+    if (offer == null || !offer.isReady() || !offer.isReturned || mode != Mode.WRITE) {
+      return false;
+    }
+    for (Entry entry : offer.chain) {
+      if (!entry.isSaved() && entry.isKnownTo(node.member.incarnation)) {
+        return false; // The node could not lay the rest in their order.
+      }
+    }
+    return true;
+  }
+
+  /** Precedes a grant, and sends what it depends on if it is early. */
+  void granting(NodeLocks node, long lock, boolean isEarly, LockStamps stamps) {
+    Offer offer = offers.isEmpty() ? null : offers.remove(lock);
+    if (offer == null || !isEarly) {
+      return;
+    }
+    List<Entry> batches = new ArrayList<>(offer.chain);
+    batches.removeIf(Entry::isSaved);
+    batches.forEach(entry -> entry.addHeir(node.member.incarnation));
+    stamps.expose(lock, offer.exposed, offer.last().batch().stamp());
+    NodeStream stream = node.stream();
+    pipeline.toBack(() -> heirs.send(stream, lock, batches));
+  }
+
+  void tick() {
+    offers.values().removeIf(offer -> offer.last().isSaved());
+  }
+}
