@@ -3,6 +3,7 @@ package io.oneheap.systemtests.atomicity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.junit.Pending;
@@ -12,12 +13,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class AtomicityIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
+  private static final int MOST_BODIES = 2000;
+
   private static TestNode one;
   private static TestNode other;
 
@@ -63,6 +67,42 @@ class AtomicityIT {
       assertThat(heap.snapshot(() -> List.of(bank.total(), (long) bank.accounts.size())))
           .containsExactly(Bank.TOTAL, (long) Bank.ACCOUNTS);
     }
+  }
+
+  static final class Counter {
+    boolean wasFollowed;
+    int count;
+  }
+
+  @Test
+  void aBodyLeavesAllItsLocksBeforeItsBatchIsSaved() {
+    List<Pending<Integer>> threads =
+        Stream.generate(() -> one.submit(AtomicityIT::countUntilOneFollowsClosely))
+            .limit(4)
+            .toList();
+    int bodies = threads.stream().mapToInt(Pending::get).sum();
+
+    assertThat(bodies).isLessThan(MOST_BODIES);
+    assertThat(other.<Integer>call(heap -> heap.root("inner", Counter::new).count))
+        .isEqualTo(bodies);
+  }
+
+  /** Ends once some thread has got the inner lock behind a batch that is not yet saved. */
+  private static int countUntilOneFollowsClosely(Heap heap) {
+    Counter listed = heap.root("listed", Counter::new);
+    Counter inner = heap.root("inner", Counter::new);
+    int bodies = 0;
+    for (; !inner.wasFollowed && bodies < MOST_BODIES; bodies++) {
+      heap.atomically(
+          List.of(listed),
+          () -> {
+            synchronized (inner) {
+              inner.wasFollowed |= ((FrameworkHooks) heap).unsavedWrites().getAsBoolean();
+              inner.count++;
+            }
+          });
+    }
+    return bodies;
   }
 
   static final class Guarded {
