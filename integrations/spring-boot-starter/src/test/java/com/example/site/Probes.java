@@ -85,7 +85,7 @@ class Probes {
   @GetMapping("/costs")
   String costs() {
     NodeStatistics now = heap.statistics();
-    return now.batches() + " " + now.grants() + " " + now.faults();
+    return now.batches() + " " + now.grants() + " " + now.faults() + " " + now.lockWaits().count();
   }
 
   /** Pretends that a session has been idle. */

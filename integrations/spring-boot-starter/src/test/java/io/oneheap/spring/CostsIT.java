@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,12 +27,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CostsIT {
   private static final int REQUESTS = 15;
 
+  // The places of the counters.
+  private static final int SAVES = 0;
+  private static final int GRANTS = 1;
+  private static final int FETCHES = 2;
+  private static final int LOCK_WAITS = 3;
+
   private static LocalCluster servers;
   private static SiteNode a;
   private static SiteNode b;
 
   private final Client user = new Client();
   private String id;
+  private Client visitor;
+  private String token;
 
   private record Costs(long saves, long grants, long fetches) {}
 
@@ -117,6 +125,39 @@ class CostsIT {
     assertThat(costsOf(() -> {}, () -> a.get("/open?lines=5"))).isEqualTo(new Costs(2, 1, 0));
   }
 
+  @Test
+  void aNewSessionWaitsForNoLock() {
+    measure(
+        () -> {}, () -> a.get("/open?lines=5")); // A quiet node gives its spare ids' locks back.
+
+    assertThat(medianOf(LOCK_WAITS, () -> {}, () -> a.get("/open?lines=5"))).isZero();
+  }
+
+  @Test
+  void aLoginCostsOneSave() {
+    Runnable logIn = () -> visitor.post(a, "/login", token, Client.credentials(token));
+
+    assertThat(medianOf(SAVES, this::newVisitor, logIn)).isOne();
+  }
+
+  @Test
+  void aLogoutAsksForItsLocksTogether() {
+    Runnable logIn =
+        () -> {
+          newVisitor();
+          visitor.post(a, "/login", token, Client.credentials(token));
+          token = visitor.get(a, "/token");
+        };
+
+    assertThat(medianOf(LOCK_WAITS, logIn, () -> visitor.post(a, "/logout", token, "")))
+        .isLessThan(3);
+  }
+
+  private void newVisitor() {
+    visitor = new Client();
+    token = visitor.get(a, "/token");
+  }
+
   private void age(int seconds) {
     a.get("/age?id=" + id + "&seconds=" + seconds);
   }
@@ -125,25 +166,35 @@ class CostsIT {
     user.get(node, "/more?line=1");
   }
 
-  /** Returns the medians on {@link #a}, since the clock's saves share its counters. */
   private static Costs costsOf(Runnable preparation, Runnable request) {
-    List<Costs> all = new ArrayList<>();
+    List<long[]> all = measure(preparation, request);
+    return new Costs(median(all, SAVES), median(all, GRANTS), median(all, FETCHES));
+  }
+
+  private static long medianOf(int counter, Runnable preparation, Runnable request) {
+    return median(measure(preparation, request), counter);
+  }
+
+  /** Returns what each request has added to the counters of {@link #a}. */
+  private static List<long[]> measure(Runnable preparation, Runnable request) {
+    List<long[]> all = new ArrayList<>();
     while (all.size() < REQUESTS) {
       preparation.run();
       long[] before = counters();
       request.run();
       long[] after = counters();
-      all.add(new Costs(after[0] - before[0], after[1] - before[1], after[2] - before[2]));
+      Arrays.setAll(after, counter -> after[counter] - before[counter]);
+      all.add(after);
     }
-    return new Costs(
-        median(all, Costs::saves), median(all, Costs::grants), median(all, Costs::fetches));
+    return all;
   }
 
   private static long[] counters() {
     return Stream.of(a.get("/costs").split(" ")).mapToLong(Long::parseLong).toArray();
   }
 
-  private static long median(List<Costs> all, ToLongFunction<Costs> part) {
-    return all.stream().mapToLong(part).sorted().toArray()[all.size() / 2];
+  /** Not the most, since the clock's saves share the counters. */
+  private static long median(List<long[]> all, int counter) {
+    return all.stream().mapToLong(each -> each[counter]).sorted().toArray()[all.size() / 2];
   }
 }

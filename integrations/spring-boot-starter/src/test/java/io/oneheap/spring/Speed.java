@@ -13,21 +13,31 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Times single requests, and the expiry of many sessions. It runs only when named: {@code
- * -Dit.test=Speed}.
+ * Times single requests, a rush of visitors, and the expiry of many sessions. It runs only when
+ * named: {@code -Dit.test=Speed}.
  */
 class Speed {
   private static final Jvm JVM =
       Jvm.current().plusOptions("-Xmx6g", "-Xms2g").plusOptions(profiler());
   private static final String KEEP_ALIVE = "--server.tomcat.max-keep-alive-requests=-1";
   private static final int WARM_UP_ROUNDS = 2;
+  private static final int RUSH_SECONDS = 8;
 
   @TempDir Path directory;
 
@@ -70,6 +80,45 @@ class Speed {
     } finally {
       plain.destroyForcibly();
     }
+  }
+
+  /** Many visitors at once begin a session, and then also log in and out. */
+  @Test
+  void visitors() throws Exception {
+    try (LocalCluster servers = LocalCluster.start(directory, ClusterSpec.defaults());
+        SiteNode site = SiteNode.launch(servers, JVM, KEEP_ALIVE).awaitServing()) {
+      for (int round = 0; round <= WARM_UP_ROUNDS; round++) {
+        rush("new sessions", visitor -> visitor.get(site, "/open?lines=3"));
+        rush(
+            "whole visits",
+            visitor -> {
+              visitor.logIn(site, UUID.randomUUID().toString());
+              visitor.post(site, "/logout", visitor.get(site, "/token"), "");
+            });
+      }
+    }
+  }
+
+  private static void rush(String what, Consumer<Client> visit) throws Exception {
+    BooleanSupplier goOn = lasting(RUSH_SECONDS * 1000L);
+    Queue<Long> micros = new ConcurrentLinkedQueue<>();
+    Callable<Integer> visits =
+        () -> {
+          while (goOn.getAsBoolean()) {
+            long start = System.nanoTime();
+            visit.accept(new Client());
+            micros.add((System.nanoTime() - start) / 1000);
+          }
+          return 0;
+        };
+    ExecutorService threads = Executors.newCachedThreadPool();
+    for (Future<Integer> each : threads.invokeAll(Collections.nCopies(64, visits))) {
+      each.get();
+    }
+    threads.shutdown();
+    printPercentiles(
+        micros.size() / RUSH_SECONDS + " " + what + " a second",
+        micros.stream().mapToLong(Long::longValue).sorted().toArray());
   }
 
   /** A crowd's time passes while no node runs, so that all of it is due at once. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.api.Blocks;
 import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.section.CallSite;
 import io.oneheap.node.section.Strand;
 import io.oneheap.runtime.monitors.HotLockAdvice;
 import io.oneheap.runtime.monitors.Unwinding;
@@ -63,6 +64,11 @@ public final class AtomicBodies<T extends @Nullable Object> implements Blocks.El
       HotLockAdvice.giveForBody(node, owner, body.getClass());
     }
     return null;
+  }
+
+  @Override
+  public CallSite site() {
+    return SITES.get(body.getClass()).callSite;
   }
 
   /**

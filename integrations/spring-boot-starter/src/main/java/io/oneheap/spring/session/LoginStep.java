@@ -1,6 +1,7 @@
 package io.oneheap.spring.session;
 
 import java.lang.StackWalker.StackFrame;
+import java.util.function.Predicate;
 
 /** The steps of Spring Security's login that reach a session through ordinary calls. */
 enum LoginStep {
@@ -17,10 +18,9 @@ enum LoginStep {
     this.className = "org.springframework.security.web.authentication.session." + simpleName;
   }
 
-  /** Returns whether this thread is in that step. */
+  /** Returns whether this thread is in that step, which no filter is nested in. */
   boolean isUnderWay() {
-    return StackWalker.getInstance()
-        .walk(all -> all.anyMatch(it -> it.getClassName().equals(className)));
+    return innermost(it -> it.equals(className) || isFilter(it)).equals(className);
   }
 
   /**
@@ -28,11 +28,17 @@ enum LoginStep {
    * form or OAuth 2.
    */
   static boolean isInLoginFilter() {
+    return innermost(LoginStep::isFilter).equals(LOGIN_FILTER);
+  }
+
+  private static boolean isFilter(String className) {
+    return className.endsWith("Filter");
+  }
+
+  /** Returns the first such class on the stack, or an empty text. */
+  private static String innermost(Predicate<String> isSought) {
     return StackWalker.getInstance()
-        .walk(
-            all ->
-                all.map(StackFrame::getClassName).filter(it -> it.endsWith("Filter")).findFirst())
-        .filter(LOGIN_FILTER::equals)
-        .isPresent();
+        .walk(all -> all.map(StackFrame::getClassName).filter(isSought).findFirst())
+        .orElse("");
   }
 }

@@ -308,10 +308,13 @@
  *         it
  * <tr><td>Starts a session
  *     <td>Two
- *     <td>One
+ *     <td>None, or one with a {@code SessionIdGenerator} of your own
  * <tr><td>Logs in
  *     <td>One, or three if the session has a user already
- *     <td>One for each of its two ids and its user
+ *     <td>One for its two ids, and one for its user
+ * <tr><td>Logs out
+ *     <td>One
+ *     <td>One
  * <tr><td>Is the first after a login
  *     <td>One, to note that the new id has arrived
  *     <td>As for a read
@@ -319,8 +322,9 @@
  *
  * <p>A lock brings the nearest 32 objects of its session, so a larger cart may need further fetches
  * on another node. {@code ./oneheap bench web} times a whole application, also on Spring Session's
- * stores and in Tomcat's memory. This times single requests of one logged-in user, and the expiry
- * of many sessions. With {@code HotTrain} for {@code Speed}, it times bookings beside a busy lock:
+ * stores and in Tomcat's memory. This times single requests of one logged-in user, a rush of
+ * visitors, and the expiry of many sessions. With {@code HotTrain} for {@code Speed}, it times
+ * bookings beside a busy lock:
  *
  * <pre>{@code
  * mvn verify -Dquick -pl integrations/spring-boot-starter -am -Dit.test=Speed -Dfailsafe.failIfNoSpecifiedTests=false

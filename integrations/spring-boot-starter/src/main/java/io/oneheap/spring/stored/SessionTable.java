@@ -74,6 +74,20 @@ public final class SessionTable {
     return hooks.surelyHas(byId, id, session);
   }
 
+  /** Asks for an id's lock ahead of need. */
+  public void expectChangeOf(String id) {
+    hooks.expectKey(byId, id, true);
+  }
+
+  /** Asks at once for the locks that {@link #remove} would wait for in turn. */
+  public void expectEndOf(StoredSession session) {
+    expectChangeOf(session.id());
+    session.loginKeys().forEach(key -> hooks.expectKey(byPrincipal, key, true));
+    if (session.principal() != null) {
+      hooks.expectKey(ousted, session.id(), false);
+    }
+  }
+
   /** Shares a new session where its id's entry will be, so that sessions spread as their ids do. */
   public void place(StoredSession session) {
     hooks.shareBeside(session, hooks.lockOfKey(byId, session.id()));
@@ -133,6 +147,7 @@ public final class SessionTable {
 
   /** Makes a change of id that joins the caller's next batch, since it keeps the ids' locks. */
   public void changeIdUnsaved(StoredSession session, String newId, Consumer<Lock> keep) {
+    expectChangeOf(newId); // It then comes with the other.
     keep.accept(lockOfId(session.id()));
     keep.accept(lockOfId(newId));
     move(session, session.id(), newId);
@@ -175,6 +190,17 @@ public final class SessionTable {
     session.login(principal, aliases);
     for (String key : session.loginKeys()) {
       left.remove(key);
+      list(session, key);
+    }
+    left.forEach(key -> forget(session, key));
+    if (principal == null || (isSetAnew && !isSameUser)) {
+      forgetOusting(session.id(), old);
+    }
+  }
+
+  private void list(StoredSession session, String key) {
+    Lock lock = takeLockOfUser(key);
+    try {
       byPrincipal.compute(
           key,
           (name, known) -> {
@@ -182,11 +208,19 @@ public final class SessionTable {
             sessions.add(session);
             return sessions;
           });
+    } finally {
+      lock.unlock();
     }
-    left.forEach(key -> forget(session, key));
-    if (principal == null || (isSetAnew && !isSameUser)) {
-      forgetOusting(session.id(), old);
-    }
+  }
+
+  /**
+   * A section that takes its own lock is first offered to that lock's holder. A user's seldom has
+   * one, and the offer would cost a login a batch.
+   */
+  private Lock takeLockOfUser(String key) {
+    Lock lock = hooks.lockOfKey(byPrincipal, key);
+    lock.lock();
+    return lock;
   }
 
   /** Returns false, and does nothing, if nobody is logged in there. */
@@ -226,8 +260,7 @@ public final class SessionTable {
   /** Does the same, but makes no batch. */
   public List<StoredSession> peekByPrincipal(String principal) {
     List<StoredSession> listed = new ArrayList<>();
-    Lock key = hooks.lockOfKey(byPrincipal, principal);
-    key.lock();
+    Lock key = takeLockOfUser(principal);
     try {
       listed.addAll(byPrincipal.getOrDefault(principal, Set.of()));
     } finally {
