@@ -26,6 +26,10 @@ public final class NodeHealth {
     return most;
   }
 
+  public long lostLeases() {
+    return runner.core().memberships().expiries();
+  }
+
   /** Returns whether the node has left the heap for good. */
   public boolean hasLeft() {
     return runner.breakdown().hasHappened()
