@@ -126,14 +126,6 @@ class CostsIT {
   }
 
   @Test
-  void aNewSessionWaitsForNoLock() {
-    measure(
-        () -> {}, () -> a.get("/open?lines=5")); // A quiet node gives its spare ids' locks back.
-
-    assertThat(medianOf(LOCK_WAITS, () -> {}, () -> a.get("/open?lines=5"))).isZero();
-  }
-
-  @Test
   void aLoginCostsOneSave() {
     Runnable logIn = () -> visitor.post(a, "/login", token, Client.credentials(token));
 

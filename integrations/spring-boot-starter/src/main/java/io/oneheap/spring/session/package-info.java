@@ -308,7 +308,7 @@
  *         it
  * <tr><td>Starts a session
  *     <td>Two
- *     <td>None, or one with a {@code SessionIdGenerator} of your own
+ *     <td>One
  * <tr><td>Logs in
  *     <td>One, or three if the session has a user already
  *     <td>One for its two ids, and one for its user

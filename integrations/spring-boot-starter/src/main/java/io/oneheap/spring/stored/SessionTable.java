@@ -74,14 +74,9 @@ public final class SessionTable {
     return hooks.surelyHas(byId, id, session);
   }
 
-  /** Asks for an id's lock ahead of need. */
-  public void expectChangeOf(String id) {
-    hooks.expectKey(byId, id, true);
-  }
-
   /** Asks at once for the locks that {@link #remove} would wait for in turn. */
   public void expectEndOf(StoredSession session) {
-    expectChangeOf(session.id());
+    hooks.expectKey(byId, session.id(), true);
     session.loginKeys().forEach(key -> hooks.expectKey(byPrincipal, key, true));
     if (session.principal() != null) {
       hooks.expectKey(ousted, session.id(), false);
@@ -147,7 +142,7 @@ public final class SessionTable {
 
   /** Makes a change of id that joins the caller's next batch, since it keeps the ids' locks. */
   public void changeIdUnsaved(StoredSession session, String newId, Consumer<Lock> keep) {
-    expectChangeOf(newId); // It then comes with the other.
+    hooks.expectKey(byId, newId, true); // It then comes with the other.
     keep.accept(lockOfId(session.id()));
     keep.accept(lockOfId(newId));
     move(session, session.id(), newId);
