@@ -22,6 +22,12 @@ public final class Answers {
   /** The lowest stamp of any other decline. */
   public static final long NOT_ONLY_WAITED = 1;
 
+  /** The stamp of an offer that is sent back, and that its caller's node might have served. */
+  public static final long HOLDERS_FAULT = 0;
+
+  /** The stamp of an offer that any holder would have sent back. */
+  public static final long SECTIONS_FAULT = 1;
+
   private static final int CAUSE_CHARS = 1000;
 
   private Answers() {}
@@ -31,6 +37,11 @@ public final class Answers {
     Output parcel = new Output();
     Values.write(parcel, cause.substring(0, Math.min(cause.length(), CAUSE_CHARS)));
     return parcel.toInput();
+  }
+
+  /** Tells whether a checked answer is one of {@link #sentBack}. Any other has a receipt first. */
+  public static boolean isSentBack(Input parcel) {
+    return parcel.hasRemaining() && parcel.array()[parcel.position()] != Values.COMPOSITE;
   }
 
   /** Hears one answer. A call is named by its caller's incarnation and its number. */

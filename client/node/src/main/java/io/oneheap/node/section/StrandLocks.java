@@ -1,6 +1,7 @@
 package io.oneheap.node.section;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.protocol.Mode;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -27,6 +28,12 @@ public final class StrandLocks {
 
   public boolean include(Handle lock) {
     return strand.holds.on(lock) != null;
+  }
+
+  /** Returns whether it serves a shipped section, in a run that keeps this write lock already. */
+  public boolean areKeptForRun(Handle lock) {
+    Hold hold = strand.shipped == null ? null : strand.holds.on(lock);
+    return hold != null && hold.mode == Mode.WRITE && hold.keptFor == null;
   }
 
   /** Returns whether an atomic body has left the lock, and keeps it until its end. */

@@ -137,15 +137,27 @@ final class Attempt {
   }
 
   private long perform(@Nullable Object task, Handle runLock) {
-    List<Candidate> candidates = candidatesFor(task);
+    TaskLocks locks = task != null && isShippable() ? TaskLocks.of(task) : null;
+    if (task != null && locks != null && locks.awaitsScout(task)) {
+      return FIRST_PAUSE_NANOS;
+    }
     try {
+      List<Candidate> candidates = candidatesFor(task);
       atomically(runLock, () -> callAndEnd(task, candidates));
       return OVER;
     } catch (Undo undo) {
       return failed(task, undo.getCause(), runLock);
     } catch (RuntimeException | Error e) {
       return failed(task, e, runLock);
+    } finally {
+      if (locks != null) {
+        locks.endScouting();
+      }
     }
+  }
+
+  private boolean isShippable() {
+    return !job.isCallable() && !job.isPeriodic();
   }
 
   private long failed(@Nullable Object task, @Nullable Throwable failure, Handle runLock) {
@@ -164,7 +176,7 @@ final class Attempt {
 
   /** Offers the run to the holder of a lock that the task takes. */
   private long ship(Handle runLock) {
-    if (!(job.task() instanceof Runnable task) || job.isCallable() || job.isPeriodic()) {
+    if (!(job.task() instanceof Runnable task) || !isShippable()) {
       return IN_PLACE;
     }
     Handle lock;

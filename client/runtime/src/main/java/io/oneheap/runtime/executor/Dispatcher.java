@@ -75,10 +75,10 @@ final class Dispatcher {
     thread = new NodeThread(this::dispatch, "oneheap-agenda-" + name);
   }
 
-  /** Has a new page wait for its time. */
-  void list(Ticket ticket) {
+  /** Has new pages wait for their time. */
+  void list(List<Ticket> tickets) {
     try (Hold hold = lockAgenda()) {
-      agenda.file(ticket);
+      tickets.forEach(agenda::file);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.executor;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.HeapException;
@@ -10,13 +11,13 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.jvm.Apart;
-import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Traps;
 import io.oneheap.runtime.stored.Agenda;
 import io.oneheap.runtime.stored.Job;
 import io.oneheap.runtime.stored.Page;
 import io.oneheap.runtime.stored.Ticket;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,11 @@ final class Filing {
   /** The time from which an own page takes runs. */
   private static final long ANY_TIME = 0;
 
+  /** A hot lock's holder has pages for as long as this, or it would wait for the agenda. */
+  private static final long STOCK_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final int MOST_IN_STOCK = 16;
+
   private final Node node = Shared.node();
   private final Dispatcher dispatcher;
   private final Workers workers;
@@ -47,10 +53,13 @@ final class Filing {
   private final TreeMap<Long, List<OpenPage>> open = new TreeMap<>();
 
   /** The pages that are being made, by that time. */
-  private final Map<Long, Apart<OpenPage>> making = new HashMap<>();
+  private final Map<Long, Apart<List<OpenPage>>> making = new HashMap<>();
 
   private long expiries;
   private long turns;
+
+  /** When shipped sections have lately used up half a page, oldest first. */
+  private final ArrayDeque<Long> halvedNanos = new ArrayDeque<>();
 
   private static final class OpenPage {
     final long fromNanos;
@@ -92,7 +101,7 @@ final class Filing {
       }
       int partition = Ids.partition(job.handle().id());
       try {
-        nextPage(latest, partition).await();
+        nextPages(latest, partition, 1).await();
       } catch (HeapException e) {
         throw strand.work().explain(e); // It may have saved a part.
       }
@@ -129,20 +138,33 @@ final class Filing {
    * Threads that lack a page wait for the same one. If each made its own, a slow agenda would get
    * still more to do, for pages that stay nearly empty.
    */
-  private synchronized Apart<OpenPage> nextPage(long fromNanos, int partition) {
-    return making.computeIfAbsent(fromNanos, time -> Apart.start(() -> make(time, partition)));
+  private synchronized Apart<List<OpenPage>> nextPages(long fromNanos, int partition, int count) {
+    return making.computeIfAbsent(
+        fromNanos, time -> Apart.start(() -> make(time, partition, count)));
   }
 
-  private OpenPage make(long fromNanos, int partition) {
-    OpenPage page = null;
+  /** Has as many pages made as shipped sections have lately filled, unless that many are open. */
+  private synchronized void stockUp(OpenPage halfFull) {
+    long now = System.nanoTime();
+    halvedNanos.add(now);
+    while (halvedNanos.size() > MOST_IN_STOCK || now - halvedNanos.element() > STOCK_NANOS) {
+      halvedNanos.remove();
+    }
+    if (open.getOrDefault(halfFull.fromNanos, List.of()).size() <= halvedNanos.size()) {
+      nextPages(halfFull.fromNanos, Ids.partition(halfFull.lock.id()), halvedNanos.size());
+    }
+  }
+
+  private List<OpenPage> make(long fromNanos, int partition, int count) {
+    List<OpenPage> pages = List.of();
     try {
-      page = newPage(fromNanos, partition);
-      return page;
+      pages = newPages(fromNanos, partition, count);
+      return pages;
     } finally {
       synchronized (this) {
         making.remove(fromNanos);
-        if (page != null) {
-          open.computeIfAbsent(fromNanos, time -> new ArrayList<>()).add(page);
+        if (!pages.isEmpty()) {
+          open.computeIfAbsent(fromNanos, time -> new ArrayList<>()).addAll(pages);
         }
       }
     }
@@ -155,18 +177,27 @@ final class Filing {
     }
   }
 
-  /** The agenda has the page before any run is filed on it, and this node has its lock. */
-  @SuppressWarnings("try")
-  private OpenPage newPage(long fromNanos, int partition) {
-    Page page = new Page();
-    Shared.encode(page, partition, "a page");
-    Ticket ticket = new Ticket(page, fromNanos, fromNanos);
-    try (Hold claim = new Hold(page.handle(), Mode.WRITE)) {
-      if (fromNanos == ANY_TIME) {
-        return new OpenPage(fromNanos, page, dispatcher.listOwn(ticket));
+  /** The agenda has a page before any run is filed on it, and this node has its lock. */
+  private List<OpenPage> newPages(long fromNanos, int partition, int count) {
+    List<Ticket> tickets = new ArrayList<>();
+    List<Handle> claimed = new ArrayList<>();
+    try {
+      while (tickets.size() < count) {
+        Page page = new Page();
+        Shared.encode(page, partition, "a page");
+        tickets.add(new Ticket(page, fromNanos, fromNanos));
+        node.acquire(node.strand(), page.handle(), Mode.WRITE);
+        claimed.add(page.handle());
       }
-      dispatcher.list(ticket);
-      return new OpenPage(fromNanos, page, null);
+      if (fromNanos == ANY_TIME) {
+        return tickets.stream()
+            .map(ticket -> new OpenPage(fromNanos, ticket.page(), dispatcher.listOwn(ticket)))
+            .toList();
+      }
+      dispatcher.list(tickets);
+      return tickets.stream().map(ticket -> new OpenPage(fromNanos, ticket.page(), null)).toList();
+    } finally {
+      node.releaseAll(node.strand(), claimed);
     }
   }
 
@@ -182,8 +213,18 @@ final class Filing {
     return node.tryAcquire(strand, page, Mode.WRITE);
   }
 
+  private void add(Strand strand, OpenPage target, Job<?> job) {
+    target.page.add(job);
+    if (strand.shippedBody() != null && target.page.isHalfFull()) {
+      stockUp(target);
+    }
+  }
+
   private boolean tryToAdd(Strand strand, OpenPage target, Job<?> job, long due) {
-    if (!takeUnlessUsed(strand, target.lock)) {
+    if (strand.locks().areKeptForRun(target.lock) && target.own == null && target.page.hasRoom()) {
+      add(strand, target, job); // Taking the lock again would need the node's mutex twice.
+      return true;
+    } else if (!takeUnlessUsed(strand, target.lock)) {
       return false;
     }
     List<Handle> locks = new ArrayList<>(List.of(target.lock));
@@ -204,11 +245,7 @@ final class Filing {
         Attempt.requestRunLock(job);
       }
       if (adds) {
-        target.page.add(job);
-        if (strand.shippedBody() != null && target.page.isHalfFull()) {
-          // A hot lock should not wait for the next page.
-          nextPage(target.fromNanos, Ids.partition(target.lock.id()));
-        }
+        add(strand, target, job);
       }
       return adds;
     } finally {

@@ -148,6 +148,9 @@ final class SharedExecutor implements ScheduledExecutorService, Counterparts.Nam
         strand.locks().any()
             ? Ids.partition(strand.locks().outermost().id())
             : ThreadLocalRandom.current().nextInt(Ids.PARTITIONS);
+    if (strand.shippedBody() != null) {
+      job.filed(); // If the section is undone, nobody ever sees it. This spares the holder a draft.
+    }
     Shared.encode(job, partition, toString());
     failures.scheduledHere(job);
     file(job);

@@ -1,9 +1,12 @@
 package io.oneheap.runtime.executor;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.oneheap.node.object.Handle;
+import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
+import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.Kinds;
@@ -25,11 +28,14 @@ final class TaskLocks {
   private static final int MAX_DEPTH = 2;
   private static final int MAX_CANDIDATES = 32;
 
-  /** After this many runs that took locks, only one in as many is watched. */
+  /** Once a lock is known, or this many runs have shown none, only one in as many is watched. */
   private static final int WATCHED_RUNS = 64;
 
   /** A shipped run has the lock from its start, so only a task that is seen to be quick counts. */
   private static final long QUICK_NANOS = MILLISECONDS.toNanos(20);
+
+  /** For this long after a class is first seen to name a hot lock, one run goes ahead alone. */
+  private static final long SCOUTING_NANOS = SECONDS.toNanos(2);
 
   private static final ClassValue<TaskLocks> BY_CLASS =
       new ClassValue<>() {
@@ -43,7 +49,12 @@ final class TaskLocks {
   record Candidate(Object object, List<Integer> path) {}
 
   private final CopyOnWriteArrayList<List<Integer>> paths = new CopyOnWriteArrayList<>();
-  private final AtomicInteger runsWithLocks = new AtomicInteger();
+  private final AtomicInteger runs = new AtomicInteger();
+  private volatile boolean takesLocks;
+
+  // Guarded by this.
+  private @Nullable Long scoutingSinceNanos;
+  private @Nullable Thread scout;
 
   static TaskLocks of(Object task) {
     return BY_CLASS.get(task.getClass());
@@ -63,10 +74,45 @@ final class TaskLocks {
     return best;
   }
 
+  /**
+   * Tells whether a run had better wait for another to show which locks its class takes. A crowd
+   * that ran in place would have a hot lock visit each node for each run. If not, {@link
+   * #endScouting} must follow.
+   */
+  boolean awaitsScout(Object task) {
+    if (!paths.isEmpty() || !namesHotLock(task)) {
+      return false;
+    }
+    takesLocks = true;
+    synchronized (this) {
+      long now = System.nanoTime();
+      scoutingSinceNanos = scoutingSinceNanos == null ? now : scoutingSinceNanos;
+      boolean waits = scout != null && now - scoutingSinceNanos < SCOUTING_NANOS;
+      scout = scout == null ? Thread.currentThread() : scout;
+      return waits;
+    }
+  }
+
+  synchronized void endScouting() {
+    scout = Thread.currentThread().equals(scout) ? null : scout;
+  }
+
+  /** It fetches nothing, since the task may not need what it names. */
+  private static boolean namesHotLock(Object task) {
+    Handle handle = Shared.handleOf(task);
+    Slots fields = handle == null ? Slots.of() : Shared.read(handle);
+    for (int slot = 0; slot < fields.length(); slot++) {
+      if (fields.get(slot) instanceof Ref && Shared.node().resolve(fields, slot).isKnownHot()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Precedes a run in place. Returns the objects to show to {@link #ran}. It may fetch them. */
   List<Candidate> candidatesFor(Object task) {
-    int runs = runsWithLocks.get();
-    if (runs == 0 || ((runs > WATCHED_RUNS || !paths.isEmpty()) && runs % WATCHED_RUNS != 0)) {
+    int run = takesLocks ? runs.incrementAndGet() : 0;
+    if (run == 0 || ((run > WATCHED_RUNS || !paths.isEmpty()) && run % WATCHED_RUNS != 0)) {
       return List.of();
     }
     List<Candidate> found = new ArrayList<>(List.of(new Candidate(task, List.of())));
@@ -96,7 +142,7 @@ final class TaskLocks {
   /** Follows a run in place, while the strand still has its run lock and all that the task took. */
   void ran(Strand strand, List<Candidate> candidates, long tookNanos) {
     if (strand.locks().count() > 1) {
-      runsWithLocks.incrementAndGet();
+      takesLocks = true;
     }
     for (Candidate each : tookNanos < QUICK_NANOS ? candidates : List.<Candidate>of()) {
       Handle lock = Shared.handleOf(each.object);

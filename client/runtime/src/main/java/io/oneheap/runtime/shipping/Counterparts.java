@@ -55,7 +55,7 @@ public final class Counterparts {
     NamedExecutor own =
         name.startsWith(prefix) ? executors.apply(name.substring(prefix.length())) : null;
     if (own == null || own.isShutdown()) {
-      throw body.trap("uses the " + name + ", which the holder has not asked for");
+      throw body.trapForLack("uses the " + name + ", which the holder has not asked for");
     }
     return own;
   }

@@ -53,6 +53,7 @@ public final class Initialisers {
   private static boolean hasNothingToRun(Class<?> type) {
     return JdkInternals.isInitialised(type)
         || Packages.isReserved(Type.getInternalName(type))
+        || (type.isEnum() && Packages.isOwnStored(type))
         || !DECLARED.getOrDefault(Type.getInternalName(type), true);
   }
 

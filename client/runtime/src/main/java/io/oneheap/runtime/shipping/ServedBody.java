@@ -27,6 +27,7 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
   final List<FinalField> constantsRead = new ArrayList<>(0);
   final Handle lock;
   private @Nullable String cause;
+  private boolean isHoldersFault;
 
   ServedBody(Handle lock) {
     this.lock = lock;
@@ -43,6 +44,16 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
     return new Trap(why);
   }
 
+  /** Traps for something that this node lacks, and its caller's has. */
+  final Error trapForLack(String why) {
+    isHoldersFault |= cause == null;
+    return trap(why);
+  }
+
+  final boolean isHoldersFault() {
+    return isHoldersFault;
+  }
+
   final void noteTrap(String why) {
     cause = cause == null ? why : cause;
   }
@@ -55,7 +66,7 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
   public void using(Class<?> type) {
     // An error that is thrown through an initialiser breaks its class for good.
     if (!Initialisers.isReady(type) && !Initialisers.isOneRunning()) {
-      throw trap("needs " + type.getName() + ", which the holder has not initialised");
+      throw trapForLack("needs " + type.getName() + ", which the holder has not initialised");
     }
   }
 

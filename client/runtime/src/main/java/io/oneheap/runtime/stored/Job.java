@@ -94,7 +94,8 @@ public final class Job<V extends @Nullable Object> implements ScheduledFuture<V>
     return state == State.INTERRUPTED;
   }
 
-  void filed() {
+  /** Only a caller whose batch also creates the job may call this ahead of {@link Page#add}. */
+  public void filed() {
     if (state == State.UNFILED) {
       state = State.WAITING;
     }

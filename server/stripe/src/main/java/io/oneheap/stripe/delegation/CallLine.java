@@ -4,6 +4,8 @@ import io.oneheap.stripe.delegation.OpenCall.State;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * The open calls on one lock. They wait here, in order, and its holder has a <i>window</i> of them:
  * what it answers in about half a second. So however long the line gets, no call grows stale on the
  * holder, and the lock can leave that soon. It is the front's.
+ *
+ * <p>A busy line has a <i>home</i>: its calls keep going to the same node while others take the
+ * lock for sections of their own, and that node asks for the lock back. It has compiled the
+ * sections and initialised their classes, which takes a new holder many seconds.
  */
 final class CallLine {
   /** Each answer adds one to this, so a new line's window doubles with each run. */
@@ -30,6 +36,15 @@ final class CallLine {
 
   /** A holder's failures are forgotten after this long without one. */
   private static final long FAILURE_NANOS = 3_000_000_000L;
+
+  /**
+   * A line is busy with a window of open and recent calls, and this many more for each recent
+   * visit. The lock's way home is then a small part of its work.
+   */
+  private static final int CALLS_PER_VISIT = 16;
+
+  /** After this many visits in a row, the home passes the other nodes that await the lock. */
+  private static final int VISITS_IN_A_ROW = 3;
 
   /** A node that is passed calls, for as long as no other is. */
   static final class Holder {
@@ -65,9 +80,14 @@ final class CallLine {
   /** By member: how many of its calls were declined, and have yet to come again. */
   private final Int2IntOpenHashMap declined = new Int2IntOpenHashMap(0);
 
+  /** The connections of the nodes that are to be passed the calls once they get the lock. */
+  private final IntSet heirs = new IntOpenHashSet(0);
+
   private @Nullable Holder holder;
   private int open;
   private int recentAnswers;
+  private int recentVisits;
+  private int visitsInRow;
   private long answeredNanos;
   private long closedNanos;
 
@@ -109,6 +129,44 @@ final class CallLine {
       calls.remove();
     }
     return calls.peek();
+  }
+
+  /** Returns the node that is passed the calls wherever the lock is, if there is one. */
+  @Nullable NodeStream home() {
+    boolean isBusy = open + recentAnswers >= MIN_WINDOW + CALLS_PER_VISIT * recentVisits;
+    return isBusy && holder != null ? holder.stream : null;
+  }
+
+  /** Notes that a caller is about to take the lock because of a fault of the holder's. */
+  void passesTo(MemberNode caller) {
+    NodeStream stream = caller.stream();
+    if (stream != null) {
+      heirs.add(stream.number);
+    }
+  }
+
+  void grantedTo(NodeStream writer) {
+    if (heirs.remove(writer.number)) {
+      holderAt(writer);
+    }
+    boolean isVisit = holder != null && holder.stream != writer;
+    recentVisits += isVisit ? 1 : 0;
+    visitsInRow = isVisit ? visitsInRow + 1 : 0;
+  }
+
+  boolean isDueAtHome() {
+    return visitsInRow >= VISITS_IN_A_ROW;
+  }
+
+  void goesHomeNext() {
+    visitsInRow = 0;
+  }
+
+  void lost(NodeStream stream) {
+    heirs.remove(stream.number);
+    if (holder != null && holder.stream == stream) {
+      holder = null;
+    }
   }
 
   /** Makes a node the one that is passed calls. What an earlier one has left does not count. */
@@ -206,6 +264,7 @@ final class CallLine {
   boolean sweep(long nowNanos) {
     fetcher = null;
     recentAnswers = (int) (recentAnswers * FADING);
+    recentVisits = (int) (recentVisits * FADING);
     return open > 0 || nowNanos - closedNanos < KEPT_NANOS;
   }
 }

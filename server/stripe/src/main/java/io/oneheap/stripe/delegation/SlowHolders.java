@@ -15,8 +15,11 @@ final class SlowHolders {
 
   private static final long STALL_NANOS = 50_000_000;
 
-  /** On several stripes a healthy holder answers only once in a few round trips and a save. */
-  private static final long STRIPED_STALL_NANOS = 10 * STALL_NANOS;
+  /**
+   * On several stripes a healthy holder answers only once in a few round trips and a save. And a
+   * crowd loses far more to a holder that has yet to compile its sections than to short pauses.
+   */
+  private static final long LONG_STALL_NANOS = 10 * STALL_NANOS;
 
   /** A node is slow after this many stalls, each within the period of the last. */
   private static final int STALLS = 3;
@@ -39,11 +42,11 @@ final class SlowHolders {
   private final Int2ObjectOpenHashMap<Stalls> nodes = new Int2ObjectOpenHashMap<>();
 
   private final IntSupplier nodeCount;
-  private final long stallNanos;
+  private final boolean isStriped;
   private long nextMoveNanos;
 
   SlowHolders(IntSupplier nodeCount, boolean isStriped) {
-    this.stallNanos = isStriped ? STRIPED_STALL_NANOS : STALL_NANOS;
+    this.isStriped = isStriped;
     this.nodeCount = nodeCount;
   }
 
@@ -55,7 +58,8 @@ final class SlowHolders {
   /**
    * Notes that a holder has now answered a call, and returns whether that waited through a stall.
    */
-  boolean answered(NodeStream holder, long calledNanos, long nowNanos) {
+  boolean answered(NodeStream holder, long calledNanos, boolean isInCrowd, long nowNanos) {
+    long stallNanos = isStriped || isInCrowd ? LONG_STALL_NANOS : STALL_NANOS;
     Stalls stalls = nodes.computeIfAbsent(holder.number, first -> new Stalls());
     if (nowNanos - Math.max(calledNanos, stalls.lastAnswerNanos) >= stallNanos) {
       stalls.count = nowNanos - stalls.lastEndNanos > PERIOD_NANOS ? 0 : stalls.count;
@@ -74,6 +78,11 @@ final class SlowHolders {
       nextMoveNanos = nowNanos + BETWEEN_MOVES_NANOS;
     }
     return true;
+  }
+
+  /** Follows a grant. The calls that have waited for that were not kept by a pause. */
+  void hasWaitedForLock(NodeStream holder, long nowNanos) {
+    nodes.computeIfAbsent(holder.number, first -> new Stalls()).lastAnswerNanos = nowNanos;
   }
 
   /** If all nodes pause, calling each slow in turn would leave every hot lock to the last. */

@@ -4,8 +4,11 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Want;
+import io.oneheap.stripe.member.NodeStream;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's place in a lock's queue. */
 final class LockRequest {
@@ -37,6 +40,34 @@ final class LockRequest {
     this.kind = kind;
     this.mode = mode;
     this.wants = wants;
+  }
+
+  /** Moves a node's request for the write lock ahead of another such. Returns whether it has. */
+  static boolean putFirst(@Nullable ArrayDeque<LockRequest> queue, NodeStream stream) {
+    if (queue != null && queue.getFirst().awaitsWrite()) {
+      for (LockRequest request : queue) {
+        if (request.awaitsWrite() && request.node.member.stream() == stream) {
+          queue.getFirst().recallsSent = false; // It will have another node to recall.
+          queue.remove(request);
+          queue.addFirst(request);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  static @Nullable NodeStream firstWriter(@Nullable ArrayDeque<LockRequest> queue) {
+    for (LockRequest request : queue == null ? List.<LockRequest>of() : queue) {
+      if (request.awaitsWrite()) {
+        return request.node.member.stream();
+      }
+    }
+    return null;
+  }
+
+  private boolean awaitsWrite() {
+    return mode == Mode.WRITE && kind == Kind.WANTED;
   }
 
   /** Merges a further request from the same node into this one. */

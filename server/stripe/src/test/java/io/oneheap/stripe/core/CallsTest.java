@@ -20,7 +20,10 @@ import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CallsTest {
   private static final int LOCK = 1;
@@ -135,10 +138,14 @@ class CallsTest {
   }
 
   private void offer(long number, long afterBatch, Want... needs) {
+    offerFrom(caller, number, afterBatch, needs);
+  }
+
+  private static void offerFrom(TestNode node, long number, long afterBatch, Want... needs) {
     Shipment shipment =
         new Shipment(
             Origin.NONE, afterBatch, List.of(), List.of(needs), List.of(), new Input(new byte[0]));
-    caller.say(s -> s.offer(id(LOCK), number, List.of(), shipment, parcel("input")));
+    node.say(s -> s.offer(id(LOCK), number, List.of(), shipment, parcel("input")));
   }
 
   /** Has the caller's first offer move the lock, and the holder take it back. */
@@ -226,14 +233,7 @@ class CallsTest {
 
   @Test
   void aHolderThatKeepsStallingLosesItsHotLock() {
-    warmTheLock();
-    for (long first = 2; first < 14; first += 4) {
-      LongStream.range(first, first + 4).forEach(call -> offer(call, 0));
-      assertThat(holder.heard()).hasSize(4).allMatch(line -> line.startsWith("ship"));
-      stripe.pass(50);
-      LongStream.range(first, first + 4).forEach(call -> run(call, 0, 0, edits().set(id(LOCK), 1)));
-      holder.heard();
-    }
+    stallThreeTimes();
     offer(14, 0);
     holder.hears("recall #1 NONE");
 
@@ -243,6 +243,28 @@ class CallsTest {
     offer(15, 0);
     caller.giveBack(LOCK, NONE);
     holder.hears("grant #1 WRITE", "ship #1 " + CALLER + "/15");
+  }
+
+  @Test
+  void aStallingHoldersLockDoesNotGoToANodeThatHasJustJoined() {
+    stripe.pass(11_000);
+    TestNode newcomer = stripe.node();
+    stallThreeTimes();
+
+    offerFrom(newcomer, 1, 0);
+
+    holder.hears("ship #1 " + (CALLER + 1) + "/1");
+  }
+
+  private void stallThreeTimes() {
+    warmTheLock();
+    for (long first = 2; first < 14; first += 4) {
+      LongStream.range(first, first + 4).forEach(call -> offer(call, 0));
+      assertThat(holder.heard()).hasSize(4).allMatch(line -> line.startsWith("ship"));
+      stripe.pass(50);
+      LongStream.range(first, first + 4).forEach(call -> run(call, 0, 0, edits().set(id(LOCK), 1)));
+      holder.heard();
+    }
   }
 
   @Test
@@ -269,6 +291,78 @@ class CallsTest {
     holder.giveBack(LOCK, NONE);
 
     next.hears("grant #1 WRITE", "ship #1 " + CALLER + "/2", "recall #1 NONE");
+  }
+
+  @Test
+  void aBusyLinesCallsStayWithItsHomeWhileAnotherNodeHasTheLock() {
+    crowdTheLock();
+    TestNode visitor = stripe.node();
+    visitor.say(s -> s.acquire(id(LOCK), WRITE, List.of()));
+    offer(300, 0);
+    holder.hears("recall #1 NONE");
+
+    holder.giveBack(LOCK, NONE);
+    offer(301, 0);
+
+    visitor.hears("grant #1 WRITE");
+    holder.hears("ship #1 " + CALLER + "/300", "ship #1 " + CALLER + "/301");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Answers.HOLDERS_FAULT, Answers.SECTIONS_FAULT})
+  void aCallerWhoseSectionWasSentBackBecomesTheHomeOnlyIfTheHolderWasAtFault(long stamp) {
+    crowdTheLock();
+    holder.say(s -> s.reply(CALLER, 2, stamp, Answers.sentBack("cause")));
+    caller.say(s -> s.acquire(id(LOCK), WRITE, List.of()));
+    holder.giveBack(LOCK, NONE);
+    holder.heard();
+    caller.heard();
+
+    offer(300, 0);
+
+    (stamp == Answers.HOLDERS_FAULT ? caller : holder).hears("ship #1 " + CALLER + "/300");
+  }
+
+  @Test
+  void shortPausesDoNotCostTheHolderOfACrowdItsLock() {
+    warmTheLock();
+    for (long first = 2; first < 400; first += 100) {
+      LongStream.range(first, first + 100).forEach(call -> offer(call, 0));
+      assertThat(holder.heard()).hasSize(100).allMatch(line -> line.startsWith("ship"));
+      stripe.pass(50);
+      LongStream.range(first, first + 100).forEach(call -> run(call, 0, 0, edits()));
+      holder.heard();
+    }
+  }
+
+  @Test
+  void theHomePassesTheOtherWaitersAfterThreeVisits() {
+    crowdTheLock();
+    List<TestNode> visitors = Stream.generate(stripe::node).limit(5).toList();
+    visitors.forEach(visitor -> visitor.say(s -> s.acquire(id(LOCK), WRITE, List.of())));
+    holder.giveBack(LOCK, NONE);
+    holder.say(s -> s.acquire(id(LOCK), WRITE, List.of()));
+    visitors.get(0).giveBack(LOCK, NONE);
+    visitors.get(1).giveBack(LOCK, NONE);
+    offer(300, 0);
+    holder.heard();
+
+    visitors.get(2).giveBack(LOCK, NONE);
+    holder.hears("grant #1 WRITE", "recall #1 NONE");
+
+    holder.giveBack(LOCK, NONE);
+    visitors.get(3).hears("grant #1 WRITE", "recall #1 NONE");
+  }
+
+  private void crowdTheLock() {
+    warmTheLock();
+    offer(2, 0);
+    for (long call = 3; call < 300; call++) {
+      long number = call;
+      offer(number, 0);
+      holder.say(s -> s.reply(CALLER, number, 1, parcel("read")));
+    }
+    holder.heard();
   }
 
   @Test

@@ -274,7 +274,13 @@ public final class Run {
 
   /** Leaves the present call to its caller, because this node cannot run it. */
   public void decline() {
-    sendBack("would meet a node that lacks its code");
+    sendBackWithLock("would meet a node that lacks its code");
+  }
+
+  /** Does {@link #sendBack} for a lack of this node's. The caller's then serves the lock. */
+  public void sendBackWithLock(String cause) {
+    calls.get(position).isHoldersFault = true;
+    sendBack(cause);
   }
 
   /** Undoes the present call, if there is one, and leaves it to its caller. */
@@ -295,7 +301,7 @@ public final class Run {
   /** With no {@code body}, the call is only declined, and its section may be shipped again. */
   private void sendBack(@Nullable ShippedBody body, String cause) {
     ServedCall call = calls.get(position);
-    undoThen(() -> executor.sendBack(lock, call, body, cause));
+    undoThen(() -> executor.sendBack(call, body, cause));
   }
 
   /** Undoes the present call, and has the core deal with it, unless the whole run is void. */

@@ -49,6 +49,9 @@ final class ServedCall {
   /** Whether it has been among the {@link DoubtfulCalls}. */
   boolean wasDoubted;
 
+  /** Whether this node lacks something for it, so that its caller's had better keep the lock. */
+  boolean isHoldersFault;
+
   /** Prints its lines on this node, if it has written and has any. */
   @Nullable Runnable lines;
 
