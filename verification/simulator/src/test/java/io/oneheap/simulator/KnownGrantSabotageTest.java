@@ -79,6 +79,13 @@ class KnownGrantSabotageTest {
         "aTargetThatFailsOverStillAwaitsTheHolderOfAMovedLock");
   }
 
+  @Test
+  void aTargetForgetsTheGrantsThatItsSourceNames() {
+    assertBreaks(
+        new Cut("stripe.locks.MovedGrants", "add", "setEntry", NOTHING),
+        "afterAMoveAMissingNodeHoldsUpOnlyItsOwnLock");
+  }
+
   private static void assertBreaks(Cut cut, String story) {
     assertThatThrownBy(() -> new Sabotage(cut).play(KnownGrantScenariosTest.class, story))
         .hasMessageContaining(Promise.ONE_WRITER.name());

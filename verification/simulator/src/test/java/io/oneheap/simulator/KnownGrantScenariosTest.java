@@ -20,10 +20,13 @@ import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeProcess;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Which locks a new active gives out while node {@code b} is missing. */
 class KnownGrantScenariosTest extends Story {
+  private static final Predicate<String> AWAITS_A_NODE = line -> line.contains("to check in");
+
   @Test
   void aMissingNodeHoldsUpOnlyItsOwnLock() {
     var missing = ran(b.thread().lock(two.lock()));
@@ -200,17 +203,32 @@ class KnownGrantScenariosTest extends Story {
   }
 
   @Test
+  void afterAMoveAMissingNodeHoldsUpOnlyItsOwnLock() {
+    var missing = moveWithoutTheHolder();
+
+    long free = Ids.inPartition(Ids.named(7), 0);
+    succeeds(a.thread().lock(free).unlock(free));
+    assertThat(sim.stripes.get(1).active().status().warnings()).anyMatch(AWAITS_A_NODE);
+    waitsUntilItIsBack(missing, one.lock());
+  }
+
+  @Test
   void aTargetThatFailsOverStillAwaitsTheHolderOfAMovedLock() {
+    var missing = moveWithoutTheHolder();
+    failOver(sim.stripes.get(1));
+
+    waitsUntilItIsBack(missing, one.lock());
+  }
+
+  private SimulatedThread moveWithoutTheHolder() {
     begin(StripesStory.TWO_STRIPES);
-    var missing = ran(b.thread().lock(one.lock()));
+    var holder = ran(b.thread().lock(one.lock()));
     awaitExactList();
     sim.cues.atNext("ready", host -> sim.faults.cutOff(b, 1));
     SimulatedOperator.move(sim, sim.stripes.get(0), Partitions.parse("0"), 1, Integer.MAX_VALUE);
     sim.await("the move", () -> sim.owners.of(one.lock()) == 1);
     aWhile();
-    failOver(sim.stripes.get(1));
-
-    waitsUntilItIsBack(missing, one.lock());
+    return holder;
   }
 
   /** A node starts out listed for every lock. */
@@ -229,9 +247,7 @@ class KnownGrantScenariosTest extends Story {
   }
 
   private void assertThatANodeIsMissing() {
-    assertThat(sim.active().status().warnings())
-        .as("the missing node")
-        .anyMatch(warning -> warning.contains("to check in"));
+    assertThat(sim.active().status().warnings()).anyMatch(AWAITS_A_NODE);
   }
 
   private void waitsUntilItIsBack(SimulatedThread holder, long lock) {

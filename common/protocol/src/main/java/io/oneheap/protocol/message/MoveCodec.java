@@ -25,6 +25,7 @@ public final class MoveCodec {
   private static final int READY = Tags.MOVE + 6;
   private static final int REFUSE = Tags.MOVE + 7;
   private static final int ENDED = Tags.MOVE + 8;
+  private static final int MOVED_GRANTS = Tags.MOVE + 9;
 
   private MoveCodec() {}
 
@@ -132,6 +133,11 @@ public final class MoveCodec {
     }
 
     @Override
+    default void movedGrants(long move, long tenure, long node, Input grants) {
+      begin(MOVED_GRANTS).writeVar(move).writeVar(tenure).writeFixed(node).writeSized(grants);
+    }
+
+    @Override
     default void refuse(long move, boolean isFull, String reason) {
       begin(REFUSE).writeVar(move).writeBoolean(isFull).writeText(reason);
     }
@@ -151,6 +157,8 @@ public final class MoveCodec {
       case COPIED -> to.copied(in.readVar(), in.readVar(), in.readBoolean(), in.readVar());
       case FINISH -> to.finish(in.readVar(), in.readVar(), in.readVar());
       case READY -> to.ready(in.readVar(), in.readVar(), in.readVar());
+      case MOVED_GRANTS ->
+          to.movedGrants(in.readVar(), in.readVar(), in.readFixed(), in.readSized());
       case REFUSE -> to.refuse(in.readVar(), in.readBoolean(), in.readText());
       case ENDED -> to.ended(in.readVar(), Tenures.read(in));
       default -> throw Tags.unknown(tag);

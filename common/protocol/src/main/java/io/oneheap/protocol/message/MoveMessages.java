@@ -79,6 +79,14 @@ public final class MoveMessages {
      */
     void ready(long move, long tenure, long stamp);
 
+    /**
+     * The source is logging the move at this tenure, and one node has just these of its locks. It
+     * is sent from the third level on, and may be lost.
+     *
+     * @param node what that node's incarnations have in common
+     */
+    void movedGrants(long move, long tenure, long node, Input grants);
+
     /** The target cannot go on. The answer is {@link #ended}. */
     void refuse(long move, boolean isFull, String reason);
 

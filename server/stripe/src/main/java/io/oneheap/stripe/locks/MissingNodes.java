@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ public final class MissingNodes {
   /** The partitions whose locks they may have. */
   private Partitions undeclared = Partitions.ALL;
 
+  private @Nullable MovedGrants expected;
   private long grantsAhead;
 
   MissingNodes() {}
@@ -43,13 +45,23 @@ public final class MissingNodes {
     return nodes.containsKey(node);
   }
 
+  /** Takes the word of the stripe from which partitions are about to come. */
+  public void expect(MovedGrants grants) {
+    expected = grants;
+  }
+
   /** This view has begun to serve some partitions, and none of the nodes has checked in since. */
-  void await(Collection<NodeLocks> all, Partitions gained, Function<NodeLocks, Listing> listings) {
+  void await(Collection<NodeLocks> all, Partitions gained, Function<NodeLocks, Listing> saved) {
     undeclared = nodes.isEmpty() ? gained : undeclared.plus(gained);
+    MovedGrants moved =
+        expected != null && expected.partitions.equals(undeclared) ? expected : null;
+    expected = null;
     vouchedFor.clear();
     for (NodeLocks node : all) {
+      Listing told = moved == null ? null : moved.of(node);
       if (!node.member.hasExpired()) {
-        nodes.put(node, new Missing(listings.apply(node), new LongOpenHashSet(0)));
+        nodes.put(
+            node, new Missing(told != null ? told : saved.apply(node), new LongOpenHashSet(0)));
       }
     }
   }

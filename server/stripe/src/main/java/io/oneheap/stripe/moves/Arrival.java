@@ -8,6 +8,7 @@ import io.oneheap.protocol.message.MoveMessages;
 import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.stripe.commit.SavedPartitions;
 import io.oneheap.stripe.commit.SavedPartitions.Incoming;
+import io.oneheap.stripe.locks.MovedGrants;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ final class Arrival {
   /** As it is logged. */
   private Incoming move;
 
+  private MovedGrants grants;
   private Stage stage = Stage.AWAITING_COLLECTOR;
   private @Nullable OldMoments oldMoments;
   private long receivedBytes;
@@ -48,6 +50,7 @@ final class Arrival {
   Arrival(Features active, Incoming move) {
     this.active = active;
     this.move = move;
+    this.grants = new MovedGrants(move.partitions());
   }
 
   boolean is(int source, long number) {
@@ -73,6 +76,7 @@ final class Arrival {
                         table.of(each) == move.tenure()
                             && table.movedTo(each) == active.settings().stripe());
     if (isGiven) {
+      active.locks().missing.expect(grants);
       end();
     }
     return isGiven ? move.partitions() : Partitions.NONE;
@@ -135,6 +139,12 @@ final class Arrival {
       active.save(
           out -> SavedPartitions.ready(out, move),
           () -> tell(source -> source.ready(move.move(), tenure, active.saved().lastStamp())));
+    }
+  }
+
+  void movedGrants(long tenure, long node, Input held) {
+    if (tenure == move.tenure() && !isEnding()) {
+      grants.add(node, held);
     }
   }
 
@@ -203,6 +213,7 @@ final class Arrival {
   /** Comes just before the last record. */
   private void end() {
     stage = Stage.ENDING;
+    grants = new MovedGrants(Partitions.NONE);
     partial.clear();
     active.log().afterConfirmation(() -> stage = Stage.OVER);
   }

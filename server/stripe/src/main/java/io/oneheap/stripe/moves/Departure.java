@@ -4,8 +4,10 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Release;
 import io.oneheap.protocol.operator.Holdings;
 import io.oneheap.protocol.operator.Holdings.State;
+import io.oneheap.stripe.locks.MovedGrants;
 import io.oneheap.stripe.locks.Tokens;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.settings.Capacity;
@@ -237,6 +239,19 @@ final class Departure {
       lull = null;
       active.clock().seen(targetsStamp);
       tenures.give(order.partitions(), order.target(), tenure, this::given);
+      tellGrants(tenure);
+    }
+  }
+
+  /** The nodes are detached by now, so this stripe has made its last grant of those locks. */
+  private void tellGrants(long tenure) {
+    if (active.saved().level() >= Release.THIRD_LEVEL) {
+      MovedGrants.tell(
+          active.locks().holders,
+          order.partitions(),
+          (node, grants) ->
+              active.send(
+                  order.target(), to -> to.movedGrants(order.move(), tenure, node, grants)));
     }
   }
 

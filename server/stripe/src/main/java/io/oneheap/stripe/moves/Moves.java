@@ -269,6 +269,11 @@ public final class Moves {
     }
 
     @Override
+    public void movedGrants(long move, long tenure, long node, Input grants) {
+      arrival(move).ifPresent(own -> own.movedGrants(tenure, node, grants));
+    }
+
+    @Override
     public void refuse(long move, boolean isFull, String reason) {
       departure(move)
           .ifPresentOrElse(
