@@ -8,10 +8,7 @@ import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
-import io.oneheap.node.engine.core.NodeSettings;
-import io.oneheap.protocol.net.Address;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows on one machine how long a failover stalls a crowd of {@link SmallNode}s. Its defaults are
@@ -34,6 +32,7 @@ public final class CrowdFailover {
 
   private static final int WARM_UP_SECONDS = Integer.getInteger("warmUp", 10);
   private static final boolean FREEZES = Boolean.getBoolean("freeze");
+  private static final boolean LOSES_NODE = Boolean.getBoolean("loseNode");
 
   private static final long SLOT_NANOS = MILLISECONDS.toNanos(500);
   private static final int SLOTS = 10;
@@ -56,39 +55,37 @@ public final class CrowdFailover {
           workspace.start(
               () -> LocalCluster.launch(workspace.directory(), spec), LocalCluster::killAll);
       cluster.awaitServing();
-      List<SmallNode> nodes = IntStream.range(0, NODES).mapToObj(i -> join(cluster, i)).toList();
+      List<SmallNode> nodes =
+          IntStream.range(0, NODES)
+              .mapToObj(i -> SmallNode.join(cluster.addresses(), cluster.security(), i))
+              .toList();
       Parallel.forEach(nodes, node -> node.load(SESSIONS, PARTS));
+      Process lost = LOSES_NODE ? LostNode.start(cluster.addresses(), NODES, SESSIONS) : null;
       System.gc(); // Or one pause, while the sessions are young, would stop every node.
-      new CrowdFailover().run(nodes, cluster.active(0));
+      new CrowdFailover().run(nodes, cluster.active(0), lost);
     }
     System.exit(0);
   }
 
-  private static SmallNode join(LocalCluster cluster, int index) {
-    Duration limit = Duration.ofSeconds(60);
-    List<Address> servers = Address.parseAll(cluster.addresses());
-    return new SmallNode(
-        index,
-        new NodeSettings(
-            servers, 1L << 30, limit, limit, "node " + index, cluster.security(), limit));
-  }
-
-  private void run(List<SmallNode> nodes, LocalServer active) {
+  private void run(List<SmallNode> nodes, LocalServer active, @Nullable Process lost) {
     List<Runnable> tasks =
         List.of(
             () -> report("its own locks", stalls(nodes, SmallNode::changeOwnSession, RATE)),
             () -> report("a free lock", stalls(nodes, SmallNode::takeFreeLock, RATE / 2)),
-            () -> strike(nodes, active));
+            () -> strike(nodes, active, lost));
     Parallel.forEach(tasks, Runnable::run);
     System.out.println(
         "p99 in each half second, from one before the fault, ms: "
             + slots.stream().map(slot -> slot.getValueAtPercentile(99) / 1_000_000).toList());
   }
 
-  private void strike(List<SmallNode> nodes, LocalServer active) {
+  private void strike(List<SmallNode> nodes, LocalServer active, @Nullable Process lost) {
     sleepUntil(faultNanos - SLOT_NANOS);
     long before = nodes.stream().mapToLong(SmallNode::bytesSent).sum();
     sleepUntil(faultNanos);
+    if (lost != null) {
+      lost.destroyForcibly();
+    }
     if (FREEZES) {
       active.freeze();
     } else {

@@ -7,6 +7,9 @@ import io.oneheap.node.object.Slots;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.transport.Security;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -35,9 +38,16 @@ final class SmallNode {
   private final Node node;
   private final List<Session> sessions = new ArrayList<>();
 
-  SmallNode(int index, NodeSettings settings) {
+  private SmallNode(int index, NodeSettings settings) {
     this.index = index;
     node = Node.connect(settings);
+  }
+
+  static SmallNode join(String addresses, Security security, int index) {
+    Duration limit = Duration.ofSeconds(60);
+    List<Address> servers = Address.parseAll(addresses);
+    return new SmallNode(
+        index, new NodeSettings(servers, 1L << 30, limit, limit, "node " + index, security, limit));
   }
 
   /** The sessions hang from a well-known object, so that they are no garbage. */
