@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Reservations {
   private static final Logger LOG = LoggerFactory.getLogger(Reservations.class);
 
+  private static final boolean NODES_TELL = Boolean.getBoolean("io.oneheap.tellMirrors");
   private static final long PERIOD_NANOS = 500_000_000;
 
   /** Nodes' periods end in so many turns. */
@@ -92,7 +93,7 @@ public final class Reservations {
   }
 
   private boolean isOn() {
-    return level.getAsInt() >= Release.THIRD_LEVEL;
+    return !NODES_TELL && level.getAsInt() >= Release.THIRD_LEVEL;
   }
 
   /** Returns what the saved records say of a node. */
