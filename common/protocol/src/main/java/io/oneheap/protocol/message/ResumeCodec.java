@@ -3,7 +3,6 @@ package io.oneheap.protocol.message;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.KeptRuns;
-import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.RunFilter;
 
 /** Writes and reads {@link ResumeMessages}. */
@@ -15,18 +14,11 @@ public final class ResumeCodec {
   private static final int KEEP_UNNAMED = Tags.RESUME + 8;
   private static final int NAMED = Tags.RESUME + 9;
   private static final int NAME_COPIES = Tags.RESUME + 10;
-  private static final int MAY_HOLD = Tags.RESUME + 14;
-  private static final int NOTED = Tags.RESUME + 15;
 
   private ResumeCodec() {}
 
   /** Writes what a node sends. */
   public interface ToStripeWriter extends ResumeMessages.ToStripe, MessageSink {
-    @Override
-    default void mayHold(long lock, Mode mode) {
-      begin(MAY_HOLD).writeVar(lock).writeChoice(mode);
-    }
-
     @Override
     default void keep(long[] runs) {
       KeptRuns.write(begin(KEEP), runs);
@@ -50,7 +42,6 @@ public final class ResumeCodec {
 
   static void readToStripe(int tag, Input in, ResumeMessages.ToStripe to) {
     switch (tag) {
-      case MAY_HOLD -> to.mayHold(Ids.read(in), Mode.read(in));
       case KEEP -> to.keep(KeptRuns.read(in));
       case KEEP_UNNAMED -> to.keepUnnamed(in.readVar(), RunFilter.read(in));
       case NAMED -> to.named(in.readBoolean());
@@ -61,11 +52,6 @@ public final class ResumeCodec {
 
   /** Writes what a server sends. */
   public interface ToNodeWriter extends ResumeMessages.ToNode, MessageSink {
-    @Override
-    default void noted(long lock) {
-      begin(NOTED).writeVar(lock);
-    }
-
     @Override
     default void kept() {
       begin(KEPT);
@@ -85,7 +71,6 @@ public final class ResumeCodec {
   static void readToNode(int tag, Input in, ResumeMessages.ToNode to) {
     switch (tag) {
       case NAME_COPIES -> to.nameCopies();
-      case NOTED -> to.noted(Ids.read(in));
       case KEPT -> to.kept();
       case HELD_UP -> to.heldUp(Ids.read(in));
       default -> throw Tags.unknown(tag);

@@ -1,6 +1,5 @@
 package io.oneheap.protocol.message;
 
-import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.RunFilter;
 
 /** The messages by which a node goes on with its work on a new connection. */
@@ -9,9 +8,6 @@ public final class ResumeMessages {
 
   /** What a node sends. */
   public interface ToStripe {
-    /** Tells a mirror in which mode the node may hold a lock. It answers any mode but none. */
-    default void mayHold(long lock, Mode mode) {}
-
     /**
      * Within a check-in, from the third level: the node has copies that pass this filter, and has
      * had their every invalidation up to a stamp. The active treats all that passes as followed, so
@@ -35,9 +31,6 @@ public final class ResumeMessages {
 
   /** What the active sends. */
   public interface ToNode {
-    /** A mirror has noted {@link ToStripe#mayHold}. */
-    default void noted(long lock) {}
-
     /**
      * Has followed the invalidations that the node missed. Unless this comes ahead of the welcome,
      * no copy is followed.

@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class Reservations {
   private static final Logger LOG = LoggerFactory.getLogger(Reservations.class);
 
-  private static final boolean NODES_TELL = Boolean.getBoolean("io.oneheap.tellMirrors");
   private static final long PERIOD_NANOS = 500_000_000;
 
   /** Nodes' periods end in so many turns. */
@@ -93,7 +92,7 @@ public final class Reservations {
   }
 
   private boolean isOn() {
-    return !NODES_TELL && level.getAsInt() >= Release.THIRD_LEVEL;
+    return level.getAsInt() >= Release.THIRD_LEVEL;
   }
 
   /** Returns what the saved records say of a node. */
