@@ -131,12 +131,14 @@ class StoreGarbageTest {
     TestBatch batch = new TestBatch().on(ROOT).create(1, values(new Ref(mortal(0))));
     batch.on(mortal(0)).create(1, values(new Ref(mortal(1)))).on(mortal(1)).create(1, values());
     batch.on(mortal(2)).create(1, values(new Ref(mortal(3)))).on(mortal(3)).create(1, values());
+    batch.on(Ids.bucket(1)).set(0, new Ref(mortal(2))).set(1, "key").set(2, "value");
     apply(batch.on(mortal(4)).create(1, values()));
     Set<Long> held = new TreeSet<>();
 
     store.marking().begin(null);
     store.marking().makeExact(held::add);
     apply(new TestBatch().on(mortal(0)).set(0, "dropped").on(mortal(2)).set(0, "dropped"));
+    apply(new TestBatch().on(Ids.bucket(1)).splice(0, 3, 0));
     assertThat(store.marking().advance(Integer.MAX_VALUE)).isTrue();
     store.marking().endOfRooted();
     assertThat(store.marking().advance(Integer.MAX_VALUE)).isTrue();

@@ -219,6 +219,9 @@ public final class Marking {
    * keeps making maps would keep a cycle from ending.
    */
   public void keepBucketsOf(long map) {
+    if (postponed != null) {
+      postponed.releaseWith(map);
+    }
     push(map);
   }
 
@@ -371,15 +374,25 @@ public final class Marking {
 
   public void beforeChange(Cell old, Rewrite rewrite) {
     Postponed later = postponed;
-    // A well-known object is never marked, and nor is a bucket that has been emptied.
-    if (later != null && mark == rootedMark && Ids.isMortal(old.id())) {
-      rewrite.droppedReferences(old, scratch, id -> later.dropped(old.id(), id));
+    long holder = later != null && mark == rootedMark ? holderOf(old) : 0;
+    if (later != null && Ids.isMortal(holder)) {
+      rewrite.droppedReferences(old, scratch, id -> later.dropped(holder, id));
     } else if (running) {
       rewrite.droppedReferences(old, scratch, keepNow);
     }
     if (!outdated) {
       rewrite.droppedReferences(old, scratch, id -> outdated = true);
     }
+  }
+
+  /** An emptied bucket is never marked, so its map stands for it. Returns 0 if it names none. */
+  private long holderOf(Cell cell) {
+    if (!Ids.isBucket(cell.id())) {
+      return cell.id();
+    }
+    scratch.clear();
+    cell.copy(0, cell.size(), scratch);
+    return MapIndex.mapsOf(scratch.toInput()).longStream().findFirst().orElse(0);
   }
 
   public void clear() {

@@ -2,6 +2,8 @@ package io.oneheap.store.garbage;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
@@ -15,6 +17,13 @@ final class Postponed {
   /** Pairs of an unmarked object and a reference that it has dropped. */
   private final LongArrayList drops = new LongArrayList();
 
+  /** Maps that are live though they have no mark here. */
+  private final LongSet liveMaps = new LongOpenHashSet();
+
+  void releaseWith(long liveMap) {
+    liveMaps.add(liveMap);
+  }
+
   void add(long id) {
     used.add(id);
   }
@@ -25,11 +34,11 @@ final class Postponed {
     drops.add(id);
   }
 
-  /** Gives up what these holders have dropped. Returns whether there was any. */
+  /** Gives up what these holders and the live maps have dropped. Returns whether there was any. */
   boolean releaseDrops(LongPredicate holders, LongConsumer to) {
     int sizeBefore = drops.size();
     for (int at = sizeBefore - 2; at >= 0; at -= 2) {
-      if (holders.test(drops.getLong(at))) {
+      if (holders.test(drops.getLong(at)) || liveMaps.contains(drops.getLong(at))) {
         to.accept(drops.getLong(at + 1));
         int last = drops.size() - 2;
         drops.set(at, drops.getLong(last));
