@@ -24,3 +24,5 @@ The run made 110,481 sessions, about 1.8 times the spare room. Nothing was chang
 their last eighth lasts about 8 minutes, against 10 here, while a cycle has seven times as much to mark.
 
 **Tests.** `ChurnIT` and `CollectorPaceTest` cover the pace on small stores.
+
+**Since then** a run of 200 nodes showed the growth again, and [the pace was changed](../decisions/garbage-at-scale.md). Small stores now turn well below seven-eighths. That is not yet shown at the largest size.

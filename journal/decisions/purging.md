@@ -49,6 +49,7 @@ Zeroing every byte as it is freed would need no walk, but every batch would pay 
 | Check | Result |
 |---|---|
 | 500 simulator seeds with every cycle forced to mark exactly | None failed |
-MUTATIONS
+| `MemoryWipeTest` without the zeros in slack, in the undo ring, in an outgrown buffer, or in a slab that is taken meanwhile | Each fails |
+| `StoreGarbageTest` with nothing postponed | Fails |
 
 The wipe of files runs only in `PurgeIT`, and not in the simulator. No purge was timed on a large store.
