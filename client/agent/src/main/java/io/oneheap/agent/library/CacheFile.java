@@ -9,11 +9,13 @@ import java.io.InputStream;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps {@link WovenLibraries} from one start to the next, in the user's cache directory. There is
- * a file for each combination of agent, options, JDK and class path. It only saves time, so a start
+ * a file for each combination of agent, options, JDK and program. The class path is no part of
+ * that, since a deploy changes it, and each entry is checked anyway. It only saves time, so a start
  * that cannot read or write it goes without.
  */
 public final class CacheFile implements Runnable {
@@ -53,14 +55,7 @@ public final class CacheFile implements Runnable {
   private synchronized void load() throws IOException, URISyntaxException {
     Path agent =
         Path.of(CacheFile.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    String key =
-        String.join(
-            "\n",
-            Long.toHexString(Checksum.of(agent)),
-            options,
-            Runtime.version().toString(),
-            System.getProperty("java.class.path"),
-            System.getProperty("jdk.module.path"));
+    String key = Long.toHexString(Checksum.of(agent)) + keyOf(options, System.getProperties());
     CacheDirectory directory = CacheDirectory.open();
     Path path = directory.file(Checksum.of(key.getBytes(UTF_8)));
     file = path;
@@ -70,6 +65,17 @@ public final class CacheFile implements Runnable {
         libraries.decode(in.readAllBytes());
       }
     }
+  }
+
+  /** A program is named by its main class or its jar, less any folder and version. */
+  static String keyOf(String options, Properties system) {
+    String program =
+        system
+            .getProperty("sun.java.command", "")
+            .replaceFirst("(?s) .*", "")
+            .replaceFirst(".*[/\\\\]", "")
+            .replaceFirst("[-_0-9].*", "");
+    return String.join("\n", "", options, Runtime.version().toString(), program);
   }
 
   private synchronized void save() {
