@@ -3,12 +3,14 @@ package io.oneheap.spring;
 import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.spring.session.Headroom;
+import io.oneheap.spring.warmup.WarmUp;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.springframework.beans.factory.ObjectProvider;
 
 /** Up while each stripe's active answers this node. An empty snapshot asks them all. */
 final class HealthCheck {
@@ -16,6 +18,7 @@ final class HealthCheck {
 
   private final Heap heap;
   private final Liveness liveness;
+  private final ObjectProvider<WarmUp> warmUps;
 
   /** A call stalls during an outage, so it has a thread of its own, and probes share it. */
   private Future<?> question = CompletableFuture.completedFuture(true);
@@ -23,7 +26,8 @@ final class HealthCheck {
   /** What the health indicators of Spring Boot 3 and 4 both report. */
   record Result(String status, Map<String, Object> details) {}
 
-  HealthCheck(Heap heap, Liveness liveness) {
+  HealthCheck(Heap heap, Liveness liveness, ObjectProvider<WarmUp> warmUps) {
+    this.warmUps = warmUps;
     this.liveness = liveness;
     this.heap = heap;
   }
@@ -32,6 +36,8 @@ final class HealthCheck {
     String reason = liveness.whyRestartIsNeeded();
     if (reason != null) {
       return down(reason);
+    } else if (warmUps.stream().anyMatch(WarmUp::isUnderWay)) {
+      return new Result("OUT_OF_SERVICE", Map.of("reason", "This node is warming up."));
     }
     try {
       ask().get(LIMIT_SECONDS, TimeUnit.SECONDS);

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.oneheap.Heap;
 import io.oneheap.micrometer.OneHeapMetrics;
+import io.oneheap.spring.warmup.WarmUp;
 import java.util.HashMap;
 import java.util.Map;
+import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
@@ -82,8 +84,9 @@ public final class OneHeapAutoConfiguration {
     @Bean
     @ConditionalOnMissingBean(name = "oneheapHealthIndicator")
     @ConditionalOnEnabledHealthIndicator("oneheap")
-    HealthIndicator oneheapHealthIndicator(Heap heap, Liveness liveness) {
-      HealthCheck check = new HealthCheck(heap, liveness);
+    HealthIndicator oneheapHealthIndicator(
+        Heap heap, Liveness liveness, ObjectProvider<WarmUp> warmUps) {
+      HealthCheck check = new HealthCheck(heap, liveness, warmUps);
       return () -> {
         HealthCheck.Result result = check.run();
         return Health.status(result.status()).withDetails(result.details()).build();
@@ -100,8 +103,8 @@ public final class OneHeapAutoConfiguration {
     @ConditionalOnExpression(
         "${management.health.oneheap.enabled:${management.health.defaults.enabled:true}}")
     org.springframework.boot.actuate.health.HealthIndicator oneheapHealthIndicator(
-        Heap heap, Liveness liveness) {
-      HealthCheck check = new HealthCheck(heap, liveness);
+        Heap heap, Liveness liveness, ObjectProvider<WarmUp> warmUps) {
+      HealthCheck check = new HealthCheck(heap, liveness, warmUps);
       return () -> {
         HealthCheck.Result result = check.run();
         return org.springframework.boot.actuate.health.Health.status(result.status())

@@ -123,6 +123,16 @@ class Probes {
     return health.health().getStatus().getCode();
   }
 
+  @GetMapping("/readiness")
+  String readiness() {
+    return availability.getReadinessState().name();
+  }
+
+  @GetMapping("/heard")
+  String heard() {
+    return Site.EVENTS.keySet().toString();
+  }
+
   @GetMapping("/liveness")
   String liveness() {
     return availability.getLivenessState() + " " + health.health().getDetails();

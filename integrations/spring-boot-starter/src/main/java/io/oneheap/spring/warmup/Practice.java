@@ -1,0 +1,13 @@
+package io.oneheap.spring.warmup;
+
+/** Harmless work that runs the same code as real requests. Thread-safe. */
+public interface Practice extends AutoCloseable {
+  /** Does one request's worth. */
+  void play();
+
+  /** Returns whether real requests have come, which this would only slow. */
+  boolean isOvertaken();
+
+  @Override
+  void close();
+}
