@@ -2,6 +2,7 @@ package io.oneheap.web;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,7 +12,7 @@ import java.net.Socket;
  * As much of HTTP/1.1 as {@link Pages} needs, in one write and mostly one read. Clients share the
  * node's processors, so a full library's work would count against every product.
  */
-final class Connection {
+final class Connection implements Closeable {
   private static final String LENGTH = "\r\nContent-Length: ";
   private static final String END_OF_HEAD = "\r\n\r\n";
 
@@ -42,6 +43,11 @@ final class Connection {
       socket.close();
       throw e;
     }
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
   }
 
   private Answer answer() throws IOException {
