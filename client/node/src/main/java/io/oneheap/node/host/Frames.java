@@ -69,7 +69,9 @@ final class Frames implements Network {
                 @Override
                 public void opened(Connection connection) {
                   core.execute(() -> listener.opened(Socket.this));
-                  busyPings.add(Socket.this.real);
+                  // Behind the greeting, or a ping that is already in line would be the first
+                  // frame.
+                  core.execute(() -> writes.add(() -> busyPings.add(Socket.this.real)));
                 }
 
                 @Override
@@ -79,7 +81,7 @@ final class Frames implements Network {
 
                 @Override
                 public void closed(Connection connection) {
-                  busyPings.remove(Socket.this.real);
+                  core.execute(() -> writes.add(() -> busyPings.remove(Socket.this.real)));
                   core.execute(() -> listener.closed(Socket.this));
                 }
               });
