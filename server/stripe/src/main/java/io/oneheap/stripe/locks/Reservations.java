@@ -43,6 +43,9 @@ public final class Reservations {
   private static final int GATHER_BYTES = 1 << 16;
   private static final int DUE_PER_TICK = 1024;
 
+  /** After a failover every node's entries are compared with its grants, at about this pace. */
+  private static final int REVIEWED_PER_TICK = 2048;
+
   private record Entry(NodeReservations node, long lock) {}
 
   /** Hears of a lock whose grant no longer waits for an entry. */
@@ -72,6 +75,7 @@ public final class Reservations {
   private LongArrayList awaitAnswer = new LongArrayList();
   private LongArrayList awaitQuestion = new LongArrayList();
 
+  private long reviewDebt;
   private int toldExact;
 
   public Reservations(long view, HolderList list, Appender log, IntSupplier level) {
@@ -255,6 +259,7 @@ public final class Reservations {
     if (!isOn()) {
       return;
     }
+    reviewDebt = Math.max(0, reviewDebt - REVIEWED_PER_TICK);
     int exact = 0;
     int live = 0;
     for (NodeLocks node : nodes) {
@@ -289,11 +294,12 @@ public final class Reservations {
     Blanket needed = own.endPeriod();
     if (hasAllEntries) {
       changeBlanket(node, needed);
-    } else if (own.stage == Stage.DECLARED) {
+    } else if (own.stage == Stage.DECLARED && reviewDebt < REVIEWED_PER_TICK) {
       own.stage = Stage.LISTED;
       own.due.addElements(own.due.size(), node.grants.ids());
       own.due.addAll(own.unsaved.keySet());
       of(node).addLocksTo(own.due);
+      reviewDebt += own.due.size();
     }
   }
 
@@ -308,9 +314,9 @@ public final class Reservations {
       if (needed != lastEntry(node, lock)) {
         write(node, lock, needed);
       }
-      if (due.isEmpty()) {
-        due.trim();
-      }
+    }
+    if (due.isEmpty()) {
+      due.trim(DUE_PER_TICK);
     }
   }
 }
