@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.oneheap.BacklogHooks.Due;
 import io.oneheap.CollectedException;
 import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NodeThread;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
@@ -57,6 +58,7 @@ final class Dispatcher {
   private final String claimant = UUID.randomUUID().toString();
   private final Failures failures;
   private final Tidying tidying;
+  private final AdoptedRuns adopted = new AdoptedRuns();
   private final Runnable afterStep;
   private final Map<Page, Sheet> sheets = new ConcurrentHashMap<>();
 
@@ -80,6 +82,11 @@ final class Dispatcher {
     try (Hold hold = lockAgenda()) {
       tickets.forEach(agenda::file);
     }
+  }
+
+  void adopt(Handle job, long dueNanos, long delayNanos) {
+    adopted.add(job, dueNanos, delayNanos);
+    LockSupport.unpark(thread);
   }
 
   /** Puts a new page in this node's claim. */
@@ -112,7 +119,7 @@ final class Dispatcher {
   private void dispatch() {
     boolean isLast = false;
     while (!isLast) {
-      isLast = workers.hasStopped();
+      isLast = workers.hasStopped() && adopted.isEmpty();
       try {
         if (step(isLast)) {
           continue;
@@ -130,6 +137,7 @@ final class Dispatcher {
 
   /** Returns whether it has claimed pages. */
   private boolean step(boolean isLast) {
+    adopted.handTo(workers, failures);
     long now = HeapClock.nanos();
     boolean isBehind = workers.isBehind(now);
     boolean isStuck = workers.isStuck(now);

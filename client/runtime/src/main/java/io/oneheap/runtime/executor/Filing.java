@@ -12,7 +12,6 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapClock;
 import io.oneheap.runtime.jvm.Apart;
 import io.oneheap.runtime.sharing.Shared;
-import io.oneheap.runtime.shipping.Traps;
 import io.oneheap.runtime.stored.Agenda;
 import io.oneheap.runtime.stored.Job;
 import io.oneheap.runtime.stored.Page;
@@ -31,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  * cannot deadlock, and only a new page needs the agenda. Thread-safe.
  */
 final class Filing {
-  /** A run that is due sooner goes on an own page, and straight to this node's workers. */
-  private static final long SOON_NANOS = SECONDS.toNanos(3);
+  /**
+   * A run that is due sooner goes straight to its caller's workers. It is filed on an own page, or
+   * by a shipped section on one that waits this long, in case that caller is gone.
+   */
+  static final long SOON_NANOS = SECONDS.toNanos(3);
 
   /** A later page's runs lie within an eighth of their delay, so few pages are open at once. */
   private static final int PAGES_IN_A_DELAY = 8;
@@ -87,12 +89,10 @@ final class Filing {
     long due = job.dueNanos();
     while (true) {
       long now = HeapClock.nanos();
-      boolean isSoon = due - now < SOON_NANOS;
-      if (isSoon && strand.shippedBody() != null) { // Its caller's shutdown must wait for it.
-        Traps.trap("schedules a task that is due within 3 s");
-      }
-      long latest = isSoon ? ANY_TIME : Agenda.roundDown(due);
-      long earliest = isSoon ? ANY_TIME : latest - (due - now) / PAGES_IN_A_DELAY;
+      long at = strand.shippedBody() == null ? due : Math.max(due, now + SOON_NANOS);
+      boolean isSoon = at - now < SOON_NANOS;
+      long latest = isSoon ? ANY_TIME : Agenda.roundDown(at);
+      long earliest = isSoon ? ANY_TIME : latest - (at - now) / PAGES_IN_A_DELAY;
       List<OpenPage> untried = pagesFrom(earliest, latest, now);
       while (!untried.isEmpty()) {
         if (tryToAdd(strand, takeBest(untried, strand), job, due)) {
@@ -185,7 +185,7 @@ final class Filing {
       while (tickets.size() < count) {
         Page page = new Page();
         Shared.encode(page, partition, "a page");
-        tickets.add(new Ticket(page, fromNanos, fromNanos));
+        tickets.add(new Ticket(page, ANY_TIME, fromNanos));
         node.acquire(node.strand(), page.handle(), Mode.WRITE);
         claimed.add(page.handle());
       }
@@ -221,7 +221,7 @@ final class Filing {
   }
 
   private boolean tryToAdd(Strand strand, OpenPage target, Job<?> job, long due) {
-    if (strand.locks().areKeptForRun(target.lock) && target.own == null && target.page.hasRoom()) {
+    if (strand.locks().areKeptForRun(target.lock) && target.page.hasRoom()) {
       add(strand, target, job); // Taking the lock again would need the node's mutex twice.
       return true;
     } else if (!takeUnlessUsed(strand, target.lock)) {

@@ -10,6 +10,9 @@ final class Run {
   final Job<?> job;
   final long dueNanos;
 
+  /** When it is due by this node's clock, which may be behind that of the node that filed it. */
+  final long dueHereNanos;
+
   /** When to try it next. */
   long atNanos;
 
@@ -21,10 +24,15 @@ final class Run {
   boolean hasWaitedForOthers;
 
   Run(Sheet sheet, Job<?> job, long dueNanos) {
+    this(sheet, job, dueNanos, dueNanos);
+  }
+
+  Run(Sheet sheet, Job<?> job, long dueNanos, long dueHereNanos) {
     this.sheet = sheet;
     this.job = job;
     this.dueNanos = dueNanos;
-    atNanos = dueNanos;
+    this.dueHereNanos = dueHereNanos;
+    atNanos = dueHereNanos;
   }
 
   Leftovers.Key key() {

@@ -3,6 +3,7 @@ package io.oneheap.runtime.executor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.oneheap.node.api.Node;
+import io.oneheap.node.object.Handle;
 import io.oneheap.node.object.NodeThread;
 import io.oneheap.node.section.Strand;
 import io.oneheap.protocol.Ids;
@@ -148,18 +149,32 @@ final class SharedExecutor implements ScheduledExecutorService, Counterparts.Nam
         strand.locks().any()
             ? Ids.partition(strand.locks().outermost().id())
             : ThreadLocalRandom.current().nextInt(Ids.PARTITIONS);
+    long dueNanos = job.dueNanos();
     if (strand.shippedBody() != null) {
       job.filed(); // If the section is undone, nobody ever sees it. This spares the holder a draft.
     }
     Shared.encode(job, partition, toString());
     failures.scheduledHere(job);
     file(job);
+    long delayNanos = strand.shippedBody() == null ? Long.MAX_VALUE : dueNanos - HeapClock.nanos();
+    if (delayNanos < Filing.SOON_NANOS) {
+      Counterparts.leaveToCaller(this, job.handle(), dueNanos, delayNanos);
+    }
     return job;
   }
 
+  @Override
+  public void adopt(Handle job, long dueNanos, long delayNanos) {
+    dispatcherOf(job).adopt(job, dueNanos, delayNanos);
+  }
+
   private void file(Job<?> job) {
-    // Any agenda will do, but that of the job's stripe needs no other stripe.
-    dispatchers.get(node.stripeOf(job.handle().id()) % dispatchers.size()).filing.file(job);
+    dispatcherOf(job.handle()).filing.file(job);
+  }
+
+  /** Any agenda will do, but that of the job's stripe needs no other stripe. */
+  private Dispatcher dispatcherOf(Handle job) {
+    return dispatchers.get(node.stripeOf(job.id()) % dispatchers.size());
   }
 
   @Override

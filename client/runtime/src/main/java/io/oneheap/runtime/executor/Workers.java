@@ -64,7 +64,7 @@ final class Workers {
   }
 
   synchronized void add(Run run) {
-    if (run.dueNanos > stopNanos) {
+    if (run.dueHereNanos > stopNanos) {
       run.sheet.leave(run);
       return;
     }

@@ -1,5 +1,8 @@
 package io.oneheap.runtime.shipping;
 
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.jvm.Namespace;
 import io.oneheap.runtime.spi.RunsAnywhere;
 import java.time.Clock;
@@ -24,6 +27,12 @@ public final class Counterparts {
     String name();
 
     boolean isShutdown();
+
+    /**
+     * Has this node make a saved job's run, which a section of its own has filed elsewhere. It
+     * waits for the delay at most, whatever the clocks say.
+     */
+    void adopt(Handle job, long dueNanos, long delayNanos);
   }
 
   private static volatile Function<String, @Nullable NamedExecutor> executors = name -> null;
@@ -33,6 +42,15 @@ public final class Counterparts {
   /** Says how to find the executors that this node has asked for. */
   public static void findExecutorsWith(Function<String, @Nullable NamedExecutor> finder) {
     executors = finder;
+  }
+
+  /** Has the caller of the present shipped section {@linkplain NamedExecutor#adopt adopt} a run. */
+  public static void leaveToCaller(
+      NamedExecutor executor, Handle job, long dueNanos, long delayNanos) {
+    requireNonNull(Body.current())
+        .recorded
+        .tasks
+        .add(new RecordedCalls.Task(executor, job, dueNanos, delayNanos));
   }
 
   /** Returns null if the object has no counterpart. */

@@ -3,7 +3,9 @@ package io.oneheap.runtime.shipping;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.sharing.BlockExposure;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * effect, so those of any other run are never made.
  */
 final class RecordedCalls {
+  /** Precedes a task, in the place of the number of statements. */
+  private static final int TASK = -1;
+
   /**
    * One statement.
    *
@@ -21,6 +26,11 @@ final class RecordedCalls {
    * @param chain each call after the first is on the result of the last
    */
   private record Statement(OutletField field, Object outlet, List<OutletCall> chain) {}
+
+  /** A run that is due soon, for which the caller's {@code shutdown} must wait. */
+  record Task(Counterparts.NamedExecutor executor, Handle job, long dueNanos, long delayNanos) {}
+
+  final List<Task> tasks = new ArrayList<>(0);
 
   private final List<Statement> statements = new ArrayList<>(0);
   private boolean prints;
@@ -48,6 +58,13 @@ final class RecordedCalls {
   }
 
   void packInto(List<@Nullable Object> answer, Parcel parcel, Site site) throws Parcel.CannotSend {
+    for (Task task : tasks) { // Only a caller that has sent an executor gets any.
+      answer.add(parcel.plain(TASK));
+      answer.add(parcel.pack(task.executor));
+      answer.add(parcel.plain(task.job));
+      answer.add(parcel.plain(task.dueNanos));
+      answer.add(parcel.plain(task.delayNanos));
+    }
     answer.add(parcel.plain(statements.size()));
     for (Statement statement : statements) {
       answer.add(parcel.plain(statement.outlet));
@@ -60,7 +77,16 @@ final class RecordedCalls {
 
   /** Takes the parcel that sent the inputs. */
   void unpack(Iterator<@Nullable Object> answer, Parcel parcel, Site site) {
-    for (int left = OutletCall.nextInt(answer); left > 0; left--) {
+    int left;
+    while ((left = OutletCall.nextInt(answer)) == TASK) {
+      tasks.add(
+          new Task(
+              (Counterparts.NamedExecutor) requireNonNull(parcel.unpack(answer.next())),
+              Shared.node().walks.resolve(requireNonNull(answer.next())),
+              (Long) requireNonNull(answer.next()),
+              (Long) requireNonNull(answer.next())));
+    }
+    for (; left > 0; left--) {
       Outlets.Described outlet = parcel.outlets.described((Long) requireNonNull(answer.next()));
       Class<?> type = outlet.field().javaType();
       List<OutletCall> chain = new ArrayList<>(1);
@@ -74,6 +100,7 @@ final class RecordedCalls {
   }
 
   void make() {
+    tasks.forEach(task -> task.executor.adopt(task.job, task.dueNanos, task.delayNanos));
     for (Statement statement : statements) {
       BlockExposure.expose(); // The section is saved, but a block around it still runs.
       makeOn(statement.outlet, statement.chain);

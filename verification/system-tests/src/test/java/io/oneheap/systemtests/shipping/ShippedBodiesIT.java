@@ -111,14 +111,47 @@ class ShippedBodiesIT {
   void aShutdownWaitsForATaskThatABodyHasSubmitted() {
     holder.run(heap -> remindAndShutDown(heap, "rehearsed reminder"));
     holder.run(heap -> heap.executor("reminders"));
-    int rounds = 0;
-    for (String causes = ""; !causes.contains("due within"); rounds++) {
-      assertThat(rounds).isLessThan(MAX_ROUNDS);
+    long before = shippedByCaller();
+    for (int round = 0; shippedByCaller() < before + 2; round++) {
+      assertThat(round).isLessThan(MAX_ROUNDS);
       moveLocksToHolder("reminder");
       assertThat(caller.<Integer>call(heap -> remindAndShutDown(heap, "reminder")))
-          .isEqualTo(rounds + 1);
-      causes = caller.call(heap -> ShippingIT.takeCauses());
+          .isEqualTo(round + 1);
     }
+  }
+
+  private static long shippedByCaller() {
+    return caller.call(heap -> heap.statistics().sectionsShipped());
+  }
+
+  @Test
+  void otherNodesRunATaskThatWasDueSoonIfItsCallerHasStopped() {
+    holder.run(heap -> remindAndStop(heap, "rehearsed stop"));
+    holder.run(heap -> heap.executor("stopped"));
+    long before = shippedByCaller();
+    int rounds = 0;
+    for (; shippedByCaller() == before; rounds++) {
+      assertThat(rounds).isLessThan(MAX_ROUNDS);
+      moveLocksToHolder("stop");
+      caller.run(heap -> remindAndStop(heap, "stop"));
+    }
+
+    int tasks = rounds;
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> holder.call(heap -> coach(heap, "stop").reminded.reminders == tasks)))
+        .isTrue();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void remindAndStop(Heap heap, String name) {
+    Coach coach = coach(heap, name);
+    var later = heap.executor("stopped");
+    heap.<Object>atomically(
+        List.of(coach),
+        () -> later.schedule(new Coach.Remind(coach.reminded), 500, TimeUnit.MILLISECONDS));
+    later.shutdownNow();
   }
 
   record RemindSlowly(Coach.Basket basket) implements Runnable {
