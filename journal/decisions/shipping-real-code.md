@@ -91,7 +91,7 @@ About 40 more ordinary bodies ran both shipped and in place, on real processes. 
 |---|---|---|
 | Another thread shared an input while its offer waited. The body saw that thread's list, but `contains(input)` was false. Whole copies had this before sketches did | Sharing raises the offer's flag. A whole record needs none, as `==` between its copy and a shared record of its class traps | A trap when the body reaches a shared object of the input's class: a miss in a hash table reaches none |
 | Once one instance of a class had gone as a sketch, so did an immutable constant of it. That then differed from the stored one | A constant always goes by its name | |
-| `shutdown` and `awaitTermination` returned before a submitted task had run, as it lay on the holder's page | A section that schedules a task due within 3 s stays in place, and so moves its lock | The answer could name such jobs, for the caller's workers to look at later. That would let them ship again, and was not built |
+| `shutdown` and `awaitTermination` returned before a submitted task had run, as it lay on the holder's page | A section that schedules a task due within 3 s stays in place, and so moves its lock | The answer could name such jobs, for the caller's workers. That was [built later](homes-of-hot-locks.md) |
 | A holder in another namespace used its own executor of the same name | The name includes the namespace | |
 
 The cost of the wider flag was not measured. An object's first offer takes the sharing lock once, and every such offer has the holder read the flag.
