@@ -192,6 +192,30 @@ class CacheTest {
   }
 
   @Test
+  void soDoesAnEntryOfALongerCollection_andWhatWasSavedWithIt() {
+    Handle holder = cache.handle(idOf(1_000, 0));
+    Slots entries = Slots.values(600, slot -> null);
+    cache.store(holder, entries);
+    fill(cache, 900);
+    fill(cache, 1_000);
+    Handle entry = cache.handle(idOf(1_000, 1));
+    Handle task = cache.handle(Ids.of(1, 7));
+    Handle older = cache.handle(Ids.of(2, 7));
+    entry.stamp = 9;
+    task.stamp = 9;
+    cache.store(entry, Slots.of(task, older));
+    cache.store(task, Slots.of());
+    cache.store(older, Slots.of());
+
+    cache.store(holder, entries.with(599, entry));
+    LongStream.range(2_000, 2_500).forEach(this::use);
+
+    assertThat(List.of(entry, task, older))
+        .map(Handle::isCached)
+        .containsExactly(true, true, false);
+  }
+
+  @Test
   void whatItLetsGoOfIsEvictedFirst() {
     List<Handle> parts = Stream.of(1, 2).map(part -> cache.handle(idOf(1_000, part))).toList();
     Handle holder = cache.handle(idOf(1_000, 0));
