@@ -1,6 +1,5 @@
 package io.oneheap.runtime.jvm;
 
-import io.oneheap.protocol.OutOfLine;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -27,7 +26,6 @@ public final class WeakValueMap {
   }
 
   /** Returns the key's instance, which is the offered one if it had none. No key may reach it. */
-  @OutOfLine
   public Object offer(Object key, Object offered) {
     while (collected.poll() instanceof Entry gone) {
       entries.remove(gone.key, gone);

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.protocol.OutOfLine;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -15,7 +14,6 @@ import java.util.concurrent.atomic.AtomicReference;
  * weak entry for each value, so a node stops counting if its program makes no such references.
  * Thread-safe. See journal/bugs/copy-loses-identity-entry.md.
  */
-@OutOfLine
 final class CountedCopies {
   /** How many reads and stores a node counts before it has seen a need. */
   private static final int TRIAL_COPIES = 10_000;

@@ -1,7 +1,6 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.protocol.Composite;
-import io.oneheap.protocol.OutOfLine;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import io.oneheap.runtime.jvm.HashHeaders;
@@ -15,7 +14,6 @@ import java.util.Arrays;
  * a {@code List.of}: the JDK's constant, if there is one, or else the first that the node read or
  * stored. Those with a number are left to {@link ValueInstances}, and times to {@link HeapBoxes}.
  */
-@OutOfLine
 final class HeapValues {
   private static final WeakValueMap INSTANCES = new WeakValueMap();
 

@@ -4,7 +4,6 @@ import io.oneheap.node.api.Node;
 import io.oneheap.node.object.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
-import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.Packages;
 import java.lang.ref.Reference;
@@ -33,7 +32,6 @@ public final class WatchedValues {
   private WatchedValues() {}
 
   /** Returns what a new reference is to refer to, given a string, a number or a time. */
-  @OutOfLine
   public static Object referentFor(Reference<?> reference, Object value) {
     if (isOurs(reference)) {
       return value;

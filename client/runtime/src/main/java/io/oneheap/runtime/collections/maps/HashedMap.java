@@ -1,7 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
 import io.oneheap.node.object.Slots;
-import io.oneheap.protocol.OutOfLine;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.NodeWideState;
@@ -84,7 +83,6 @@ public class HashedMap<K extends @Nullable Object, V extends @Nullable Object>
     return entry < version.length() && Objects.equals(key, contents.get(version, entry));
   }
 
-  @OutOfLine
   private KeyIndex indexFor(Slots version) {
     KeyIndex known = index;
     Slots covered = known == null ? null : known.latest();
