@@ -312,54 +312,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private final java.util.concurrent.atomic.AtomicBoolean polling = new java.util.concurrent.atomic.AtomicBoolean();
-  private ByteBuffer polled;
-  private long polledAt;
-
-  private boolean isPolled() {
-    if (polled == null && Lab.FILE != null && framesDelivered > 50 && frames.isBetweenFrames()) {
-      polled = ByteBuffer.allocateDirect(8 << 20);
-      Lab.poll = () -> { if (!Lab.on(32) || System.nanoTime() - polledAt > 300_000) poll(); };
-      loop.scheduleWithFixedDelay(() -> {
-        boolean deaf = Lab.on(2);
-        if (channel.config().isAutoRead() == deaf) channel.config().setAutoRead(!deaf);
-      }, 20, 20, TimeUnit.MILLISECONDS);
-      again();
-    }
-    if (polled != null && !poll()) Thread.yield();
-    return polled != null;
-  }
-
-  private void again() {
-    if (Lab.on(2)) poll();
-    loop.schedule(this::again, Lab.on(2) ? 1 : 20, TimeUnit.MILLISECONDS);
-  }
-
-  private boolean poll() {
-    if (polling.get() || !polling.compareAndSet(false, true)) return false;
-    try {
-      polledAt = System.nanoTime();
-      int got = ((SocketChannel) channel.unsafe().ch()).read(polled);
-      if (got < 0) channel.close();
-      if (got > 0) {
-        reads++;
-        polled.flip();
-        while (polled.remaining() >= 4 && polled.remaining() - 4 >= polled.getInt(polled.position())) {
-          byte[] frame = new byte[polled.getInt()];
-          polled.get(frame);
-          deliver(frame);
-        }
-        polled.compact();
-      }
-    } catch (IOException e) {
-      close();
-    } finally {
-      polling.set(false);
-    }
-    if (Lab.after != null) Lab.after.run();
-    return true;
-  }
-
   private void deliver(byte[] frame) {
     if (frame.length == 0) {
       close();
@@ -502,7 +454,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter
       return new DelegatingHandle(super.newHandle()) {
         @Override
         public ByteBuf allocate(ByteBufAllocator memory) {
-          if (isPolled() || isReadAhead()) {
+          if (isReadAhead()) {
             return Unpooled.EMPTY_BUFFER;
           }
           return onGreeting == null ? super.allocate(memory) : memory.ioBuffer(GREETING_BYTES);
