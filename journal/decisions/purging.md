@@ -51,5 +51,6 @@ Zeroing every byte as it is freed would need no walk, but every batch would pay 
 | 500 simulator seeds with every cycle forced to mark exactly | None failed |
 | `MemoryWipeTest` without the zeros in slack, in the undo ring, in an outgrown buffer, or in a slab that is taken meanwhile | Each fails |
 | `StoreGarbageTest` with nothing postponed | Fails |
+| `PurgeIT` without the zeros beyond the log's end | Fails: all six servers keep the address |
 
 The wipe of files runs only in `PurgeIT`, and not in the simulator. No purge was timed on a large store.

@@ -70,18 +70,15 @@ class PurgeIT {
     Pending<Void> use = keeper.start(heap -> visitWhileKept());
     assertThat(serversThatHave(ERASED)).hasSize(6);
 
-    Program.Outcome refused = purge("--timeout", "20s").finish();
+    Program purge = purge();
+    Await.within(PATIENCE, () -> purge.printed().contains("held by") || !purge.handle().isAlive());
+    assertThat(purge.printed()).contains("still held by node keeper");
+    Program.Outcome refused = purge("--timeout", "1s").finish();
     assertThat(refused.exitCode()).isOne();
-    assertThat(refused.err()).contains("Not purged after 20s", "still held by node keeper");
+    assertThat(refused.err()).contains("Not purged after 1s", "longer --timeout");
     keeper.run(heap -> assertThat(kept.change(HELD)).isEqualTo(HELD));
 
-    Program purge = purge();
     LocalServer active = cluster.servers().active(1);
-    long cycles = active.awaitStatus().counters().garbageCycles();
-    assertThat(
-            Await.within(
-                PATIENCE, () -> active.awaitStatus().counters().garbageCycles() > cycles + 1))
-        .isTrue();
     active.kill();
     active.start();
     keeper.run(heap -> kept = null);
