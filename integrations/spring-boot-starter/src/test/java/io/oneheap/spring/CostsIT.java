@@ -86,6 +86,15 @@ class CostsIT {
   }
 
   @Test
+  void aChangeTakesAnAccessAlongBeforeThatIsDue_andAReadDoesNot() {
+    assertThat(costsOf(() -> age(30), () -> user.get(a, "/page"))).isEqualTo(new Costs(0, 0, 0));
+    Instant start = Instant.now();
+
+    assertThat(costsOf(() -> age(30), () -> change(a))).isEqualTo(new Costs(1, 0, 0));
+    assertThat(Instant.parse(a.get("/accessed?id=" + id))).isAfter(start);
+  }
+
+  @Test
   void aSessionInALongRequestOutlivesItsOldDeadline() {
     String twin = new Client().get(a, "/open?lines=0");
     int almostTooLong = 1800 + 1800 / 32 - 20;

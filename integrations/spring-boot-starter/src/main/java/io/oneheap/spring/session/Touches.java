@@ -2,6 +2,8 @@ package io.oneheap.spring.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.FrameworkHooks;
+import io.oneheap.FrameworkHooks.Situation;
 import io.oneheap.spring.stored.SessionTable;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
@@ -22,6 +24,7 @@ final class Touches {
   private final SessionTable table;
   private final SessionLocks locks;
   private final SessionClock clock;
+  private final FrameworkHooks hooks;
   private final Map<String, Use> waiting = new ConcurrentHashMap<>();
 
   /** The requests under way that have yet to ask for their sessions. */
@@ -40,7 +43,8 @@ final class Touches {
     }
   }
 
-  Touches(SessionTable table, SessionLocks locks, SessionClock clock) {
+  Touches(SessionTable table, SessionLocks locks, SessionClock clock, FrameworkHooks hooks) {
+    this.hooks = hooks;
     this.locks = locks;
     this.table = table;
     this.clock = clock;
@@ -55,6 +59,23 @@ final class Touches {
     Arrival arrival = new Arrival(ids, arrivedNanos);
     arrivals.add(arrival);
     return () -> arrivals.remove(arrival);
+  }
+
+  /**
+   * Lets an access ride on a batch that this thread is about to save anyway. That spares a later
+   * request a save of its own. Needs the session's lock.
+   */
+  void joinBatch(StoredSession session) {
+    if (hooks.locksWrittenUnder() > 0 && !session.hasEnded()) {
+      long now = clock.millis();
+      if (session.soonNeedsAccess(now) && isFreeToWrite(hooks.situation())) {
+        session.setAccess(now, System.currentTimeMillis());
+      }
+    }
+  }
+
+  private static boolean isFreeToWrite(Situation now) {
+    return now.canSave() && !now.isInMoment();
   }
 
   private void addSlowArrivals() {

@@ -93,6 +93,11 @@ public final class StoredSession {
     return millis - accessedMillis >= slackMillis();
   }
 
+  /** Returns whether half the slack is used, so that a batch had better take an access along. */
+  public boolean soonNeedsAccess(long millis) {
+    return millis - accessedMillis >= slackMillis() / 2;
+  }
+
   public void setAccess(long millis, long wallMillis) {
     accessedMillis = millis;
     accessedWallMillis = wallMillis;
