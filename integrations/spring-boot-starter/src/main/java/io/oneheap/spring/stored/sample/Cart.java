@@ -104,7 +104,7 @@ public final class Cart {
   public String page() {
     StringBuilder page = new StringBuilder(owner.toString());
     for (Line line : lines) {
-      page.append(line.id.version()).append(line.added.getNano()).append(line.quantity);
+      page.append(line.id.version()).append(line.added.toEpochMilli()).append(line.quantity);
       line.offers.forEach(offer -> page.append(offer.name()).append(offer.price().signum()));
     }
     for (Map.Entry<String, String> choice : choices.entrySet()) {
