@@ -1,5 +1,7 @@
 package io.oneheap.runtime.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.CollectedException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.coordination.HeapClock;
@@ -45,7 +47,7 @@ final class AdoptedRuns {
     }
     for (Filed filed : taken) {
       try {
-        Job<?> job = (Job<?>) Shared.load(filed.job);
+        Job<?> job = (Job<?>) requireNonNull(Shared.load(filed.job));
         failures.scheduledHere(job);
         workers.add(new Run(elsewhere, job, filed.dueNanos, filed.dueHereNanos));
       } catch (CollectedException e) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.object.Handle;
 import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.sharing.Constants;
@@ -141,7 +142,7 @@ final class FinalField {
   /** Returns what {@link #part} needs to find a value that the field reaches, or else null. */
   @Nullable Long keyOf(Object value) throws Parcel.CannotSend {
     Contents contents = contents();
-    Long key = contents.keys.get(value);
+    Long key = knownKey(contents, value);
     if (contents.ambiguous.contains(key)) {
       throw new Parcel.CannotSend("one of several equal parts of " + name);
     }
@@ -150,8 +151,15 @@ final class FinalField {
 
   /** Does {@link #keyOf}, but gives null for whatever {@link #part} might not find. */
   @Nullable Long soleKeyOf(Object value) {
-    Long key = hash() == null ? null : contents().keys.get(value);
+    Long key = hash() == null ? null : knownKey(contents(), value);
     return key == null || contents().ambiguous.contains(key) ? null : key;
+  }
+
+  /**
+   * A look-up would hash the value. A box then needs a number, which is one more box to look up.
+   */
+  private static @Nullable Long knownKey(Contents contents, Object value) {
+    return HashHeaders.isUnhashed(value) ? null : contents.keys.get(value);
   }
 
   Object part(long key) {

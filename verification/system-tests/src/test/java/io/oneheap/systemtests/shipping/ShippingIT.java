@@ -99,7 +99,8 @@ class ShippingIT {
   void aSectionRunsOnTheHolder(String name) {
     // The holder initialises the section's classes only by using them itself.
     holder.run(heap -> outcomeOf(Sections.class.getDeclaredMethod(name, Store.class), new Store()));
-    assertThat(compare(Sections.class, name, caller).shipped()).isPositive();
+    Tally tally = compare(Sections.class, name, caller);
+    assertThat(tally.shipped()).as(caller.<String>call(heap -> takeCauses())).isPositive();
   }
 
   @ParameterizedTest
