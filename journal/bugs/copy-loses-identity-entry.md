@@ -32,6 +32,7 @@ Otherwise it stops. A later first reference starts it again, and a reference to 
 
 **The price** is memory, in a program whose first such reference comes late. Decimals have rising numbers, so only those that existed by then are kept. Times have none, so all watched ones are kept, for as long as their references are.
 The JDK advises against weak references to times, as to all value-based classes. A node that has stopped counting pays one comparison for each decimal that it makes.
+`shop` served 25,650 and 21,900 requests a second with the fix, in one run, against 20,000 to 24,000 on another machine before it.
 
 ## Left as in 034860e4
 

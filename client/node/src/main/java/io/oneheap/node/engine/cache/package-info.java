@@ -18,8 +18,8 @@
  *     <td>It has been used six times, and some cached object is used far less often
  * </table>
  *
- * <p>What a kept object of up to 64 slots comes to refer to stays too, with its own parts. What it
- * lets go of loses its uses, and so goes first.
+ * <p>What a kept object of up to 2,047 slots comes to refer to stays too, with its own parts and
+ * what was saved with it. What it lets go of loses its uses, and so goes first.
  *
  * <p>What a walk fetches ahead is held apart until the walk has passed it, or for 2 s. So a scan
  * evicts only other scanned objects, and when more objects are busy than fit, those that are in
