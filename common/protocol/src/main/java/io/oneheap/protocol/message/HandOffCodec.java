@@ -16,6 +16,7 @@ public final class HandOffCodec {
   private static final int INHERIT = Tags.HAND_OFF + 4;
   private static final int INHERITED = Tags.HAND_OFF + 5;
   private static final int INHERITED_SAVED = Tags.HAND_OFF + 6;
+  private static final int GRANT_IS_NEAR = Tags.HAND_OFF + 7;
 
   private HandOffCodec() {}
 
@@ -59,6 +60,11 @@ public final class HandOffCodec {
     }
 
     @Override
+    default void grantIsNear(long lock) {
+      begin(GRANT_IS_NEAR).writeVar(lock);
+    }
+
+    @Override
     default void inherit(long stamp, Premises premises, Input changes) {
       premises.write(begin(INHERIT).writeVar(stamp)).writeSized(changes);
     }
@@ -77,6 +83,7 @@ public final class HandOffCodec {
   static void readToNode(int tag, Input in, HandOffMessages.ToNode to) {
     switch (tag) {
       case HELD -> to.held(Ids.read(in), in.readVar(), in.readVar());
+      case GRANT_IS_NEAR -> to.grantIsNear(Ids.read(in));
       case INHERIT -> to.inherit(in.readVar(), Premises.read(in), in.readSized());
       case INHERITED -> to.inherited(Ids.read(in));
       case INHERITED_SAVED -> to.inheritedSaved(in.readVar());

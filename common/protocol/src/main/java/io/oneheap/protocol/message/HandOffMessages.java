@@ -31,6 +31,9 @@ public final class HandOffMessages {
     /** Answers an offer: its batches are held, and sure to be accepted. The last has this stamp. */
     void held(long lock, long batch, long stamp);
 
+    /** Hints that a lock's grant is about to come, so that its first threads can wake meanwhile. */
+    void grantIsNear(long lock);
+
     /**
      * Gives another node's batch that is held, and sure to be accepted. Each unsaved batch that
      * changes one of its objects ahead of it has just been given too.

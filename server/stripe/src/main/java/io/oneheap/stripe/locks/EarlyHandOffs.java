@@ -118,7 +118,7 @@ public final class EarlyHandOffs {
   }
 
   /** Hears of a return that rides, before the node's grant is lowered. */
-  void returned(NodeLocks node, NodeLocks.RidingReturn ride, Mode keep) {
+  boolean returned(NodeLocks node, NodeLocks.RidingReturn ride, Mode keep) {
     Offer offer = offers.get(ride.lock());
     if (offer != null
         && offer.node.equals(node)
@@ -127,9 +127,10 @@ public final class EarlyHandOffs {
         && keep == Mode.NONE) {
       offer.isReturned = true;
       offer.exposed = ride.exposed();
-    } else {
-      forget(ride.lock());
+      return !offer.isReady();
     }
+    forget(ride.lock());
+    return false;
   }
 
   void forget(long lock) {

@@ -68,6 +68,7 @@ public final class HeldBatches {
 
   /** Has a lock's next holders depend on the batches that have just come. */
   public void onInherited(long lock) {
+    io.oneheap.protocol.Tr.e(7);
     Survey survey = new Survey();
     arrivals.forEach(arrival -> Changes.reread(arrival.changes, survey));
     // A node that has agreed to a move may not hear from this stripe again before it reads there.
