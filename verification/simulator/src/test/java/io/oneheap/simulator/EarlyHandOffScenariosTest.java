@@ -140,6 +140,8 @@ class EarlyHandOffScenariosTest extends Story {
     waits(writer.unlock(one.lock()));
 
     waitsFor(one, heir);
+    assertThat(sim.trace.count("grantIsNear")).isOne();
+    assertThat(b.handle(one.lock()).hasGoodCopy()).as("the saved copy is there").isTrue();
     failOver();
     sees(heir.read(one.field()).unlock(one.lock()), one.field(), 1);
   }

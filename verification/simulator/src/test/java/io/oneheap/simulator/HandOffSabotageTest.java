@@ -55,7 +55,7 @@ class HandOffSabotageTest {
         Arguments.of(
             StripeHandOffScenariosTest.class,
             "aWriterThatHasLetGoDoesNotResendALostBatch",
-            new Cut("node.engine.core.StripeReceiver", "held", "relyOn", Sabotage.NOTHING)));
+            new Cut("node.engine.commit.HeldBatches", "onHeld", "relyOn", Sabotage.NOTHING)));
   }
 
   private static Arguments breaks(String scenario, Cut cut) {

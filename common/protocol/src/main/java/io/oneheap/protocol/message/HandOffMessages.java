@@ -31,7 +31,7 @@ public final class HandOffMessages {
     /** Answers an offer: its batches are held, and sure to be accepted. The last has this stamp. */
     void held(long lock, long batch, long stamp);
 
-    /** Hints that a lock's grant is about to come, so that its first threads can wake meanwhile. */
+    /** Hints that a lock's grant is about to come, so that its thread can wake meanwhile. */
     void grantIsNear(long lock);
 
     /**

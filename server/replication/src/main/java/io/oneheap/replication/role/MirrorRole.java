@@ -90,7 +90,6 @@ final class MirrorRole {
   /** A vote ranks this log by the same end, and counts only in good standing. */
   private void tellHeld() {
     if (stage == Stage.LOG && votingRight.isGood()) {
-      io.oneheap.protocol.Tr.e(3);
       link.send(new Held(offer.view(), log.end()));
     }
   }

@@ -2,19 +2,23 @@ package io.oneheap.stripe.locks;
 
 import io.oneheap.protocol.Exposures;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Want;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.commit.SureBatches;
 import io.oneheap.stripe.commit.UnsavedBatches;
 import io.oneheap.stripe.commit.UnsavedBatches.Entry;
-import io.oneheap.stripe.copies.Heirs;
+import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.pipeline.Pipeline;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a write lock pass on while its return still rides behind unsaved batches. Those must be
@@ -56,21 +60,28 @@ public final class EarlyHandOffs {
   /** Hears of a lock that may now pass on. */
   LongConsumer onReady = lock -> {};
 
+  /** Gives a lock's queue. */
+  LongFunction<@Nullable ArrayDeque<LockRequest>> queueOf = lock -> null;
+
   private final SavedState saved;
   private final Appender log;
   private final Pipeline pipeline;
   private final UnsavedBatches unsaved;
-  private final Heirs heirs;
+  private final CopyTracker copies;
   private final boolean isStriped;
   private final Long2ObjectMap<Offer> offers = new Long2ObjectOpenHashMap<>();
 
   public EarlyHandOffs(
-      SavedState saved, Appender log, Pipeline pipeline, UnsavedBatches unsaved, Heirs heirs) {
+      SavedState saved,
+      Appender log,
+      Pipeline pipeline,
+      UnsavedBatches unsaved,
+      CopyTracker copies) {
     this.saved = saved;
     this.log = log;
     this.pipeline = pipeline;
     this.unsaved = unsaved;
-    this.heirs = heirs;
+    this.copies = copies;
     this.isStriped = saved.stripes().isStriped();
   }
 
@@ -92,12 +103,24 @@ public final class EarlyHandOffs {
           advance(offer);
         });
     pipeline.ask(() -> judge(offer));
+    ArrayDeque<LockRequest> queue = queueOf.apply(lock);
+    if (queue != null && queue.getFirst().mode == Mode.WRITE) {
+      prepare(queue.getFirst(), lock);
+    }
+  }
+
+  /** Lets the next holder take in the saved copies, and wake its thread, in the meantime. */
+  private void prepare(LockRequest next, long lock) {
+    NodeStream stream = next.node.stream();
+    List<Want> wants = next.wants;
+    pipeline.toBack(() -> copies.fetchUnlessFollowed(stream, wants));
+    next.node.sendNear(lock);
   }
 
   /** It runs at the back. */
   private void judge(Offer offer) {
     if (SureBatches.are(offer.chain, offer.node.member.incarnation, saved)) {
-      heirs.expect(offer.chain);
+      copies.heirs.expect(offer.chain);
       pipeline.toFront(
           () -> {
             offer.isSure = true;
@@ -118,7 +141,7 @@ public final class EarlyHandOffs {
   }
 
   /** Hears of a return that rides, before the node's grant is lowered. */
-  boolean returned(NodeLocks node, NodeLocks.RidingReturn ride, Mode keep) {
+  void returned(NodeLocks node, NodeLocks.RidingReturn ride, Mode keep) {
     Offer offer = offers.get(ride.lock());
     if (offer != null
         && offer.node.equals(node)
@@ -127,10 +150,9 @@ public final class EarlyHandOffs {
         && keep == Mode.NONE) {
       offer.isReturned = true;
       offer.exposed = ride.exposed();
-      return !offer.isReady();
+    } else {
+      forget(ride.lock());
     }
-    forget(ride.lock());
-    return false;
   }
 
   void forget(long lock) {
@@ -164,7 +186,7 @@ public final class EarlyHandOffs {
     batches.forEach(entry -> entry.addHeir(node.member.incarnation));
     stamps.expose(lock, offer.exposed, offer.last().batch().stamp());
     NodeStream stream = node.stream();
-    pipeline.toBack(() -> heirs.send(stream, lock, batches));
+    pipeline.toBack(() -> copies.heirs.send(stream, lock, batches));
   }
 
   void tick() {

@@ -58,6 +58,12 @@ public final class HeldBatches {
     this.batches = batches;
   }
 
+  /** Hears that the node's own batches are held, so that their lock may leave. */
+  public void onHeld(long lock, long batch, long stamp) {
+    window.relyOn(stamp);
+    grants.onHeld(lock, batch);
+  }
+
   public void onInherit(long stamp, Premises premises, Input changes) {
     arrivals.add(new Arrival(stamp, premises, changes));
   }
@@ -68,7 +74,6 @@ public final class HeldBatches {
 
   /** Has a lock's next holders depend on the batches that have just come. */
   public void onInherited(long lock) {
-    io.oneheap.protocol.Tr.e(7);
     Survey survey = new Survey();
     arrivals.forEach(arrival -> Changes.reread(arrival.changes, survey));
     // A node that has agreed to a move may not hear from this stripe again before it reads there.

@@ -132,7 +132,7 @@ public final class Window {
   }
 
   /** Notes that the node acts on a batch which only a power cut could still undo. */
-  public void relyOn(long stamp) {
+  void relyOn(long stamp) {
     reliedEra = membership.era();
     reliedStamp = Math.max(reliedStamp, stamp);
   }
