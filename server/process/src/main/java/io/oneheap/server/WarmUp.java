@@ -114,7 +114,7 @@ final class WarmUp {
     for (int tick = 1; tick < ticks && !cancelled; tick++) {
       long startNanos = System.nanoTime();
       long startCpuNanos = threads.getCurrentThreadCpuTime();
-      stripe.tick();
+      stripe.tick(new GivingWay());
       if (tick % TICKS_PER_VIEW == 0) {
         stripe.failOver();
       }
@@ -122,6 +122,31 @@ final class WarmUp {
       long waitNanos = tookNanos - (threads.getCurrentThreadCpuTime() - startCpuNanos);
       // It takes half of one processor at most.
       LockSupport.parkNanos(tookNanos + RESTS_PER_WAIT * Math.min(waitNanos, LONGEST_WAIT_NANOS));
+    }
+  }
+
+  /**
+   * Yields during one tick. A server's thread that wakes on this processor would otherwise wait for
+   * the rest of a time slice, and so would each save.
+   */
+  private static final class GivingWay implements Runnable {
+    private static final long GAP_NANOS = 50_000;
+
+    /** A yield this long shows that the processors are full, and the tick would then hardly end. */
+    private static final long LONG_YIELD_NANOS = 1_000_000;
+
+    private long yieldedNanos = System.nanoTime();
+    private boolean isCrowded;
+
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck")
+    public void run() {
+      long nowNanos = System.nanoTime();
+      if (!isCrowded && nowNanos - yieldedNanos >= GAP_NANOS) {
+        Thread.yield();
+        yieldedNanos = System.nanoTime();
+        isCrowded = yieldedNanos - nowNanos >= LONG_YIELD_NANOS;
+      }
     }
   }
 

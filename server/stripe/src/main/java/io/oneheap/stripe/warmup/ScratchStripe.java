@@ -81,19 +81,23 @@ public final class ScratchStripe {
   }
 
   /** Does one tick's work, which takes about a millisecond once it is compiled. */
-  public void tick() {
+  public void tick(Runnable betweenSteps) {
     servers.forEach(server -> server.core.tick());
     for (int pass = 0; pass < PASSES_PER_TICK; pass++) {
       nowNanos += ServerCore.TICK_NANOS / PASSES_PER_TICK;
-      nodes.forEach(SyntheticNode::work);
+      for (SyntheticNode node : nodes) {
+        node.work();
+        betweenSteps.run();
+      }
       for (Runnable event = events.poll(); event != null; event = events.poll()) {
         event.run();
+        betweenSteps.run();
       }
       for (MemoryServer server : servers) {
-        server.core.flush();
-        while (server.runDisk()) {
+        do {
           server.core.flush();
-        }
+          betweenSteps.run();
+        } while (server.runDisk());
       }
     }
     if (active < 0) {

@@ -37,7 +37,7 @@ class ScratchStripeTest {
 
   private static void run(ScratchStripe stripe, int ticks) {
     for (int tick = 0; tick < ticks; tick++) {
-      stripe.tick();
+      stripe.tick(() -> {});
     }
   }
 }
