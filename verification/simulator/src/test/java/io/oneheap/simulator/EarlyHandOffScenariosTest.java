@@ -262,6 +262,7 @@ class EarlyHandOffScenariosTest extends Story {
     waitsFor(one, heir);
     save.run();
     succeeds(heir.unlock(one.lock()));
+    aWhile();
     assertThat(slow.failures).singleElement().isInstanceOf(BatchRefusedException.class);
   }
 

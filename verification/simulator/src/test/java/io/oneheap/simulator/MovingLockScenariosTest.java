@@ -67,7 +67,9 @@ class MovingLockScenariosTest extends Story {
     assertThat(grantsAwaited.getMax()).isLessThanOrEqualTo(2L * nodes.size() + 2);
     assertThat(counted("grant")).isLessThanOrEqualTo(2L * nodes.size() * rounds);
     assertThat(counted("recall")).isLessThanOrEqualTo(counted("grant"));
-    assertThat(counted("invalidate")).isLessThanOrEqualTo(counted("grant") + nodes.size());
+    // A save may outdate the copy that goes ahead of an early grant.
+    assertThat(counted("invalidate"))
+        .isLessThanOrEqualTo(counted("grant") + counted("grantIsNear") + nodes.size());
     assertThat(counted("fetch")).isZero();
     heapHas(one.field(), 3 * nodes.size() * rounds);
   }
