@@ -68,7 +68,7 @@ At the 4.4 µs of [`hot`](shipped-call-speed.md) for each, that would be 57,000 
 ## Wrong guesses
 
 - **That tasks due within 3 s made the collapse.** That benchmark has none. They did keep a section in place, and no longer do.
-- **That a home helps any lock that is visited.** `shop`'s busiest train stays about 0.2 s on each node on 4 cores, for a few dozen sections. They fetch holds and tickets one by one under the lock, shipped or not. That is its p99, and it is not mended.
+- **That a home helps any lock that is visited.** `shop`'s busiest train stays about 0.2 s on each node on 4 cores. In a profile, its sections mostly waited to read holds and tickets under the lock, and each `cancel` needs its job's lock. A home changes neither.
 - **That counting changes of caller would tell a crowd.** A slow holder gets each node's calls in a few long bursts.
 
 ## What is left
