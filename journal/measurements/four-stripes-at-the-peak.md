@@ -9,5 +9,6 @@ They were written before the machines were borrowed. One machine has shown each 
 3. What do callers see when an active is killed, and when its machine is cut off, now that check-ins are small and mirrors know the grants?
 4. How soon is a restarted server with a full store in step?
 5. What is the highest rate, and does the busiest seat map still collapse there?
+6. When 200 nodes offer one lock four times what it can serve, does it keep its rate, serve them fairly, and recover?
 
 The smallest cluster for that has 25 machines for the nodes and 12 for the servers, all of 8 cores.
