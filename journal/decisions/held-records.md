@@ -1,6 +1,6 @@
 # Held records: early hand-offs, and mirrors that know the grants
 
-The rules here are modelled, and not built.
+[early-hand-offs.md](early-hand-offs.md) says how rules 1 to 6 and 10 were built. There the active applies only saved records, and a grant brings the held ones.
 
 ## Two problems
 
