@@ -77,8 +77,8 @@ class StripeCommandsIT {
     assertThat(output("stripes", "remove", "--stripe", "1")).contains("Stripe 1 is removed.");
     assertThat(output("stripes", "remove", "--stripe", "1")).contains("removed already");
     assertThat(refusal(add)).contains("is or was part of a heap");
-    assertThat(output("status")).containsPattern(to + " +active").doesNotContain(from, "Stripe 1");
     assertThat(moved.printed()).doesNotContain("gave up the role of active");
+    assertThat(output("status")).containsPattern(to + " +active").doesNotContain(from, "Stripe 1");
 
     node.run(heap -> Cue.give("stop"));
     work.get();
