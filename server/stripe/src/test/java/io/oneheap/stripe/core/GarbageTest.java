@@ -7,6 +7,7 @@ import static io.oneheap.stripe.core.Edits.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.operator.Request;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.memory.MemoryServer;
 import io.oneheap.stripe.settings.GarbageSettings;
@@ -337,6 +338,24 @@ class GarbageTest {
     stripe.pass(1000);
     node.heard();
     node.save(edits().create(2, "more"));
+  }
+
+  @Test
+  void theEndOfAReportToACycleThatAPurgeGaveUpCountsForNothing() {
+    node.held.add(id(MAP));
+    node.withholdsReport = true;
+    unlink();
+    passTicks(CYCLE_TICKS);
+    long givenUp = node.cycle;
+    new TestOperator(stripe, stripe.active()).ask(Request.collect(true));
+    passTicks(CYCLE_TICKS);
+    assertThat(node.cycle).isGreaterThan(givenUp);
+
+    node.say(s -> s.holds(givenUp, new long[0], false));
+    passTicks(CYCLE_TICKS);
+    assertThat(stripe.status().contents().objects()).isEqualTo(WHOLE);
+    node.withholdsReport = false;
+    assertThat(objectsAfterCycles()).isEqualTo(WHOLE - 1);
   }
 
   @Test
