@@ -36,5 +36,4 @@ The JDK advises against weak references to times, as to all value-based classes.
 
 ## Left as in 034860e4
 
-A weak reference to a stored string or box is kept alive by the copy that it was made from, and by cached objects, but not by another read that only the program has.
-Weak maps with string keys are common, so never clearing them would be a worse fault, and weak entries would slow every read of a string.
+Strings and boxes have [the second fault too](weak-text-is-cleared-early.md).

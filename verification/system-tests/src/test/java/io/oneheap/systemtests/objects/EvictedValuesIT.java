@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program still has a time or a decimal, and its node has only the bytes, or not even those. */
 class EvictedValuesIT extends TwoNodes {
@@ -152,6 +154,28 @@ class EvictedValuesIT extends TwoNodes {
 
               assertThat(Await.within(Duration.ofSeconds(60), () -> isCleared(toDropped))).isTrue();
               assertThat(toKept).map(WeakReference::get).isEqualTo(kept);
+            });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "weak-text-is-cleared-early: a node does not know which reads a program still has",
+      withExceptions = AssertionError.class)
+  void aWeakEntryLastsWhileTheProgramHasAnotherReadOfItsStringOrBox() {
+    String text = "order-".concat("17");
+    share(() -> Stream.of(text, 17_000L, text, 17_000L, 18_000L).map(Box::new).toList())
+        .on(
+            CLUSTER.node(),
+            holders -> {
+              List<Object> kept = List.of(holders.get(0).value, holders.get(1).value);
+              Map<Object, String> notes = new WeakHashMap<>();
+              holders.subList(2, 4).forEach(holder -> notes.put(holder.value, "noted"));
+              WeakReference<Object> toDropped = new WeakReference<>(holders.get(4).value);
+              holders.forEach(holder -> holder.set(null));
+              if (!Await.within(Duration.ofSeconds(60), () -> isCleared(toDropped))) {
+                throw new IllegalStateException("What nothing holds was never cleared");
+              }
+              assertThat(kept).map(notes::get).containsExactly("noted", "noted");
             });
   }
 
