@@ -27,7 +27,7 @@ class WarmUpIT {
       customer.get(first.awaitServing(), "/increment");
       await(() -> first.get("/readiness").equals("ACCEPTING_TRAFFIC"));
       assertThat(logOf(first)).as("a small site").doesNotContain("Warming up");
-      IntStream.range(1, SESSIONS).parallel().forEach(i -> new Client().get(first, "/increment"));
+      IntStream.range(1, SESSIONS).parallel().forEach(i -> new Client().get(first, "/fare"));
 
       try (SiteNode fresh = SiteNode.launch(servers, SiteNode.JVM, NO_LIMIT)) {
         awaitWarmUp(fresh);
@@ -40,6 +40,7 @@ class WarmUpIT {
         assertThat(fresh.number("/counted")).isEqualTo(SESSIONS);
         assertThat(fresh.get("/heard")).isEqualTo("[]");
         assertThat(customer.get(fresh, "/increment")).isEqualTo("2");
+        assertThat(customer.get(fresh, "/fare")).as("initialised after the start").isEqualTo("EUR");
       }
 
       try (SiteNode early = SiteNode.launch(servers, SiteNode.JVM, NO_LIMIT)) {

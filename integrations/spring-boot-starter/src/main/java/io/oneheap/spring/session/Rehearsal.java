@@ -131,8 +131,8 @@ final class Rehearsal implements Practice {
   }
 
   @Override
-  public void play() {
-    if (ThreadLocalRandom.current().nextInt(REQUESTS_FOR_A_REAL_SESSION) == 0) {
+  public void play(boolean mayLoadClasses) {
+    if (mayLoadClasses && ThreadLocalRandom.current().nextInt(REQUESTS_FOR_A_REAL_SESSION) == 0) {
       readRealSession();
     }
     try {

@@ -10,15 +10,18 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
-import org.springframework.boot.ApplicationArguments;
-import org.springframework.boot.ApplicationRunner;
+import org.springframework.boot.availability.AvailabilityChangeEvent;
+import org.springframework.boot.availability.ReadinessState;
+import org.springframework.context.ApplicationListener;
 import org.springframework.context.SmartLifecycle;
+import org.springframework.core.Ordered;
 
 /**
- * Begins a {@link Practice} once the port is open, and holds readiness back until that has ended:
- * Spring Boot reports it only after its runners. A failure just ends the warm-up. Thread-safe.
+ * Begins a {@link Practice} once the port is open, and holds readiness back until that has ended,
+ * by keeping that event from its other listeners. A failure just ends the warm-up. Thread-safe.
  */
-public final class WarmUp implements SmartLifecycle, ApplicationRunner {
+public final class WarmUp
+    implements SmartLifecycle, ApplicationListener<AvailabilityChangeEvent<?>>, Ordered {
   private static final Log LOG = LogFactory.getLog(WarmUp.class);
 
   /** The optimising compiler takes up a method after 5,000 calls, and more while it is busy. */
@@ -36,6 +39,9 @@ public final class WarmUp implements SmartLifecycle, ApplicationRunner {
 
   private volatile boolean isStarted;
   private volatile boolean hasPractice;
+
+  /** Set once the application's runners, and its listeners for being ready, have returned. */
+  private volatile boolean isApplicationSetUp;
 
   public WarmUp(Supplier<Optional<? extends Practice>> ifWorthwhile, Duration limit) {
     this.ifWorthwhile = ifWorthwhile;
@@ -84,7 +90,7 @@ public final class WarmUp implements SmartLifecycle, ApplicationRunner {
   private void play(Practice practice) {
     try {
       while (!ended.isDone() && played.get() < REQUESTS && !practice.isOvertaken()) {
-        practice.play();
+        practice.play(isApplicationSetUp);
         played.incrementAndGet();
       }
     } finally {
@@ -99,10 +105,21 @@ public final class WarmUp implements SmartLifecycle, ApplicationRunner {
   }
 
   @Override
-  public void run(ApplicationArguments unused) {
-    if (isStarted) {
+  public void onApplicationEvent(AvailabilityChangeEvent<?> event) {
+    if (isStarted && event.getState().equals(ReadinessState.ACCEPTING_TRAFFIC)) {
+      isApplicationSetUp = true;
       ended.join();
     }
+  }
+
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+
+  @Override
+  public boolean supportsAsyncExecution() {
+    return false;
   }
 
   @Override

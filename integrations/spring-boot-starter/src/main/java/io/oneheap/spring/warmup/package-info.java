@@ -9,8 +9,9 @@
  * and the health indicator say {@code OUT_OF_SERVICE}.
  *
  * <p>None of the application's filters, controllers or listeners runs, and no session of its own
- * changes or counts as accessed. The classes of the attributes that are read are initialised. The
- * made-up sessions are garbage from the start, and count in the node's own statistics.
+ * changes or counts as accessed. The classes of the attributes that are read are initialised, but
+ * only after its runners and its listeners for {@code ApplicationReadyEvent}. The made-up sessions
+ * are garbage from the start, and count in the node's own statistics.
  */
 @NullMarked
 package io.oneheap.spring.warmup;
