@@ -30,6 +30,19 @@ A *visit* begins a session, logs in, reads the basket and logs out. The machine'
 
 The published time corrected a node that had been paused unawares. A long pause costs the node its lease, so a request still reads it once after that. After a short one, the follower corrects the node within 50 ms.
 
+## All together
+
+`81fed22f` and the new code took turns three times, after 30 s of warm-up each. Both were still compiling, and the servers shared one core with the load.
+
+| | Before | After |
+|---|---|---|
+| New sessions a second | 479, 410, 329 | 667, 379, 867 |
+| Visits a second | 125, 192, 208 | 216, 230, 234 |
+| A visit's saves; waits for locks or copies | 6; 8.0 | 5; 4.4 to 5.1 |
+| Its processor time, ms | 13.4, 7.9, 6.7 | 10.1, 8.5, 6.6 |
+
+So the waits fell, and no gain in processor time is shown. `web` has no new figure beside its peer, so its target still counts as missed. `Speed#visitors` times such a rush.
+
 ## What lost
 
 - **Drawing ids ahead, and asking for their locks** (`a04026ffb`, removed by `4b6cd4528`). A busy node's new session waited for no grant. But a quiet node gives the lock of an absent key back after a cycle of collection,
