@@ -1,6 +1,7 @@
 # Held records: early hand-offs, and mirrors that know the grants
 
 [early-hand-offs.md](early-hand-offs.md) says how rules 1 to 6 and 10 were built. There the active applies only saved records, and a grant brings the held ones.
+[known-grants.md](known-grants.md) has rules 7 to 9, what the list costs, and a trial in which nodes tell the mirrors.
 
 ## Two problems
 
