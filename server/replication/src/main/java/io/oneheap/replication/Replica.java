@@ -167,7 +167,7 @@ public final class Replica {
 
   /**
    * Returns the view in which the active's log ended at its election, and whose held records it
-   * therefore has. It is -1 if the election needed all three servers, since some may then be lost.
+   * therefore has. It is -1 if the election needed every server, since some may then be lost.
    */
   public long intactView() {
     return active().intactView();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.node.object.Handle;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Partitions;
 import io.oneheap.simulator.cluster.SimulatedNode;
@@ -122,6 +123,34 @@ class KnownGrantScenariosTest extends Story {
     failOverWithout(b);
 
     waitsUntilItIsBack(creator, made.lock);
+  }
+
+  @Test
+  void aCreatorKeepsItsLockUntilTheObjectIsSaved() {
+    SimulatedNode passing = join("passing");
+    awaitExactList();
+    LockedCell made = b.newObject(null);
+    var sharer = ran(b.thread().lock(one.lock()).read(one.detail()).read(one.link()));
+    cutActiveFromMirrors();
+    succeeds(b.thread().readLocked(made));
+    sharer.link(one.link(), made).pad(one.detail(), Limits.FRAME_TARGET_BYTES);
+    waits(sharer.unlock(one.lock()));
+    var writer = waits(b.thread().increment(made));
+    // This stands for the recall of an idle grant by a stripe that has too many.
+    passing.execute(() -> passing.core.request(passing.handle(made.lock), Mode.WRITE));
+    aWhile();
+    sim.faults.kill(passing, FakeProcess.Death.KILL);
+    // Only the frame with the creation reaches the new active.
+    sim.cues.atNext(
+        "batch", b, () -> sim.cues.atNext("batch", b, () -> b.lastWire().toServer.hold()));
+    failOver();
+    until("welcome", a);
+
+    var rival = a.thread().increment(made);
+    sim.world.runFor(200 * MILLISECOND);
+    b.lastWire().resume();
+    succeeds(sharer, writer, rival);
+    heapHas(made, 2);
   }
 
   @Test

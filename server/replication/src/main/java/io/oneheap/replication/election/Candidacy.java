@@ -70,9 +70,12 @@ public final class Candidacy {
     return carries(servers, own, votes);
   }
 
-  /** Of two voters in good standing, one has each held record, or has caught up from such a log. */
+  /**
+   * Of two voters in good standing, one has each held record, or has caught up from such a log. A
+   * lone server has only its disk, which may be old.
+   */
   public boolean keepsHeldRecords() {
-    return carriesByStanding(servers, own, votes);
+    return servers > 1 && carriesByStanding(servers, own, votes);
   }
 
   public boolean isUnanimous() {

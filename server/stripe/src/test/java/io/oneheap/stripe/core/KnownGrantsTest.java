@@ -6,6 +6,7 @@ import static io.oneheap.protocol.Mode.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.operator.Request;
+import io.oneheap.stripe.memory.MemoryDirectory;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +104,25 @@ class KnownGrantsTest {
     b.checkIn(s -> s.seen(FAR));
     a.hears("grant #1 WRITE");
     assertThat(a.lockStamp).isEqualTo(FAR);
+  }
+
+  @Test
+  void aLoneServerDoesNotTrustTheListOnItsDisk() throws IOException {
+    TestStripe lone = new TestStripe(1);
+    TestNode holder = lone.node();
+    TestNode rival = lone.node();
+    lone.pass(SETTLED_MILLIS);
+    MemoryDirectory copy = TestStripe.copyOf(lone.active().directory);
+    holder.take(1, WRITE);
+    lone.restart(lone.active(), copy);
+    lone.awaitServing();
+    rival.checkIn(s -> {});
+    rival.heard();
+
+    rival.acquire(1, WRITE);
+    rival.hearsNothing();
+    holder.checkIn(s -> {});
+    rival.hears("grant #1 WRITE");
   }
 
   @Test
