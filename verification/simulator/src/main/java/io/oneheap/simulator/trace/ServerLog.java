@@ -62,8 +62,8 @@ public final class ServerLog implements SLF4JServiceProvider {
           trace.add("views served", 1);
         } else if (line.startsWith("Loaded a snapshot")) {
           trace.add("snapshots loaded", 1);
-        } else if (line.startsWith("Every node has checked in")) {
-          trace.add("grants ahead of the last check-in", ((Number) arguments[0]).longValue());
+        } else if (line.startsWith("Every node has checked in") && (Long) arguments[0] > 0) {
+          trace.add("grants ahead of the last check-in", (Long) arguments[0]);
         }
         Promise.NO_FAILURE_WITHOUT_CAUSE.check(
             !line.startsWith("Disconnected") && !line.contains("claimed a lock"), "%s", line);
