@@ -15,6 +15,12 @@ record Handovers(Record record, Verdicts verdicts) {
           "reads of a booking's dates and decimals on a node with a tiny cache",
           hasTinyCache && read.word(2).startsWith("booking") && !read.word(1).equals("unlocked"));
     }
+    for (Line seen : record.all("had-seen")) {
+      Call write = record.calls.get(seen.number(1));
+      verdicts.reach(
+          "relay sections that saw another node's lost batch, and threw",
+          write != null && write.node != seen.node() && write.places.isEmpty());
+    }
     ledgers.forEach(
         (key, ledger) -> {
           String kind = key.replaceAll("\\d", "");

@@ -49,6 +49,9 @@ public final class Judge {
         holds.add(turn.key(), turn.answer, turn.result(), turn.answer.number(5), true, 0);
       }
     }
+    for (Line pass : record.all("passed")) {
+      holds.add(pass.word(1), pass, pass.number(2), pass.number(3), true, pass.number(4));
+    }
     holds.check(verdicts);
     for (Line event : record.all("logged")) {
       String text = event.toString().split(" ", 3)[2];

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  *   cut HOW START END KEY:COUNT:COHERENT,...    many cells, read as one moment
  *   cut rendering START END CELLS LAST-START    later than START if it started again
  *   gate NAME READING KEY COUNT ENTERED LEFT    a read under a lock that does not guard it
+ *   passed NAME ENTERED LEFT TOKEN              a hold of a lock that guards nothing
  *   count NAME VALUE START END            got KEY VALUE START END
  *   size COUNT START END                  scan START END MEMBER...
  *   tried LOCK GOT START END HOW          rang WAIT TIME
@@ -47,6 +48,7 @@ import java.util.stream.Stream;
  *   awaited RUN ANSWER END START          what its future gave, or "unfinished"
  *   life PUT LENGTH                       found KEY VALUE START END   a shared cache; 0 is a miss
  *   body CALL SCHEDULES TIMED             printed CALL SHIPPED   a body that logs, and its line
+ *   had-seen CALL                         the last write that a relay's section saw, if it threw
  *   statistics NAME COUNT...              every count of NodeStatistics
  *   http PATH 200|failed START END        a request to a web node, whose visitors write its file
  * An audit, of the final heap or a restored one:

@@ -173,6 +173,7 @@ public final class SelfTest {
           new Lie("switchover", "run", "gentle .*", "gentle 1 99999999999999"),
           new Lie("evict", "run", "evicted \\d+", "evicted 99"),
           denial("stops", "run"),
+          denial("held", "run"),
           denial("freed", "run"),
           new Lie("freed", "run", "store 0 .*", "store 0 200000000 1"),
           new Lie("backup", "restored", "(ledger own0 true \\d+ \\d+) .*", "$1"),

@@ -12,7 +12,7 @@ final class Verdicts {
   static final List<String> CHECKS =
       List.of(
           """
-          saved once whole truthful fresh fresh-in-rendering exclusive fenced clean recent
+          saved once whole truthful fresh fresh-in-rendering exclusive fenced clean held recent
           moment moment-existed snapshot ordered handoff-by-wait handoff-by-lock tasks shipped
           delegated new-objects counted counters entries scans queued woken trylock downgrade
           unlocks sound intact freed quiet timeout refusing never-stale-in-outage expires

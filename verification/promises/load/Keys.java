@@ -53,6 +53,10 @@ final class Keys {
     return "solo" + stripe + "." + owner;
   }
 
+  static String relay(int stripe) {
+    return "relay" + stripe + ".0";
+  }
+
   static String side(int sheet, int stripe) {
     return "side" + stripe + "." + sheet;
   }
@@ -72,6 +76,7 @@ final class Keys {
       all.add("rw1" + node);
     }
     for (int stripe = 0; stripe < stripes; stripe++) {
+      all.add(relay(stripe));
       for (int owner : new int[] {0, 1, 2, 3, 4, 8, 9}) {
         all.add(solo(stripe, owner));
       }

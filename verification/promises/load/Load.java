@@ -161,6 +161,7 @@ public final class Load {
     Caches.start();
     Trains.start();
     Chain.start();
+    Relays.start();
   }
 
   /** Tells the run how far the threads have come, and records this process's own pauses. */

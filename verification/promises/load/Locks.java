@@ -48,7 +48,26 @@ final class Locks {
     loop("poach", 500, Locks::poach);
     for (int i = 0; i < 2; i++) {
       loop("gate" + i, 30, Locks::passGate);
+      Load.steadyLoop("newcomer" + i, 40, Locks::takeNewLock);
     }
+  }
+
+  /**
+   * All nodes draw from a few names, which move on with the time. So a new active is soon asked
+   * both for locks that nobody has, and for those that a missing node has just been granted.
+   */
+  private static void takeNewLock() {
+    String name = "new" + (now() / 50_000 + random(8));
+    Lock lock = Load.heap.lock(name);
+    long[] held =
+        Reads.under(
+            lock,
+            () -> {
+              long token = Load.heap.fencingToken(lock), entered = now();
+              sleep(random(10));
+              return new long[] {entered, now(), token};
+            });
+    log("passed", name, held[0], held[1], held[2]);
   }
 
   /** Often holds the lock first, around another lock, and then tries to take it for writing. */

@@ -18,6 +18,7 @@ final class Deck {
 
   static List<String> names() {
     ServerFaults.addAll();
+    UnsavedFaults.addAll();
     LinkFaults.addAll();
     NodeFaults.addAll();
     OperatorFaults.addAll();

@@ -13,8 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 
@@ -30,6 +31,11 @@ final class Server extends Party {
    * the default. At the higher shares, the back often changes its thread.
    */
   private static final double[] BUSY_SHARES = {0.005, 0.02, 0.04};
+
+  static final String LOST_BATCH = "has used a batch that no disk had";
+
+  private static final Pattern GRANTED_AHEAD =
+      Pattern.compile("(\\d+) free locks were granted before that");
 
   final int stripe, index, port;
 
@@ -144,13 +150,19 @@ final class Server extends Party {
 
   /** Notes how often it has logged each event that no metric counts. */
   void noteEvents() throws IOException {
-    try (Stream<String> lines = Files.lines(log)) {
-      lines
-          .filter(line -> line.contains("] DEBUG "))
-          .map(line -> line.substring(line.indexOf(" - ") + 3))
-          .collect(Collectors.groupingBy(event -> event, Collectors.counting()))
-          .forEach((event, count) -> Shell.note("logged", count, event));
+    Map<String, Long> counts = new TreeMap<>();
+    for (String line : Files.readAllLines(log)) {
+      Matcher granted = GRANTED_AHEAD.matcher(line);
+      if (line.contains("] DEBUG ")) {
+        counts.merge(line.substring(line.indexOf(" - ") + 3), 1L, Long::sum);
+      } else if (line.contains(LOST_BATCH)) {
+        counts.merge("A node expires, since it has used a lost batch", 1L, Long::sum);
+      } else if (granted.find()) {
+        long grants = Long.parseLong(granted.group(1));
+        counts.merge("A lock is granted before all nodes have checked in", grants, Long::sum);
+      }
     }
+    counts.forEach((event, count) -> Shell.note("logged", count, event));
   }
 
   boolean is(String role) {

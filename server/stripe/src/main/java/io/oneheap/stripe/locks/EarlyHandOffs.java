@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets a write lock pass on while its return still rides behind unsaved batches. Those must be
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * batches of the earlier ones. So a later ride, or a grant, ends it.
  */
 public final class EarlyHandOffs {
+  private static final Logger LOG = LoggerFactory.getLogger(EarlyHandOffs.class);
+
   private static final class Offer {
     final NodeLocks node;
     final NodeStream stream;
@@ -181,6 +185,7 @@ public final class EarlyHandOffs {
     if (offer == null || !isEarly) {
       return;
     }
+    LOG.debug("A lock passes on early");
     List<Entry> batches = new ArrayList<>(offer.chain);
     batches.removeIf(Entry::isSaved);
     batches.forEach(entry -> entry.addHeir(node.member.incarnation));
