@@ -52,5 +52,8 @@ Zeroing every byte as it is freed would need no walk, but every batch would pay 
 | `MemoryWipeTest` without the zeros in slack, in the undo ring, in an outgrown buffer, or in a slab that is taken meanwhile | Each fails |
 | `StoreGarbageTest` with nothing postponed | Fails |
 | `PurgeIT` without the zeros beyond the log's end | Fails: all six servers keep the address |
+| 10,000 seeds of the replication simulator from 6130000000, in which every server wipes its files throughout | None failed. With zeros from the forced end in place of the log's end, 5 of 40 did |
+| Three real servers under load and a `backup --follow`, with about 700 wipes and 15 kills, pauses and switchovers | Nothing acknowledged was lost, and the archive restored whole |
+| Two stripes with TLS, under load on four cores, beside a backup and a follower | One purge took 36 s. The next had not ended after 60 s, since a busy node on G1 still held garbage |
 
-The wipe of files runs only in `PurgeIT`, and not in the simulator. No purge was timed on a large store.
+An earlier run with kills found [a fault on one stripe](../bugs/purge-frees-held-object.md). No purge was timed on a large store.

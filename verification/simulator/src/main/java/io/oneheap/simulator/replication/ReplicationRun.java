@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  * good standing again.
  */
 final class ReplicationRun {
+  /** From this seed on, servers wipe their files throughout. */
+  static final long FIRST_WIPING_SEED = 1_000_000_000;
+
   private static final long FAULTS_NANOS = 12 * SECOND;
   private static final long HEALING_NANOS = 30 * SECOND;
   private static final int MAX_BACKUPS = 8;
 
   /** What a run did. Equal seeds give equal outcomes. */
-  record Outcome(long records, long view, long faults, long badDisks, long events) {}
+  record Outcome(long records, long view, long faults, long badDisks, long wipes, long events) {}
 
   private final World world;
   private final ToyStripe stripe;
@@ -46,6 +49,7 @@ final class ReplicationRun {
     stripe =
         new ToyStripe(world, servers, ToyStripe.drawSettings(world), (int) world.between(0, 12));
     stripe.awaitsHeld = seed % 2 == 1;
+    stripe.wipes = seed >= FIRST_WIPING_SEED;
     meanGapNanos = world.pick(List.of(30L, 100L, 300L, 700L)) * MILLISECOND;
     // Leaving some kinds out lets a run go deep with the others.
     faults = new ArrayList<>(List.of(this::crash));
@@ -69,7 +73,8 @@ final class ReplicationRun {
       stripe.awaitHealth(HEALING_NANOS);
     }
     long view = stripe.active().orElseThrow().replica().view();
-    return new Outcome(stripe.ledger.size(), view, faultCount, badDiskCount, world.eventCount());
+    return new Outcome(
+        stripe.ledger.size(), view, faultCount, badDiskCount, stripe.wipesDone, world.eventCount());
   }
 
   private List<Consumer<ToyServer>> allFaults() {

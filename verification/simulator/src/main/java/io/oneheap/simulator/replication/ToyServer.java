@@ -8,6 +8,7 @@ import io.oneheap.replication.Replica;
 import io.oneheap.replication.base.ReplicaStatus;
 import io.oneheap.replication.base.ReplicaStatus.Phase;
 import io.oneheap.replication.base.Uptime;
+import io.oneheap.replication.storage.FileWipe;
 import io.oneheap.simulator.world.FakeDisk;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.FakeProcess.Death;
@@ -33,6 +34,7 @@ final class ToyServer {
   private final ToyStripe stripe;
   private final World world;
   private @Nullable Life life;
+  private @Nullable FileWipe wipe;
   private int nodes = 1;
 
   ToyServer(ToyStripe stripe, Address address) {
@@ -96,6 +98,7 @@ final class ToyServer {
     ToyMachine machine = new ToyMachine(host(), stripe.ledger, stripe.paddingChunks);
     Replica replica = open(process, machine);
     life = new Life(process, replica, machine);
+    wipe = null;
     stripe.network.listen(process, address, new Door(replica));
     process.afterEachPass(
         () -> {
@@ -109,6 +112,9 @@ final class ToyServer {
         () -> {
           replica.reachableNodes(nodes);
           replica.tick();
+          if (stripe.wipes) {
+            wipeSome();
+          }
           for (long left = world.between(0, stripe.maxAppendsPerTick); left > 0; left--) {
             process.after(world.between(0, Replica.TICK_NANOS), this::appendSomething);
           }
@@ -120,6 +126,16 @@ final class ToyServer {
     byte[] record = new byte[bytes];
     world.random().nextBytes(record);
     machine().await(replica().append(new Input(record)));
+  }
+
+  private void wipeSome() {
+    if (wipe == null || wipe.isVoid()) {
+      wipe = replica().wipe();
+    }
+    if (wipe.advance() == FileWipe.Stage.DONE) {
+      wipe = null;
+      stripe.wipesDone++;
+    }
   }
 
   private void appendSomething() {

@@ -29,6 +29,11 @@ final class ToyStripe {
   /** Whether the active asks after each record of the load whether it is held. */
   boolean awaitsHeld;
 
+  /** Whether each server wipes its files over and over, as in a purge. */
+  boolean wipes;
+
+  int wipesDone;
+
   /** The load: each tick, an active appends up to this many records. */
   int maxAppendsPerTick = 3;
 

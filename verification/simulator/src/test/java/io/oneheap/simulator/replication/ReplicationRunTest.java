@@ -19,6 +19,12 @@ class ReplicationRunTest {
   }
 
   @Test
+  void theSameHoldsWhileServersWipeTheirFiles() {
+    LongStream seeds = LongStream.range(0, 40).map(n -> ReplicationRun.FIRST_WIPING_SEED + n);
+    assertThat(seeds.map(seed -> ReplicationRun.run(seed).wipes()).sum()).isPositive();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     assertThat(ReplicationRun.run(7)).isEqualTo(ReplicationRun.run(7));
   }
