@@ -1,5 +1,6 @@
 package io.oneheap.simulator;
 
+import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -117,6 +118,35 @@ class TurnedAwayScenariosTest extends StripesStory {
     decide.run();
     succeeds(blocked, next);
     heapHas(three.field(), 1);
+  }
+
+  /** The turn's last thread writes nothing, so no later batch would be refused along with it. */
+  @Test
+  void itsLockDoesNotPassOnEarlyBehindAnotherBatch() {
+    SimulatedThread other = ran(a.thread().lock(one.lock()).write(one.field()));
+    SimulatedThread first = ran(join("c").thread().lock(three.lock()));
+    SimulatedThread blocked = waits(a.thread().increment(three.field()));
+    SimulatedThread last = waits(a.thread().lock(three.lock()));
+    SimulatedThread next = waits(join("d").thread().lock(three.lock()));
+    Faults.Fault late = holdMessagesFrom(a, 0);
+    succeeds(first.unlock(three.lock()), last);
+    leaveAPartUndecided();
+    sim.world.runFor(SECOND / 2);
+    late.heal();
+    sim.world.runFor(MILLISECOND / 10); // The refusal is not saved yet.
+    Faults.Fault deaf = holdMessagesTo(a, 0);
+    aWhile();
+
+    Runnable save = holdSaves(0);
+    waits(other.unlock(one.lock()));
+    waits(last.lock(one.lock(), Mode.READ).unlock(one.lock()).unlock(three.lock()));
+    deaf.heal();
+    aWhile();
+    save.run();
+    decide.run();
+
+    sees(next.read(three.field()).unlock(three.lock()), three.field(), 1);
+    succeeds(blocked, last, other);
   }
 
   @Test
