@@ -50,6 +50,17 @@ So one thread on each node went from 1,000 to 1,220 hand-offs a second, to **1,9
 - Four threads that wake early share their node's two cores with the thread that must take in the grant, and delay it by more than they save.
 - Polling gains nothing on top of D. With 25 threads it lowered the share of early hand-offs to 81 to 90%, for a reason that we did not find.
 
+Whole runs of the code as it was kept, against the commit before it, gave the following. The host was short of processors in the first pair.
+
+| | Before | After |
+|---|---|---|
+| Three stripes, 1 thread, after only 12 s: hand-offs a second | 300; 362; 377 | 666; 674; 554 |
+| `booking`, 64 threads: thousands a second | 121; 153; 148 | 136; 153; 158 |
+| There: p99.9, ms | 28; 22; 20 | 135; 28; 21 |
+| There: node CPU a request, µs | 92; 71; 70 | 102; 82; 75 |
+
+So `booking` is no slower, but **its nodes took 7 to 15% more CPU in each pair.** We have not found why. A thread that stands by for a grant is one suspect.
+
 ## The floor
 
 | Median µs, in the fastest run | 1 thread, D | 25 threads, C |
