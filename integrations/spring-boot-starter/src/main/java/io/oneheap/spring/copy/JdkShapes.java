@@ -184,14 +184,14 @@ final class JdkShapes {
     return ThrowingSupplier.of(() -> type.getConstructor(parameters)).get();
   }
 
-  private static Collection<?> fill(
+  static Collection<?> fill(
       Collection<@Nullable Object> collection, List<@Nullable Object> elements) {
     collection.clear();
     collection.addAll(elements);
     return collection;
   }
 
-  private static Map<?, ?> put(
+  static Map<?, ?> put(
       Map<@Nullable Object, @Nullable Object> map, List<@Nullable Object> entries) {
     map.clear();
     for (int i = 0; i < entries.size(); i += 2) {

@@ -78,9 +78,7 @@ final class Shapes {
   Shape of(Object object) {
     classes.requireLoaded(object);
     Class<?> type = object.getClass();
-    boolean isWoven =
-        type.getPackageName().startsWith(RUNTIME)
-            && JdkShapes.CONTAINERS.contains(type.getSuperclass());
+    boolean isWoven = isOfRuntime(type) && JdkShapes.CONTAINERS.contains(type.getSuperclass());
     String maker = isWoven ? WOVEN : "";
     if (object instanceof LinkedHashMap<?, ?> map && classes.keepsAccessOrder(map)) {
       return of(type, ACCESS_ORDER + maker);
@@ -101,7 +99,7 @@ final class Shapes {
         || wrapped instanceof EnumMap
         || (isJdk(type) && (wrapped instanceof Vector || wrapped instanceof Hashtable))
         || type.getName().equals("java.util.Collections$CopiesList")
-        || (!isJdk(type) && !type.getPackageName().startsWith(RUNTIME) && ifAny(wrapped) == null);
+        || (!isJdk(type) && !isOfRuntime(type) && ifAny(wrapped) == null);
   }
 
   /** For an object that a record's constructor has made. Returns null if it cannot be watched. */
@@ -175,6 +173,10 @@ final class Shapes {
     return namesNow(typeIn(name)).stream().noneMatch(this::isThere);
   }
 
+  static boolean isOfRuntime(Class<?> type) {
+    return type.getPackageName().startsWith(RUNTIME);
+  }
+
   static boolean isJdk(Class<?> type) {
     return type.getClassLoader() == null || type.getPackageName().startsWith("java.");
   }
@@ -244,7 +246,7 @@ final class Shapes {
           .refilledBy(Shapes::fill);
     } else if (type == Class.class) {
       return Shape.text(Class.class, named -> classes.storedName(named.getTypeName()), this::load);
-    } else if (type.getPackageName().startsWith(RUNTIME)) {
+    } else if (isOfRuntime(type)) {
       return classify(requireNonNull(type.getSuperclass())); // A collection that woven code made.
     } else if (isReplacedByMap(type)) {
       return classify(LinkedHashMap.class);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.PrincipalNameIndexResolver;
 import org.springframework.session.Session;
@@ -47,6 +48,16 @@ final class LoginIndex {
 
   static boolean isIndexed(String name) {
     return name.equals(SECURITY_CONTEXT) || name.equals(PRINCIPAL_NAME_INDEX_NAME);
+  }
+
+  /** Returns the keys under which a session with the same attributes would be listed. */
+  static List<String> keysOf(Session other) {
+    String name = PRINCIPALS.resolveIndexValueFor(other);
+    List<String> aliases =
+        HAS_SECURITY
+            ? Login.in(other.getAttribute(SECURITY_CONTEXT)).aliases(name, RegistryUse.NONE)
+            : List.of();
+    return Stream.concat(Stream.ofNullable(name), aliases.stream()).toList();
   }
 
   void noteRead(String name, @Nullable Object value) {

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.FindByIndexNameSessionRepository;
+import org.springframework.session.Session;
 
 /**
  * The web sessions in the heap, for code that works on other sessions than its request's, or
@@ -101,6 +102,25 @@ public final class OneHeapSessionRepository
    */
   public Stream<OneHeapSession> stream() {
     return store.table().stream().flatMap(stored -> Stream.ofNullable(viewIfLive(stored)));
+  }
+
+  /**
+   * Takes over another store's sessions with their ids, times and logins, and returns once they are
+   * saved. Each id is imported only once, so a repeat neither replaces nor revives a session. See
+   * {@linkplain io.oneheap.spring.session the exact rules}.
+   *
+   * @param source reads the session of an id, or returns null. Several threads call it at once, and
+   *     the heap keeps the objects that it returns
+   * @throws NoRoomForSessionException once the heap is 90% full. What is saved by then stays
+   */
+  public ImportResult importSessions(
+      Stream<String> ids, Function<String, ? extends @Nullable Session> source) {
+    return new SessionImport(store, source).run(ids.iterator());
+  }
+
+  /** Frees the record of imported ids. Call it once nothing will import from that source again. */
+  public void forgetImports() {
+    store.table().forgetImported();
   }
 
   /**

@@ -290,6 +290,39 @@
  *     <td>They hear nothing
  * </table>
  *
+ * <h2>An import</h2>
+ *
+ * <p>{@link OneHeapSessionRepository#importSessions} takes over the sessions of another store. Each
+ * keeps its id, its time of creation, its last access and its timeout, and is listed under its
+ * login. Its idle time is judged by the importing node's wall clock. Listeners hear of its end, but
+ * not of its beginning or its attributes.
+ *
+ * <table>
+ * <tr><th>If <th>Then
+ * <tr><td>The id has been imported before, or a session here has it
+ *     <td>Nothing changes, even if that session has ended or has another id now. So a later change
+ *         or logout in the source never arrives. The heap remembers ids until {@code forgetImports}
+ * <tr><td>The session has expired, or the source gives null
+ *     <td>It counts as gone
+ * <tr><td>The source throws, an attribute cannot be stored, or the session is too large
+ *     <td>The whole session is left out and named in the result, and the import goes on. Mend the
+ *         cause, or have the source remove or replace that attribute, and repeat
+ * <tr><td>The heap is 90% full, or the stream of ids throws
+ *     <td>The call throws. What it has saved stays. Visitors then get no new session either
+ * <tr><td>The active fails over
+ *     <td>The import goes on
+ * <tr><td>Its node dies, or the heap stays away
+ *     <td>Each session is whole or absent. A repeat reads only those that are absent
+ * <tr><td>Several imports run at once, on any nodes
+ *     <td>One of them imports each id. Give each node a share of the ids to be done sooner
+ * </table>
+ *
+ * <p>Attributes follow the rules of {@code setAttribute}. But first the import replaces the JDK's
+ * collections in your objects with ones that can be shared, since deserialization makes the other
+ * kind. It does so in place, for each attribute by itself, and leaves transient fields and {@code
+ * Collections.synchronizedList} and kin alone. The call saves on threads of its own, so make it
+ * under no shared lock.
+ *
  * <h2>Speed</h2>
  *
  * <p>What a request waits for, besides its own work:

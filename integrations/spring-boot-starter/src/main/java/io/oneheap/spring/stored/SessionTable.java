@@ -33,6 +33,7 @@ public final class SessionTable {
   private final Map<String, Boolean> ousted;
 
   private final Timetable timetable;
+  private final String importedRoot;
 
   public SessionTable(Heap heap, FrameworkHooks hooks, String prefix, LongSupplier clock) {
     this.clock = clock;
@@ -41,6 +42,7 @@ public final class SessionTable {
     this.byId = heap.root(prefix + "/ids", ConcurrentHashMap::new);
     this.byPrincipal = heap.root(prefix + "/principals", ConcurrentHashMap::new);
     this.ousted = heap.root(prefix + "/ousted", ConcurrentHashMap::new);
+    this.importedRoot = prefix + "/imported";
     this.timetable =
         new Timetable(heap, heap.root(prefix + "/timetable", ConcurrentHashMap::new), hooks, clock);
   }
@@ -52,6 +54,15 @@ public final class SessionTable {
 
   public Timetable timetable() {
     return timetable;
+  }
+
+  /** Returns the ids that have come from another store, also those that no session has now. */
+  public Map<String, Boolean> imported() {
+    return heap.root(importedRoot, ConcurrentHashMap::new);
+  }
+
+  public void forgetImported() {
+    heap.removeRoot(importedRoot);
   }
 
   public @Nullable StoredSession find(String id) {
@@ -83,6 +94,16 @@ public final class SessionTable {
     }
   }
 
+  /** Asks at once for the locks that listing a new session needs, and hands them over. */
+  public void expectBeginningOf(String id, List<String> loginKeys, Consumer<Lock> locks) {
+    hooks.expectKey(byId, id, true);
+    locks.accept(lockOfId(id));
+    for (String key : loginKeys) {
+      hooks.expectKey(byPrincipal, key, true);
+      locks.accept(hooks.lockOfKey(byPrincipal, key));
+    }
+  }
+
   /** Shares a new session where its id's entry will be, so that sessions spread as their ids do. */
   public void place(StoredSession session) {
     hooks.shareBeside(session, hooks.lockOfKey(byId, session.id()));
@@ -99,6 +120,11 @@ public final class SessionTable {
     }
     List<Lock> key = List.of(lockOfId(session.id()));
     timetable.file(session, filing -> heap.atomically(key, () -> listIfFiled(session, filing)));
+  }
+
+  /** Lists a placed session, for an atomic body that files it too. */
+  public void addUnfiled(StoredSession session) {
+    byId.put(session.id(), session);
   }
 
   private boolean listIfFiled(StoredSession session, BooleanSupplier filing) {

@@ -22,12 +22,12 @@ public final class StoredSession {
   /** How far one node's reading of the clock may be behind another's. */
   private static final long CLOCK_LAG_MILLIS = 200;
 
-  private final long createdMillis = System.currentTimeMillis();
+  private final long createdMillis;
   private String id;
   private long accessedMillis;
 
   /** Zero in a session that an earlier release stored, whose times are all wall times. */
-  private long accessedWallMillis = createdMillis;
+  private long accessedWallMillis;
 
   private long timeoutMillis;
   private @Nullable String principal;
@@ -54,8 +54,15 @@ public final class StoredSession {
   private @Nullable Object probe;
 
   public StoredSession(String id, long nowMillis, Duration timeout) {
+    this(id, System.currentTimeMillis(), nowMillis, timeout);
+  }
+
+  /** For one that began in another store. */
+  public StoredSession(String id, long createdMillis, long accessedMillis, Duration timeout) {
     this.id = id;
-    this.accessedMillis = nowMillis;
+    this.createdMillis = createdMillis;
+    this.accessedWallMillis = createdMillis;
+    this.accessedMillis = accessedMillis;
     this.timeoutMillis = timeout.toMillis();
   }
 
