@@ -1,4 +1,4 @@
-# A healthy active gave up its role (fixed)
+# A healthy active gave up its role (open for bulk reads)
 
 **Found** by a model, in the run at [the customer's size](../measurements/customers-size.md), whose hosts withheld processor time. Each change stalled callers for up to 2 s.
 
@@ -38,3 +38,8 @@
 - **Fix:** both take the server whose machine fewer other stripes prefer. The layout of `init` stays: with two servers on a machine, each three machines have one that no stripe prefers.
 - **Left:** the longer log still wins, and the role then stays until the preferred server is back. A second switchover, with one server down, seemed the greater risk.
 - **Test:** `LayoutTest.anElectionPassesOverAMachineThatHasAnotherStripesActive`.
+
+## Nodes that read in bulk (open)
+
+- **Showed:** in [a run of 200 nodes](../measurements/four-stripes-at-the-peak.md), no active changed under load. As the audit read 34 GiB, all eight handed over, because nodes complained that their links stalled.
+- **Cause, inferred:** a ping's answer waits behind the bulk answers, while the mirrors' idle links answer at once. There is no test yet.

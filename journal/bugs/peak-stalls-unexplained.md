@@ -1,6 +1,6 @@
 # Calls stalled for seconds at the peak, with no fault (not reproduced)
 
-**Found** by a model, in [the run with 200 nodes](../../docs/reference/benchmarks.md#a-railways-peak). Thirty seconds of 600 had a p99 over 1 s for no known reason, and single calls took up to 30 s.
+**Found** by a model, in [the run with 200 nodes](../measurements/earlier-benchmarks.md#91740197-on-many-machines). Thirty seconds of 600 had a p99 over 1 s for no known reason, and single calls took up to 30 s.
 
 | Tried, at about 99fe21fb | Result |
 |---|---|

@@ -11,7 +11,7 @@ One machine of 32 cores cannot hold 200 optimizing JVMs and three copies of 30 G
 
 The smallest cluster for that has 20 machines for the nodes, by their memory, and 12 for the servers, by their disks. All have 8 cores.
 It was borrowed five times: to find what limits it, to try fixes, and for the final code, which had 25 machines for nodes.
-[The manual](../../docs/reference/benchmarks.md#figures-on-many-machines) has that last run.
+[earlier-benchmarks.md](earlier-benchmarks.md#91740197-on-many-machines) has that last run.
 
 ## What limited it
 

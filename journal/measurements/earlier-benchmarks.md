@@ -217,3 +217,55 @@ One run. The cache kept to its cap by its own estimate, but the live heap grew b
 | before the scan | 0.3 | 68.0% | 74.3% | 100.0% | 107.7% |
 | scan | 0.3 | 64.7% | 74.3% | 100.0% | 119.6% |
 | after the scan | 0.3 | 68.3% | 74.3% | 100.0% | 108.3% |
+
+## 91740197 on many machines
+
+Commit `91740197`, with 12 virtual machines for servers and 25 for nodes, each of 8 cores and 32 GiB. **Each figure is from one run,** all on the same machines.
+Packets pass through a tunnel on those cores, so a round trip takes 2 ms when idle and far longer under load. In one sample, hosts withheld up to 48% of a machine's
+processor time. Every audit passed. OneHeap used TLS, and the others none.
+
+### A railway's peak
+
+`day` with 200 nodes of 64 threads and 3 million sessions, which are 42 million objects in 34 GiB. OneHeap had 8 stripes. Hazelcast had 12 members, and
+runs entry processors with no lock and no disk. 137,000 requests a second are 150,400 lock acquisitions.
+
+| | Offered | Seconds | Served | p50, ms | p99, ms | Longest, s |
+|---|---|---|---|---|---|---|
+| OneHeap | 80,000 | 150 | 79,989 | 17 | 147 | 7.6 |
+| OneHeap, four phases in a row | 137,000 | 600 | 136,975 | 24 / 25 / 24 / 28 | 528 / 1,401 / 169 / 171 | 20 / 15 / 30 / 2.3 |
+| Hazelcast | 80,000 | 20 | 79,963 | 10 | 157 | 0.7 |
+| | 137,000 | 20 | 136,827 | 17 | 169 | 0.6 |
+
+- **OneHeap served every request of those ten minutes, and none threw.** The median second had a p99 of 156 ms, but 51 of the 600 had one over 1 s.
+- **One stripe changed its active twice with no fault injected,** each time because it answered its mirrors late. That accounts for 21 of those seconds. The others have no established cause.
+- **Memory had not levelled.** A stripe's objects grew from 4.5 to about 5.4 GiB, since garbage was freed more slowly than sessions were removed.
+- A bare prototype of this design, with no agent, TLS or failover, ran `booking` over 200,000 sessions at 137,000 a second with a p99 of 40 ms. The target of 1.5 times that is missed.
+- Hazelcast's first phase, a closed loop, served 136,214 a second with a p99 of 995 ms. OneHeap had no such phase, and 300,000 acquisitions a second were not tried.
+
+### Faults at that size
+
+They followed in the same run. Each machine of servers had two stripes. Losing power killed processes without closing their connections, but dropped no unforced write.
+
+| Fault | Offered | What callers saw | Target |
+|---|---|---|---|
+| An active's machine loses power | 137,000 | A stall of 2.1 s. p99 was normal after 9 s, and the slowest call took 6.9 s | 1.5 s: missed |
+| An active's machine is cut off for 15 s | 137,000 | A stall of 2.9 s, and then about 100,000 served a second for 22 s. The backlog reached 12 s, and the slowest call 23 s | 1.5 s: missed |
+| An active's disk is held to 200 operations a second | 137,000 | A mirror took over after 2 s, with a stall of 1.7 s | 5 s: not shown, since the last backlog remained |
+| A machine of 8 nodes is cut off for 12 s | 100,000 | The other nodes' slowest call took 3.2 s. 152 calls threw for lost leases as it came back, and its own backlog took 13 s more | 4 s: met |
+| Two mirrors start with empty disks | 100,000 | p99 stayed within twice its normal 80 ms. They were still catching up when the load ended, 90 s later | Twice normal: met |
+
+No other call threw. The backlog of the second fault lasted 70 s, through four more changes of active: two that handed back, the slow disk's, and one with no fault.
+
+### Hot locks, fan-out and 1,000 nodes
+
+| Run | Requests a second | p99, ms | Target |
+|---|---|---|---|
+| `hot`, 200 nodes of 16 threads, 2 stripes, a closed loop of 12 s | 125,548 | 48 | 200,000: missed. Each node had at least 0.92 of its share |
+| The same with `--logging 100` | 77,454 | 86 | Half of that rate: met |
+| `fanout`, 200 nodes of 32 threads, 8 stripes, 200,000 sessions, closed loops of 12 s: no notice | 253,596 | 159 | |
+| With 100 changes a second | 258,730 | 151 | A cost under 10%: met. Staleness under 200 ms: its p99 was 127 ms, and its longest 276 |
+| With 10,000 offered, of which a third were made | 251,026 | 148 | Missed, since the writer fell behind. Staleness was 189 ms at most |
+| `booking`, 1,000 nodes of 12 threads, 8 stripes, 200,000 sessions, a closed loop of 25 s | 75,171 | 1,352 | 300,000 acquisitions: missed |
+
+The 1,000 nodes ran 40 to a machine, with only the quick compiler. Their seat requests had a p99 of 24 s. Offered 100,000 a second, they were falling behind
+when an active was killed. All had checked in 1.1 s later, and no call threw.
