@@ -57,3 +57,6 @@ A block with a volatile write took 166 and 267 µs of its thread's CPU, against 
 So did 5,000 more at 25a1d9ff: 1,000 from 881000000 and 2,000 from 1882000000000 on one stripe; 1,400 from 1881000000000 on 2 to 4; 600 from 3881000000000 on 1 to 3.
 A rolling upgrade from 034860e4 to a5179c1a, under load and with a way back, lost nothing on one stripe or on three. On three, 196 requests finished in about 40 s around `--finish`, on shared cores and with no control.
 Their hot section logs and takes other stripes' locks, and so no longer ships.
+
+A rolling upgrade from 034860e4's jars to b4d5d142 ran under load from old and new nodes, on three stripes and on one. In each, a machine's servers were killed three times before the level rose and three times after: once straight after it, and once with a node paused.
+All 46,210 and 47,482 acknowledged calls were there once, and none threw. The slowest took about 4 s, on four overloaded cores, as did one before any server was upgraded.
