@@ -42,4 +42,4 @@
 ## Nodes that read in bulk (open)
 
 - **Showed:** in [a run of 200 nodes](../measurements/four-stripes-at-the-peak.md), no active changed under load. As the audit read 34 GiB, all eight handed over, because nodes complained that their links stalled.
-- **Cause, inferred:** a ping's answer waits behind the bulk answers, while the mirrors' idle links answer at once. There is no test yet.
+- **Cause, inferred:** the bulk answers fill the active's network, so a link is silent for over 100 ms after a ping, while the mirrors' idle ones answer at once. There is no test yet.
