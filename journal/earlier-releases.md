@@ -140,7 +140,7 @@ Each has a file `journal/bugs/NAME.md`. [known-issues.md](../docs/reference/know
 - `--stripes` on `up`, `demo`, `bench`, `init` and `restore` [sets up several stripes](../docs/operating/operations.md#several-stripes). A backup is one
   instant of them all, and restores into any number. The other commands, the metrics and the console cover them all.
 - **Sections on a hot lock run on the node that has it**, with no annotation: `synchronized`, `lock()` to `unlock()`,
-  an atomic's updates, `merge` and `compute`. `hot-locks` says why one stays in place. See [shipping.md](../docs/internals/shipping.md).
+  an atomic's updates, `merge` and `compute`. `hot-locks` says why one stays in place. See [the Javadoc](../client/agent/src/main/java/io/oneheap/agent/shipping/package-info.java).
 - **More [types can be shared](../docs/guides/sharing.md#what-can-be-shared):** `Date`, `GregorianCalendar`, `TimeZone`, `Class`, map entries, exceptions, loggers,
   `Arrays.asList`, `CopyOnWriteArraySet`, `ConcurrentSkipListMap` and its set, `DelayQueue`, and
   `ConcurrentHashMap` keys with their own `equals`. Quartz's `RAMJobStore` works as it is.
@@ -154,7 +154,7 @@ Each has a file `journal/bugs/NAME.md`. [known-issues.md](../docs/reference/know
 - Looking up an object on another node and locking it takes two round trips, where it took three or four.
 - An active with a slow disk, processor or link, or one that loses packets to the nodes, hands its role to a healthier mirror in about 3 seconds.
 - An idle node exchanges fewer and smaller frames with its servers, and a busy one [renews its lease](../client/node/src/main/java/io/oneheap/node/engine/link/package-info.java) in frames that leave anyway.
-- Mirrors of a busy stripe [warm up](../docs/internals/server.md#warming-up) for the active's role, which shortens a failover.
+- Mirrors of a busy stripe [warm up](../server/stripe/src/main/java/io/oneheap/stripe/warmup/package-info.java) for the active's role, which shortens a failover.
 - `lease.length` and `--lease` set how long a silent node keeps its locks.
 - `oneheap bench` reports the nodes' pauses, and takes `--node-jdk`, `--virtual-threads` and `--survivors`.
 - The Spring Boot starter also works on Spring Boot 3.5, and its `OneHeapServletFilter` gives sessions to plain Tomcat and Jetty.
@@ -187,7 +187,7 @@ Each has a file `journal/bugs/NAME.md`. [known-issues.md](../docs/reference/know
 - **`oneheap init` refuses two servers of a stripe on one host**, unless that is loopback. A cluster that has them still starts, with a warning.
 - **A size needs a unit.** Write `1048576b` or `1m` where you had `1048576`.
 - **A server refuses new objects before its Java heap runs out,** and warns first. `capacity` now
-  [sizes the whole process](../docs/internals/server.md#memory), so remove `-Xmx` and `-XX:MaxDirectMemorySize` and set that.
+  [sizes the whole process](../docs/operating/server.md#memory), so remove `-Xmx` and `-XX:MaxDirectMemorySize` and set that.
   If you keep `-Xmx`, allow 64 bytes for each object, plus 512 MB.
 - **Transient fields that hold state are shared**: those of a collection, and those that a class serializes by
   hand. Writing one needs a shared lock, and it must hold something shareable. Older objects read it as null or

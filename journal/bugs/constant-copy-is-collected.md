@@ -8,4 +8,4 @@ Found by a model acting as a tester of ordinary programs.
 - **Test:** `GarbageIT.aRingAcrossStripesIsFreed_andNoStripeStoresItForANodeThatWasAway`.
 - **Cost:** One small object for each constant and expiry.
 
-An object that a constant holds is shared with the copy, as any other. If the heap frees that one, its use throws, as [garbage.md](../../docs/internals/garbage.md#what-stays) says.
+An object that a constant holds is shared with the copy, as any other. If the heap frees that one, its use throws, as [the Javadoc](../../server/stripe/src/main/java/io/oneheap/stripe/garbage/package-info.java) says.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A [speculation](../../docs/internals/speculation.md) writes a collection, or an object that its thread has used, as a draft. Once sent, that is one of the node's unsaved edits, and other threads' writes are checked against it.
+A [speculation](../../client/node/src/main/java/io/oneheap/node/engine/delegation/package-info.java) writes a collection, or an object that its thread has used, as a draft. Once sent, that is one of the node's unsaved edits, and other threads' writes are checked against it.
 But it may have had no right to write. A node speculates on a lock that is being recalled from it, while another of its threads is still inside.
 That thread, which had done all correctly, got "would overwrite a change that this thread never saw". Old copies could also lead a run to an object that has since passed to another lock.
 

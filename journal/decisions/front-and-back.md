@@ -17,7 +17,7 @@ A profile of one lone server, under a program that plays `booking`'s messages, d
 
 ## What was built
 
-The first row is the *front*, and the other two are the *back*. [server.md](../../docs/internals/server.md#the-front-and-the-back) describes them.
+The first row is the *front*, and the other two are the *back*. [The Javadoc](../../server/stripe/src/main/java/io/oneheap/stripe/pipeline/package-info.java) describes them.
 **The back runs exactly the steps that one thread would, in the same order.** So no promise about what a node sees needed a new argument.
 
 Servers had 8 cores of an idle machine, and 12 nodes of 96 threads had 24. Each cell has three alternating runs of 8 s. Every audit passed.

@@ -2,7 +2,7 @@
 
 **Problem.** In a run of 200 nodes on eight stripes of 4.3 GiB, no store levelled off. Each grew by 118 MiB a minute.
 A cycle took 75 to 105 s, and 10 of 15 were lost to some stripe's change of active. Those that ended freed less than nodes' dead handles kept.
-At seven-eighths all nodes started their collectors within 30 s, on up to 56 of their 200 cores. [The manual](../../docs/internals/garbage.md) has the result.
+At seven-eighths all nodes started their collectors within 30 s, on up to 56 of their 200 cores. [The manual](../../server/stripe/src/main/java/io/oneheap/stripe/garbage/package-info.java) has the result.
 
 ## The pace was the first cause
 
@@ -33,7 +33,7 @@ So the store turns earlier, and nodes mark more often. Three nodes cannot show w
 | Mirrors mark too, or marks are logged | The only way to spare the new active its marking. Mirrors would need the other stripes' ids in the log. Not built |
 | Each stripe frees by itself | A rejoined node could link half a graph: see [stripes-garbage.md](stripes-garbage.md) |
 
-The rule is in [the manual](../../docs/internals/garbage.md#an-interrupted-cycle). **Wrong guess:** that kept marks would shorten the delay.
+The rule is in [the manual](../../server/stripe/src/main/java/io/oneheap/stripe/garbage/package-info.java). **Wrong guess:** that kept marks would shorten the delay.
 Stripes mark side by side, so the cycle still waits for the new active's whole marking. Kept marks save the others' processors, and the pace does the rest.
 
 **Simulated time:** two stripes of 150 MiB, each with a million live objects in 99 MiB, and 1 MB of garbage a second. Nodes hold nothing. The actives are killed in turn for 90 s.

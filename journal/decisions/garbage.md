@@ -1,7 +1,7 @@
 # Collecting garbage
 
 Sessions come and go, so without collection the store only grows. The hard parts are what nodes
-still hold, and a failover in the middle. [The manual](../../docs/internals/garbage.md) has the result.
+still hold, and a failover in the middle. [The manual](../../server/stripe/src/main/java/io/oneheap/stripe/garbage/package-info.java) has the result.
 
 ## What a node holds
 

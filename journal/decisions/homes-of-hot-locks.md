@@ -1,6 +1,6 @@
 # A busy lock's calls stay with one node
 
-It builds on [the line](waiting-calls.md) and [shipped bodies](shipping-real-code.md). [The manual](../../docs/internals/delegated-calls.md#waiting) has the rules.
+It builds on [the line](waiting-calls.md) and [shipped bodies](shipping-real-code.md). [The manual](../../server/stripe/src/main/java/io/oneheap/stripe/delegation/package-info.java) has the rules.
 
 ## The problem
 

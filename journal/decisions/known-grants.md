@@ -1,6 +1,6 @@
 # Known grants: the log lists who may hold each lock
 
-This builds rules 7 to 9 of [held-records.md](held-records.md). [server.md](../../docs/internals/server.md#who-may-hold-a-lock) has the result.
+This builds rules 7 to 9 of [held-records.md](held-records.md). [The Javadoc](../../server/stripe/src/main/java/io/oneheap/stripe/listing/package-info.java) has the result.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Shipping the code that people write
 
-[shipping.md](../../docs/internals/shipping.md) has the rules. [The first design](shipping.md) shipped only sections that use shared objects and values.
+[The Javadoc](../../client/agent/src/main/java/io/oneheap/agent/shipping/package-info.java) has the rules. [The first design](shipping.md) shipped only sections that use shared objects and values.
 
 ## The problem
 

@@ -7,7 +7,7 @@ The least that such a section can cost is a shipped one, plus its arguments in t
 
 ## Decisions
 
-[shipping.md](../../docs/internals/shipping.md#logs-and-meters) has the rules. The rejected options were not built.
+[The Javadoc](../../client/agent/src/main/java/io/oneheap/agent/shipping/package-info.java) has the rules. The rejected options were not built.
 
 | Question | Choice | Rejected |
 |---|---|---|

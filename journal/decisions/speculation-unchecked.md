@@ -2,7 +2,7 @@
 
 ## The problem
 
-The stripe checks the slots that a [speculation](../../docs/internals/speculation.md) has read. So the question was what else a run uses or leaves behind. Reading the code gave six cases.
+The stripe checks the slots that a [speculation](../../client/node/src/main/java/io/oneheap/node/engine/delegation/package-info.java) has read. So the question was what else a run uses or leaves behind. Reading the code gave six cases.
 
 | Case | Harm | How it was shown | Now |
 |---|---|---|---|

@@ -27,7 +27,7 @@ before, and in none of 3 on a later build, which also had other changes.
 
 ## Speculation
 
-[speculation.md](../../docs/internals/speculation.md) has the rules. `booking` with 6,000 sessions and 96 threads, where both builds have the first three changes above:
+[The Javadoc](../../client/node/src/main/java/io/oneheap/node/engine/delegation/package-info.java) has the rules. `booking` with 6,000 sessions and 96 threads, where both builds have the first three changes above:
 
 | | Shipping | Speculation |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Garbage across stripes
 
 A stripe sees only its own references, so with several, any object may be live. Cycles of references
-cross stripes, and a map's buckets lie on all of them. [The manual](../../docs/internals/garbage.md#several-stripes) has the result.
+cross stripes, and a map's buckets lie on all of them. [The manual](../../server/stripe/src/main/java/io/oneheap/stripe/garbage/package-info.java) has the result.
 
 | Problem | Options | Chosen, and why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Waiting never fails a call
 
-It supersedes the timers and retry rules of [delegation.md](delegation.md) and [hot-locks.md](hot-locks.md). [The manual](../../docs/internals/delegated-calls.md#waiting) has today's rules.
+It supersedes the timers and retry rules of [delegation.md](delegation.md) and [hot-locks.md](hot-locks.md). [The manual](../../server/stripe/src/main/java/io/oneheap/stripe/delegation/package-info.java) has today's rules.
 
 ## The problem
 

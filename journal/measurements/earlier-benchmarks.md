@@ -64,7 +64,7 @@ holder that is only busy. Each plain run had a dip that fits such a move.
 
 | | requests/s | p99, ms | bytes in frames |
 |---|---|---|---|
-| Plain, [shipped](../../docs/internals/shipping.md) | 156,000 / 150,000 / 84,000 | 42 / 56 / 152 | 333 to 338 |
+| Plain, [shipped](../../client/agent/src/main/java/io/oneheap/agent/shipping/package-info.java) | 156,000 / 150,000 / 84,000 | 42 / 56 / 152 | 333 to 338 |
 | `@Delegated` | 122,000 / 184,000 / 176,000 | 52 / 39 / 39 | 223 |
 
 ## On many machines

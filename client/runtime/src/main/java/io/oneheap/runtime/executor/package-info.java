@@ -104,6 +104,18 @@
  *       takes about 10 s, and 1 s more for each 500 tasks that wait on the stripe. A page on which
  *       others still wait keeps one such future.
  * </ul>
+ *
+ * <h2>The executor</h2>
+ *
+ * <p>{@code heap.executor} is built on the nodes, from ordinary shared objects.
+ *
+ * <p>Each node fills <i>pages</i> of 250 tasks with like times, and no thread waits for a page that
+ * another is using. Each stripe has an <i>agenda</i> of pages, whose lock is needed a few times for
+ * each page. A node claims a page shortly before its time, renews its claim each second, and gives
+ * back the pages that it is late for. A task that is due within 3 s goes straight to the threads of
+ * the node that scheduled it. A shipped section names such a task in its answer, and files it on a
+ * page that waits 2 to 3 s, in case its caller is gone. Claims only spread the work: a run takes
+ * effect only if its task, under its own lock, still awaits it.
  */
 @NullMarked
 package io.oneheap.runtime.executor;

@@ -34,6 +34,14 @@
  *   <li>Once the active has no room for more, a node polls for the further ones. Such a map's watch
  *       is then called whether or not it has changed.
  * </ul>
+ *
+ * <h2>Watches</h2>
+ *
+ * <p>For {@code heap.watch}, a node asks the active to tell it, once, of each part's next change
+ * after the stamp that it knows. The answer comes behind that change's invalidations. The node asks
+ * again at its next tick, and on each new connection, so the servers save nothing.
+ *
+ * <p>The journal has the other designs for the executor, watches, caches and permits.
  */
 @NullMarked
 package io.oneheap.runtime.watch;
