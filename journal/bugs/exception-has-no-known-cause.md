@@ -8,4 +8,4 @@
 | 5310900010656 | A read threw `HeapUnavailableException`, since its moment "opened while a stripe was away" | A stripe had just been added, and had yet to welcome the node. It owned nothing then, but counted as absent | Only a stripe with partitions can be absent |
 
 - **Cost:** a removal can take 0.25 s longer, or a lease if a caller is paused.
-- **Tests:** `RandomMovesTest` replays the second seed, which failed before. Later changes made the first play another story, with no move, so `RemovalScenariosTest` scripts it: a call that waits for its thread's save leaves after the node has agreed to the move. Without the fix, its caller gets the same exception. Another scenario there stages an unconfirmed answer.
+- **Tests:** later changes made both seeds play other stories, so both are scripted. `GrowthScenariosTest.aNewStripeThatOwnsNothingCostsNoMoment` has the second. Without the fix, its node asks whether the moment is too old, which is the step before the exception. `RemovalScenariosTest` has the first: a call that waits for its thread's save leaves after the node has agreed to the move. Without the fix, its caller gets the same exception. Another scenario there stages an unconfirmed answer.

@@ -2,9 +2,12 @@ package io.oneheap.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Partitions;
 import io.oneheap.protocol.net.StripeList;
+import io.oneheap.simulator.cluster.Census;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.faults.Resizer;
 import io.oneheap.simulator.faults.SimulatedOperator;
@@ -80,6 +83,53 @@ class GrowthScenariosTest extends Story {
     assertThat(a.core.hasLease()).isTrue();
     cut.heal();
     sim.await("a to join", () -> a.hasLease(1));
+  }
+
+  /** A call begins before the new stripe has welcomed its node, and reads what then moves there. */
+  @Test
+  void aNewStripeThatOwnsNothingCostsNoMoment() {
+    Faults.Fault cut = sim.faults.cutOff(a, 1);
+    new Resizer(sim, sim.faults).add();
+    sim.await("b to join", () -> b.hasLease(1));
+    SimulatedOperator.move(sim, sim.stripes.get(0), Partitions.parse("0"), 1, Integer.MAX_VALUE);
+    sim.world.runFor(10 * World.SECOND);
+    assertThat(sim.active().holdings().move().step()).contains("to have the same nodes");
+    var reader = a.thread();
+    reader.call(() -> reader.read(one.field()).sleep(3 * World.SECOND).read(one.detail()));
+    aWhile();
+    succeeds(b.thread().increment(one.field(), one.detail()));
+    cut.heal();
+    sim.await("the move", () -> sim.owners.of(one.lock()) == 1);
+
+    sees(waits(reader), one.detail(), 0);
+    assertThat(sim.trace.count("requireRecent")).as("doubts about the moment's age").isZero();
+  }
+
+  /** An unused stripe saves a longer list during its first check-in, and asks the others again. */
+  @Test
+  void aStripeThatPausesItsServiceForgetsTheConnectionsThatItCloses() {
+    SimulatedStripe added = sim.stripes.get(1);
+    sim.faults.cutOff(b, 1);
+    Faults.Fault[] held = new Faults.Fault[1];
+    sim.cues.atNext("checkIn", a, 1, () -> held[0] = sim.faults.stall(a, 1, true, false));
+    Resizer resizer = new Resizer(sim, sim.faults);
+    resizer.add();
+    sim.await("the check-in", () -> held[0] != null);
+    long view = added.active().status().view();
+    List<Faults.Fault> jams = added.mirrors().stream().map(sim.faults::jamDisk).toList();
+    resizer.add();
+    sim.world.runFor(100 * World.MILLISECOND);
+    sim.faults.cutStripes(1, 2, true, true);
+    sim.faults.cut(added.active(), added.mirrors(), true, false); // They save the list alone.
+    held[0].heal();
+    aWhile();
+    assertThat(Census.leaksOf(added.active().core())).contains("CopyTracker.nodes");
+    jams.forEach(Faults.Fault::heal);
+    aWhile();
+
+    assertThat(added.active().status().view()).isEqualTo(view);
+    assertThat(a.hasLease(1)).isFalse();
+    assertThat(Census.leaksOf(added.active().core())).doesNotContain("CopyTracker.nodes");
   }
 
   @Test

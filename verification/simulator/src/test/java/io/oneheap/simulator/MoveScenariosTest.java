@@ -8,6 +8,7 @@ import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.protocol.Partitions;
+import io.oneheap.protocol.Tenures;
 import io.oneheap.protocol.operator.Holdings.State;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedThread;
@@ -57,6 +58,31 @@ class MoveScenariosTest extends StripesStory {
     sim.faults.healAll();
     fails(holder.unlock(one.lock()), LeaseExpiredException.class);
     heapHas(one.field(), 1);
+  }
+
+  /** The node agrees to stripe 1's move and misses stripe 0's. This tests the checker too. */
+  @Test
+  void twoSourcesMayUseTheSameTenure() {
+    begin(plainSetup().withStripes(3));
+    SimulatedThread keeper = ran(a.thread().lock(two.lock()).write(two.field()));
+    SimulatedThread loser = ran(a.thread().lock(one.lock()).write(one.field()));
+    SimulatedOperator.move(sim, stripe(1), Partitions.parse("1"), 2, Integer.MAX_VALUE);
+    sim.await("the first move", () -> a.core.memberships().tenures().hasMoved(1));
+    succeeds(keeper.unlock(two.lock()));
+    sim.faults.cutOff(a, 0);
+    Faults.Fault fromTarget = sim.faults.cutOff(a, 1);
+    sim.world.runFor(4 * SECOND);
+    move();
+    fromTarget.heal();
+    sim.await("the news", () -> a.core.memberships().tenures().hasMoved(0));
+    sim.faults.cutOff(a, 1); // So only the move, and no word of an expiry, explains the loss.
+    Tenures tenures = a.core.memberships().tenures();
+    assertThat(tenures.of(0)).isEqualTo(tenures.of(1));
+
+    fails(loser.unlock(one.lock()), LeaseExpiredException.class);
+    sim.faults.healAll();
+    heapHas(one.field(), 0);
+    heapHas(two.field(), 1);
   }
 
   @Test

@@ -22,25 +22,4 @@ class RandomMovesTest {
     }
     assertThat(moves).isGreaterThan(SEEDS / 3);
   }
-
-  /** In this run a node agrees to one move, and misses another stripe's with the same tenure. */
-  @Test
-  void twoSourcesMayUseTheSameTenure() {
-    assertThat(RandomRun.runWithNoLag(5_310_900_000_646L, 3)).containsKey("partitions move");
-  }
-
-  /** In this run a new stripe stops serving for a moment, as another is added during a check-in. */
-  @Test
-  void aStripeThatPausesItsServiceForgetsTheConnectionsThatItCloses() {
-    assertThat(RandomRun.runWithNoLag(5_410_900_003_697L, 2)).isNotEmpty();
-  }
-
-  /**
-   * In this run a call begins before a new stripe has welcomed the node, and reads what moves
-   * there.
-   */
-  @Test
-  void aNewStripeThatOwnsNothingCostsNoMoment() {
-    assertThat(RandomRun.runWithNoLag(5_310_900_010_656L, 1)).containsKey("partitions move");
-  }
 }
