@@ -14,7 +14,7 @@ final class Relays {
   static void start() {
     for (int stripe = 0; stripe < Load.stripes; stripe++) {
       String key = Keys.relay(stripe);
-      Load.steadyLoop(key, 40 + 20 * Load.stripes, () -> takeTurn(key));
+      Load.steadyLoop(key, 1, () -> takeTurn(key));
     }
     Load.steadyLoop(
         "relay-peek", 20, () -> Reads.read(Keys.relay(random(Load.stripes)), true, look -> true));
@@ -22,6 +22,8 @@ final class Relays {
 
   /** A turn that writes nothing can wait or throw only for what it has read. */
   private static void takeTurn(String key) {
+    int period = 40 + 20 * Load.stripes;
+    Load.sleep(period - (int) (now() / 1000 % period)); // So that all nodes ask together.
     if (random(4) == 0) {
       long start = now();
       Reads.record("fresh", key, under(key, token -> World.cell(key).look()), start, 0, 0);
