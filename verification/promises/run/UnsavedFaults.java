@@ -64,12 +64,16 @@ final class UnsavedFaults {
     return Cluster.servers.stream().mapToLong(each -> each.timesLogged(Server.LOST_BATCH)).sum();
   }
 
-  /** The disks are slow first, so that nodes queue for locks. */
+  /**
+   * Mostly the disks stop at once. If they are slow first, more nodes queue for locks, but a busy
+   * stripe then passes few of those on early.
+   */
   private static SlowDisks stick(Scene s, List<Server> servers) throws Exception {
-    SlowDisks disks = new SlowDisks(servers, 40);
-    s.pause(400, 800);
+    boolean slowFirst = s.random.nextInt(4) == 0;
+    SlowDisks disks = new SlowDisks(servers, slowFirst ? 40 : 20_000);
+    sleep(slowFirst ? 600 : 0);
     disks.stick();
-    s.pause(50, 300);
+    s.pause(100, 400);
     return disks;
   }
 
