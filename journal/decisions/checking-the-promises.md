@@ -424,3 +424,5 @@ The node with a cache of 300 KB received 4,950 bytes for each lock that it took,
 | `SeatRush`, b6cbfe22 | Yes for its earlier users. Only `OverloadTest` excuses refused runs and expiries, also in its case with no fault |
 | The simulator, 718f3b65 | Stricter, since backs lag. The census first empties the back's queue, so it would miss a back that is never woken. Three pinned seeds run with no lag, as they did. The sabotage tests cut the same steps in their new places |
 | `LaggingBackTest`, 3d1983c0 | **No.** A case in which an active loses its mirrors demanded that the node hears of its save before its link closes. Its replacement closes the core, and checks only the store. The former case is now back beside it |
+
+The decks with early hand-offs and known grants have [their own record](../measurements/promises-with-early-hand-offs.md).
