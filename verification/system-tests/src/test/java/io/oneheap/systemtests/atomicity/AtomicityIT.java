@@ -83,14 +83,21 @@ class AtomicityIT {
     int bodies = threads.stream().mapToInt(Pending::get).sum();
 
     assertThat(bodies).isLessThan(MOST_BODIES);
-    assertThat(other.<Integer>call(heap -> heap.root("inner", Counter::new).count))
+    assertThat(other.<Integer>call(heap -> heap.root("nested", Nested::new).inner.count))
         .isEqualTo(bodies);
+  }
+
+  /** Both are on one stripe. A batch that spans two keeps its locks until it is decided. */
+  static final class Nested {
+    final Counter listed = new Counter();
+    final Counter inner = new Counter();
   }
 
   /** Ends once some thread has got the inner lock behind a batch that is not yet saved. */
   private static int countUntilOneFollowsClosely(Heap heap) {
-    Counter listed = heap.root("listed", Counter::new);
-    Counter inner = heap.root("inner", Counter::new);
+    Nested nested = heap.root("nested", Nested::new);
+    Counter listed = nested.listed;
+    Counter inner = nested.inner;
     int bodies = 0;
     for (; !inner.wasFollowed && bodies < MOST_BODIES; bodies++) {
       heap.atomically(
