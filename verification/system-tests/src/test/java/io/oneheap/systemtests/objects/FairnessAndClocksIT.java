@@ -99,7 +99,16 @@ class FairnessAndClocksIT extends TwoNodes {
     }
     carol.run(heap -> LEAVE.release());
     joinQueued();
-    root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2));
+    root.on(
+        alice,
+        counter -> {
+          counter.lock.lock();
+          try {
+            assertThat(counter.served).containsExactly(0, 1, 2);
+          } finally {
+            counter.lock.unlock();
+          }
+        });
   }
 
   /** No thread can save its place meanwhile, since Carol has the grant of the line's list. */
